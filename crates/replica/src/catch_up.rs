@@ -368,7 +368,7 @@ impl CatchUp {
         let now = cx.now.instant;
         let in_time = started >= cx.hold_until;
         self.next_merge = if in_time { now + RETRY } else { cx.hold_until };
-        match merge.finish(&mut self.memo) {
+        match merge.finish(cx, &mut self.memo) {
             Ok(merged) => {
                 (self.progress_at, self.trouble) = (now, None);
                 if self.room == Room::Lacking {

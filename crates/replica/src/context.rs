@@ -33,6 +33,8 @@ pub(crate) struct Context {
     /// Until when former keepers have paid for us to refuse reads. See [`relief`](crate::relief).
     pub hold_paid_until: Instant,
     pub health: Health,
+    /// The bytes that the log could still take.
+    pub room: u64,
     /// The stores that we need links to may be different now.
     pub wants_changed: bool,
     /// A merge makes us ready only if it starts at this time or later.

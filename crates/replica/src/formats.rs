@@ -47,6 +47,8 @@ impl Unnumbered {
             generation: age,
             settled: if stage == Stage::Settled && is_current { age } else { never },
             unheard: Vec::new(),
+            brings: false,
+            ahead: Vec::new(),
             resuming: false,
         }
     }

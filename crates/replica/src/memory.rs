@@ -101,6 +101,10 @@ pub(crate) struct Memory {
     pub settled: Generation,
     /// The stores that a catch-up here went on without, though they may hold the last copy of a message.
     pub unheard: Vec<NodeId>,
+    /// We were ready here in an earlier group, and a fellow may be ready without having merged from us.
+    pub brings: bool,
+    /// The stores that have shown messages which this group lacks, until we have merged from them.
+    pub ahead: Vec<NodeId>,
     /// The disk was sound when our last life ended, and is as that life left it.
     #[serde(skip)]
     pub resuming: bool,
@@ -150,6 +154,8 @@ impl Memory {
             generation: same.map_or(entered, |same| same.generation),
             settled: same.map(|same| same.settled).unwrap_or_default(),
             unheard: unheard.into_iter().collect(),
+            brings: old().any(|old| old.brings || (same.is_none() && old.stage == Stage::Settled)),
+            ahead: same.map(|same| same.ahead.clone()).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),
         };

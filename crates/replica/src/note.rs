@@ -114,7 +114,7 @@ pub(crate) struct News {
     pub given_up: Vec<Absence>,
     /// Those that its own operator gave up. The others it has only heard of.
     pub given_up_here: Vec<NodeId>,
-    /// The former keepers that it has merged from.
+    /// The keepers of earlier groups that it has merged from.
     pub relieved: Vec<(Epoch, NodeId, Stay)>,
 }
 
@@ -145,6 +145,8 @@ pub(crate) struct Status {
     pub entered: Generation,
     pub role: Role,
     pub integrity: Integrity,
+    /// See [`Memory::brings`](crate::memory::Memory::brings).
+    pub brings: bool,
     /// It is a home, and has compared everything since all the others fenced this keeper.
     pub without: Option<Absence>,
 }

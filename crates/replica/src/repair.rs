@@ -148,7 +148,7 @@ impl Home {
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
         merge.recount.iter().for_each(|it| self.recounted.1 = it.end.unwrap_or_default());
-        let merged = merge.finish(&mut self.memo).unwrap_or_default();
+        let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
         if whole && self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
             self.behind = false;
         } else if whole {

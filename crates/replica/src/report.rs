@@ -19,7 +19,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
     let kept = || shares.iter().filter(|share| share.is_kept());
     let catching_up = shares.iter().find_map(|share| match &share.state {
         State::CatchingUp(catch_up) => Some(catch_up.reason(cx, &share.memory)),
-        _ => share.relief.awaited().map(|stores| {
+        _ => share.awaited().map(|stores| {
             format!("refusing reads while copying what only the stores {stores:?} hold")
         }),
     });

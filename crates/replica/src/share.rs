@@ -132,6 +132,7 @@ impl Share {
             entered: self.memory.entered,
             role,
             integrity,
+            brings: self.memory.brings,
             without: self.without(),
         })
     }
@@ -242,7 +243,7 @@ impl Share {
                 return false;
             }
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
-            self.relief = Relief::after(catch_up.merged());
+            self.relief = Relief::after(catch_up.merged(), &mut self.memory);
             self.state = State::Ready(Repair::new(cx.now.instant));
         }
         let State::Ready(repair) = &mut self.state else { return false };
@@ -252,14 +253,39 @@ impl Share {
         }
         let fenced = silent.and_then(|(id, term)| Some((id, term?)));
         repair.advance(cx, &self.memory, fenced);
-        self.relief.advance(cx, &self.memory, repair.role());
+        self.relief.advance(cx, &mut self.memory, repair.role());
         if let Some(absence) = fenced
             && absent::is_made_good(cx, &self.memory, absence, repair.without().is_some())
             && cx.absent.clear(&cx.lives, self.memory.epoch.span, absence)
         {
             cx.saves.request();
         }
+        if self.memory.brings && self.is_merged_by_fellows(cx) {
+            self.memory.brings = false;
+            cx.saves.request();
+        }
         !was_ready
+    }
+
+    /// Whether each fellow that is ready has merged from us. The others will as they catch up.
+    fn is_merged_by_fellows(&self, cx: &Context) -> bool {
+        let fellows = || self.memory.keepers.iter().filter(|id| **id != cx.me && !cx.is_silent(id));
+        let is_done = |id: &NodeId| {
+            let role = cx.fellows.role(id, &self.memory.epoch);
+            role.is_some_and(|role| !role.is_ready() || self.is_merged_by(cx, id))
+        };
+        fellows().count() + 1 >= COPIES && fellows().all(is_done)
+    }
+
+    fn is_merged_by(&self, cx: &Context, id: &NodeId) -> bool {
+        let Memory { epoch, entered, .. } = self.memory;
+        let own = (epoch, cx.me, Stay { process: cx.lives.own().life.process, entered });
+        cx.fellows.beat(id).is_some_and(|it| it.news.relieved.contains(&own))
+    }
+
+    /// The stores whose messages we must copy before we answer any read.
+    pub fn awaited(&self) -> Option<&[NodeId]> {
+        self.relief.is_holding().then_some(&self.memory.ahead)
     }
 
     /// Whether three keepers other than `id` are acting homes that lack nothing.
@@ -282,10 +308,8 @@ impl Share {
 
     /// Whether we were a keeper, three of today's have merged from us, and no live one still needs us.
     pub fn is_handed_over(&self, cx: &Context) -> bool {
-        let Memory { epoch, keepers, entered, .. } = &self.memory;
-        let own = (*epoch, cx.me, Stay { process: cx.lives.own().life.process, entered: *entered });
-        let merged =
-            |id: &NodeId| cx.fellows.beat(id).is_some_and(|it| it.news.relieved.contains(&own));
+        let Memory { epoch, keepers, .. } = &self.memory;
+        let merged = |id: &NodeId| self.is_merged_by(cx, id);
         let ready = |id: &NodeId| cx.fellows.role(id, epoch).is_some_and(Role::is_ready);
         matches!(self.state, State::Former)
             && keepers.iter().filter(|id| merged(id) || self.dismissed_by.contains(*id)).count()

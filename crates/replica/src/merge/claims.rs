@@ -4,6 +4,7 @@
 //! record from this group, so its copy counts as new. Nobody has paid for it here either, so the claimant does.
 
 use base::{COPIES, NodeId};
+use store::Bucket;
 
 use super::Merge;
 use super::plan::Sources;
@@ -16,6 +17,17 @@ pub(super) struct Claims {
     witnesses: Option<u32>,
     /// The claimants that hold such a message.
     ahead: Sources,
+    unpaid: Sources,
+}
+
+/// A digest of all that a store holds of a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Contents(u128);
+
+impl Contents {
+    pub(super) fn of(buckets: &[Bucket]) -> Self {
+        Self(buckets.iter().fold(0, |sum, it| sum.wrapping_add(it.sum)))
+    }
 }
 
 impl Claims {
@@ -48,15 +60,30 @@ impl Merge {
         self
     }
 
-    /// For a ready one of `keepers`, which wants only what the sources from outside that group hold.
-    pub fn for_relief(mut self, keepers: &[NodeId]) -> Self {
-        self.claims.witnesses = Some(keepers.len().saturating_sub(COPIES) as u32);
-        self.trusting(|id| keepers.contains(id))
+    /// For a ready one of so many `keepers`, which wants only what the claimants hold.
+    pub fn for_relief(mut self, keepers: usize, is_claimant: impl Fn(&NodeId) -> bool) -> Self {
+        self.claims.witnesses = Some(keepers.saturating_sub(COPIES) as u32);
+        self.trusting(|id| !is_claimant(id))
     }
 
     /// The claimants that have shown a message which is on fewer than three keepers.
     pub fn ahead(&self) -> impl Iterator<Item = NodeId> {
         self.claims.ahead.iter().map(|at| self.sources[at].id)
+    }
+
+    /// What each claimant that has answered holds of the span.
+    pub fn contents(&self) -> impl Iterator<Item = (NodeId, Contents)> {
+        self.contents.iter().map(|(at, contents)| (self.sources[*at].id, *contents))
+    }
+
+    /// The claimants that could not pay for what they sent.
+    pub fn unpaid(&self) -> impl Iterator<Item = NodeId> {
+        self.claims.unpaid.iter().map(|at| self.sources[at].id)
+    }
+
+    pub fn on_unpaid(&mut self, peer: &NodeId) {
+        let at = self.sources.iter().position(|source| source.id == *peer);
+        self.claims.unpaid = self.claims.unpaid.or(at.into_iter().collect());
     }
 
     /// Whether `peer` must pay for its reply to the question `id`.

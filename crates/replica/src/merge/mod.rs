@@ -8,6 +8,7 @@ mod claims;
 mod jury;
 mod plan;
 mod recount;
+mod squeeze;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,10 +22,12 @@ use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SH
 use crate::port::weigh;
 use crate::relief;
 use claims::Claims;
+pub(crate) use claims::Contents;
 use jury::Jury;
 pub(crate) use plan::Memo;
 use plan::{Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
+pub(crate) use squeeze::Squeeze;
 
 /// Steps under way at once.
 const WINDOW: usize = 8;
@@ -52,6 +55,7 @@ pub(crate) struct Merge {
     busy: Map<usize, Instant>,
     alive: Sources,
     claims: Claims,
+    contents: Map<usize, Contents>,
     /// By [`Step::rank`], then by age.
     queue: BTreeMap<(u8, u32, u64), Step>,
     queued: u64,
@@ -59,6 +63,8 @@ pub(crate) struct Merge {
     /// Buckets that will have been merged once the whole merge has.
     learned: Memo,
     error: Option<StoreError>,
+    /// It has ended at its first fetch, for which there was still no room.
+    is_squeezed: bool,
     juries: Vec<Jury>,
     pub recount: Option<Recount>,
 }
@@ -110,11 +116,13 @@ impl Merge {
             busy: Map::default(),
             alive,
             claims: Claims::default(),
+            contents: Map::default(),
             queue: BTreeMap::new(),
             queued: 0,
             running: Vec::new(),
             learned: Memo::default(),
             error: None,
+            is_squeezed: false,
             juries: Vec::new(),
             recount: None,
         }
@@ -125,7 +133,11 @@ impl Merge {
     }
 
     /// Returns the sources that were merged in full.
-    pub fn finish(self, memo: &mut Memo) -> Result<Vec<NodeId>, StoreError> {
+    pub fn finish(self, cx: &Context, memo: &mut Memo) -> Result<Vec<NodeId>, StoreError> {
+        if !self.is_squeezed {
+            let is_full = self.error == Some(StoreError::Full);
+            memo.squeeze = is_full.then(|| Squeeze::after(memo.squeeze, cx));
+        }
         if let Some(error) = self.error {
             return Err(error);
         }
@@ -173,6 +185,12 @@ impl Merge {
         if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
             return self.drop_source(at);
         }
+        if let Reply::Buckets(buckets) = &reply
+            && self.claims.by.contains(at)
+        {
+            // The first comparison is of the whole span.
+            self.contents.entry(at).or_insert_with(|| Contents::of(buckets));
+        }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
             if self.claims.by.contains(at) {
@@ -219,7 +237,12 @@ impl Merge {
                 && may_start(cx, next.get())
             {
                 let step = next.remove();
-                self.start(cx, step);
+                if matches!(step, Step::Fetch { .. }) && memo.squeeze.is_some_and(|it| it.holds(cx))
+                {
+                    (self.error, self.is_squeezed) = (Some(StoreError::Full), true);
+                } else {
+                    self.start(cx, step);
+                }
             } else {
                 break;
             }

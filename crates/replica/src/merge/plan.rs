@@ -6,7 +6,7 @@ use std::ops::Range;
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
-use super::{Claims, Recount, Source};
+use super::{Claims, Recount, Source, Squeeze};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
@@ -125,9 +125,13 @@ impl Step {
     }
 }
 
-/// Sources' buckets that differ from ours and yet hold nothing that we lack, as a spare's do.
+/// What one merge leaves for the next.
 #[derive(Debug, Default)]
-pub(crate) struct Memo([BTreeMap<(u64, NodeId), u64>; 2]);
+pub(crate) struct Memo {
+    /// Sources' buckets that differ from ours and yet hold nothing that we lack, as a spare's do.
+    buckets: [BTreeMap<(u64, NodeId), u64>; 2],
+    pub(super) squeeze: Option<Squeeze>,
+}
 
 impl Memo {
     fn level(shift: u32) -> Option<usize> {
@@ -135,20 +139,21 @@ impl Memo {
     }
 
     fn holds(&self, shift: u32, source: NodeId, bucket: &Bucket) -> bool {
-        let known = Self::level(shift).and_then(|level| self.0[level].get(&(bucket.index, source)));
+        let known =
+            Self::level(shift).and_then(|level| self.buckets[level].get(&(bucket.index, source)));
         known == Some(&(bucket.sum as u64))
     }
 
     fn insert(&mut self, level: usize, key: (u64, NodeId), sum: u64) {
-        self.0[level].insert(key, sum);
-        if self.0[level].len() > MAX_MEMO {
-            self.0[level].pop_first();
+        self.buckets[level].insert(key, sum);
+        if self.buckets[level].len() > MAX_MEMO {
+            self.buckets[level].pop_first();
         }
     }
 
     /// Takes over what `other` says of the `merged` sources.
     pub(super) fn absorb(&mut self, other: Self, merged: &[NodeId]) {
-        for (level, buckets) in other.0.into_iter().enumerate() {
+        for (level, buckets) in other.buckets.into_iter().enumerate() {
             for (key, sum) in buckets.into_iter().filter(|((_, id), _)| merged.contains(id)) {
                 self.insert(level, key, sum);
             }

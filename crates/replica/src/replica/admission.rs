@@ -22,7 +22,7 @@ impl Replica {
             {
                 Err(Refusal::Stranded)
             }
-            State::Ready(_) if access != Access::Write && share.relief.awaited().is_some() => {
+            State::Ready(_) if access != Access::Write && share.awaited().is_some() => {
                 Err(Refusal::CatchingUp)
             }
             State::Ready(_) => Ok(()),

@@ -74,6 +74,7 @@ impl Replica {
                 saves,
                 hold_paid_until: now.instant,
                 health: Health::Able,
+                room: 0,
                 wants_changed: false,
                 hold_until: now.instant + PROOF_LIFE,
                 earlier: None,

@@ -279,7 +279,8 @@ impl Replica {
             true => Health::Retiring,
             false => report::health(&self.cx, &self.condition, self.unable_until),
         };
-        let cx = &mut self.cx;
+        let (cx, Condition { bytes, max_bytes, fault, .. }) = (&mut self.cx, self.condition);
+        cx.room = if fault.is_some() { 0 } else { max_bytes.saturating_sub(bytes) };
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
         cx.ceiling = Generation::ceiling(self.clock.read(cx.now.instant).time);

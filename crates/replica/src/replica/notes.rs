@@ -44,9 +44,11 @@ impl Replica {
     pub fn bill(&mut self, peer: &NodeId, note: &mut Note, pay: impl FnOnce(u64) -> bool) {
         if let Body::Reply { id, reply, .. } = &mut note.0
             && let Reply::Records { records, .. } = reply
-            && self.shares.iter_mut().flat_map(Share::merges).any(|it| it.bills(peer, *id))
+            && let Some(merge) =
+                self.shares.iter_mut().flat_map(Share::merges).find(|it| it.bills(peer, *id))
             && !pay(weigh(records) as u64)
         {
+            merge.on_unpaid(peer);
             *reply = Reply::Failed;
         }
     }

@@ -86,6 +86,11 @@ fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out()
 fn meeting(seed: u64, [own, others]: [u64; 2]) -> Option<(World, Topic, Vec<MessageId>)> {
     let mut settings = lossy(seed, 3);
     settings.replica.repair_rate = others;
+    meeting_under(settings, own)
+}
+
+fn meeting_under(settings: Settings, own: u64) -> Option<(World, Topic, Vec<MessageId>)> {
+    let others = settings.replica.repair_rate;
     let (mut world, cut) = with_an_island(settings);
     if own != others {
         for store in ISLAND {
@@ -133,6 +138,72 @@ fn no_page_is_served_though_that_copying_takes_minutes() {
     assert_none(6, |seed| page_is_short_during_the_merge(seed, [10_000; 2]));
 }
 
+/// One store of the island meets the rest, with 2 MB of a topic that it still keeps. With `restarts`
+/// every store then crashes, while they copy. Returns whether a page lacks any of that.
+fn page_is_short_beside_a_restored_keeper(seed: u64, restarts: bool) -> Option<bool> {
+    let mut settings = lossy(seed, 3);
+    settings.replica.repair_rate = 200_000;
+    let (mut world, cut) = with_an_island(settings);
+    let (directory, joined) = (provision(&world, &world.stores()), joined(&world));
+    let old = |it: &Topic| -> Vec<_> {
+        keepers(&world, &directory, it).into_iter().filter(|it| ISLAND.contains(it)).collect()
+    };
+    let is_its = |it: &Topic| old(it) == ISLAND[..1];
+    let topic = (0..100).map(topic).find(is_its)?;
+    let publish = |_| world.publish(ISLAND[0], &topic, &[0; 5000]).unwrap().0;
+    let sent: Vec<_> = (0..400).map(publish).collect();
+    ISLAND[1..].iter().for_each(|&store| world.kill(store));
+    world.heal(cut);
+    let mut copying = 0;
+    for _ in 0..120 {
+        world.run_for(SECOND);
+        copying += u32::from(joined.iter().any(|&it| !world.disk(it).messages().is_empty()));
+        if copying == 8 && restarts {
+            for &store in joined.iter().chain(&ISLAND[..1]) {
+                world.kill(store);
+                world.start(store);
+            }
+        } else if copying > 0 && has_hole(&mut world, &topic, &sent) {
+            return Some(true);
+        }
+    }
+    Some(world.history(world.relays()[0], &topic).unwrap().len() != sent.len())
+}
+
+#[test]
+fn no_page_is_served_while_homes_copy_from_a_restored_store_that_is_still_a_keeper() {
+    assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, false));
+}
+
+#[test]
+fn nor_after_all_have_crashed_in_the_midst_of_that() {
+    assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, true));
+}
+
+/// Switches so many of the island off while the keepers copy. Returns whether a page is served, and
+/// whole, once the others would have brought everything.
+fn page_after_switching_off(seed: u64, count: usize, wait: Duration) -> Option<Option<bool>> {
+    let (mut world, topic, sent) = meeting(seed, [200_000; 2])?;
+    while joined(&world).iter().all(|&it| world.disk(it).messages().is_empty()) {
+        world.run_for(SECOND);
+    }
+    world.run_for(2 * SECOND);
+    ISLAND[..count].iter().for_each(|&store| world.kill(store));
+    world.run_for(wait);
+    Some(world.history(world.relays()[0], &topic).ok().map(|page| page.len() == sent.len()))
+}
+
+#[test]
+fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_the_others_have_brought_its_messages()
+{
+    assert_none(6, |seed| Some(page_after_switching_off(seed, 1, 45 * SECOND)? != Some(true)));
+}
+
+#[test]
+fn pages_wait_a_while_for_former_keepers_that_are_all_switched_off() {
+    assert_none(6, |seed| Some(page_after_switching_off(seed, 3, 15 * SECOND)?.is_some()));
+}
+
 /// Keepers cannot tell such stores from those that only want to stop their reads.
 #[test]
 #[should_panic(expected = "6 of 6 seeds")]
@@ -153,43 +224,88 @@ fn former_keepers_that_bring_next_to_nothing_stop_reads_only_briefly() {
     });
 }
 
+/// The bytes that `stores` send in five minutes, once they have tried for longer than that.
+fn sent_in_vain(world: &mut World, stores: [Node; 3]) -> u64 {
+    let bytes = |world: &World| stores.iter().map(|&it| world.traffic(it).bytes).sum::<u64>();
+    world.run_for(360 * SECOND);
+    let before = bytes(world);
+    world.run_for(300 * SECOND);
+    bytes(world) - before
+}
+
+#[test]
+fn keepers_do_not_fetch_again_and_again_what_they_have_no_room_for() {
+    assert_none(3, |seed| {
+        let mut settings = lossy(seed, 3);
+        settings.ledger.allowances = false;
+        let (mut world, topic, sent) = meeting_under(settings, 16 << 20)?;
+        let resize = |world: &mut World, max_bytes| {
+            for store in world.stores() {
+                world.kill(store);
+                world.log_mut(store).max_bytes = max_bytes;
+                world.start(store);
+            }
+        };
+        resize(&mut world, 1_000_000);
+        let in_vain = sent_in_vain(&mut world, ISLAND);
+        resize(&mut world, 20_000_000_000);
+        world.run_for(30 * SECOND);
+        let history = world.history(world.relays()[0], &topic).unwrap();
+        Some(in_vain > 60_000_000 || history.len() != sent.len())
+    });
+}
+
 /// A member fills three stores that the network never had, and has them hand over as if they had left.
+fn with_claimants(seed: u64) -> Option<(World, [Node; 3], Set<MessageId>)> {
+    let mut settings = lossy(seed, 5);
+    settings.log.max_bytes = 40 << 20;
+    let (mut world, mut invitation) = (filled(settings), invitations(seed).1.pop()?);
+    let relay = world.relays()[0];
+    let own = [0, 1, 2].map(|index| add_store(&mut world, &mut invitation, index));
+    let (cut, mut directory) = (world.partition(&own, Blocks::Both), provision(&world, &own));
+    for store in own {
+        world.setup_mut(store).directory = directory.clone();
+        world.start(store);
+    }
+    world.run_for(10 * SECOND);
+    let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 10_000]).unwrap().0;
+    let sent: Set<_> = (0..600).map(publish).collect();
+    for store in own {
+        world.stop(store);
+        let setup = world.setup(store).clone();
+        let mut gossip = Gossip::new(setup.charter, setup.identity, directory, Vec::new());
+        gossip.leave(world.now());
+        gossip.tick(world.now() + 60 * SECOND);
+        directory = gossip.directory().clone();
+    }
+    world.heal(cut);
+    for store in own {
+        world.setup_mut(store).directory = directory.and(&world.setup(relay).directory);
+        world.start(store);
+        world.command(store, Command::Leave);
+    }
+    Some((world, own, sent))
+}
+
 #[test]
 fn a_member_that_claims_to_have_kept_a_span_gets_no_more_than_its_allowance() {
     assert_none(3, |seed| {
-        let mut settings = lossy(seed, 5);
-        settings.log.max_bytes = 40 << 20;
-        let (mut world, mut invitation) = (filled(settings), invitations(seed).1.pop()?);
-        let (honest, relay) = (world.stores(), world.relays()[0]);
-        let own = [0, 1, 2].map(|index| add_store(&mut world, &mut invitation, index));
-        let (cut, mut directory) = (world.partition(&own, Blocks::Both), provision(&world, &own));
-        for store in own {
-            world.setup_mut(store).directory = directory.clone();
-            world.start(store);
-        }
-        world.run_for(10 * SECOND);
-        let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 10_000]).unwrap().0;
-        let sent: Set<_> = (0..600).map(publish).collect();
-        for store in own {
-            world.stop(store);
-            let setup = world.setup(store).clone();
-            let mut gossip = Gossip::new(setup.charter, setup.identity, directory, Vec::new());
-            gossip.leave(world.now());
-            gossip.tick(world.now() + 60 * SECOND);
-            directory = gossip.directory().clone();
-        }
-        world.heal(cut);
-        for store in own {
-            world.setup_mut(store).directory = directory.and(&world.setup(relay).directory);
-            world.start(store);
-            world.command(store, Command::Leave);
-        }
+        let (mut world, own, sent) = with_claimants(seed)?;
+        let honest: Vec<_> = world.stores().into_iter().filter(|it| !own.contains(it)).collect();
         world.run_for(120 * SECOND);
         let taken = |it| world.disk(it).messages().iter().filter(|id| sent.contains(*id)).count();
         let most = honest.iter().copied().map(taken).max()?;
         println!("seed {seed}: {most} of {} are on one store", sent.len());
         // Each of three homes grants it a fortieth, and they copy from one another.
         Some(most * 10_000 > 4 << 20 || refused(&mut world) > 0)
+    });
+}
+
+#[test]
+fn keepers_do_not_fetch_again_and_again_what_a_claimant_cannot_pay_for() {
+    assert_none(3, |seed| {
+        let (mut world, own, _) = with_claimants(seed)?;
+        Some(sent_in_vain(&mut world, own) > 60_000_000)
     });
 }
 
