@@ -104,7 +104,8 @@ impl CatchUp {
     pub fn is_confirmed(&self, cx: &Context, memory: &Memory) -> bool {
         let heard = |id: &&NodeId| {
             let standing = self.probes.get(*id).and_then(|it| it.standing.as_ref());
-            standing.is_some_and(|it| is_current(cx, id, &it.0)) && cx.fellows.beat(id).is_some()
+            standing.is_some_and(|it| it.0.is_saved && is_current(cx, id, &it.0))
+                && cx.fellows.beat(id).is_some()
         };
         let confirms = |group: &Vec<NodeId>| {
             let needed = COPIES.min(group.len() - 1);
@@ -171,7 +172,7 @@ impl CatchUp {
     }
 
     pub fn reason(&self, cx: &Context, memory: &Memory) -> String {
-        let reason = match (&self.trouble, self.quorum(cx, memory).awaited(Access::Write)) {
+        let reason = match (&self.trouble, self.awaited(cx, memory)) {
             (Some(error), _) => format!("cannot catch up: {error}"),
             (None, Some(awaited)) => {
                 let gone: Vec<_> = awaited.iter().filter(|id| is_gone(cx, id)).collect();
@@ -257,7 +258,9 @@ impl CatchUp {
 
     /// Returns whether we are now ready.
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory) -> bool {
+        let needless: Vec<_> = self.needless(cx, memory).collect();
         if let Some((merge, _)) = &mut self.merge {
+            needless.iter().for_each(|id| merge.lose(id));
             merge.advance(cx, &self.memo);
             if !merge.is_over() || !cx.saves.has_finished(cx.saves.pledges) {
                 return false;
@@ -273,12 +276,17 @@ impl CatchUp {
             (cx.now.instant + REVIEW).min(if waits { self.next_merge } else { Instant::MAX });
         self.probe(cx, memory);
         self.stranded = self.candidates.iter().any(|id| is_gone(cx, id))
-            && (self.quorum(cx, memory).awaited(Access::Write))
+            && (self.awaited(cx, memory))
                 .is_some_and(|awaited| awaited.iter().all(|id| is_gone(cx, id)));
         if self.may_merge(cx, memory) {
             let sources = self.probes.iter().filter_map(|(&id, probe)| {
-                let vouches = memory.keepers.contains(&id) && cx.vouches(&id);
-                Some(Source { id, vouches, losses: Some(probe.standing.as_ref()?.1) })
+                let (standing, losses) = probe.standing.as_ref()?;
+                let vouches = standing.is_saved && memory.keepers.contains(&id) && cx.vouches(&id);
+                (!self.needless(cx, memory).any(|it| it == id)).then_some(Source {
+                    id,
+                    vouches,
+                    losses: Some(*losses),
+                })
             });
             let named = self.named(memory);
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
@@ -300,9 +308,39 @@ impl CatchUp {
         named
     }
 
+    /// The stores that cannot save, and that we can do without.
+    fn needless(&self, cx: &Context, memory: &Memory) -> impl Iterator<Item = NodeId> {
+        let unsaved = self.standings().filter(|it| !it.1.is_saved).map(|it| it.0);
+        unsaved.filter(|id| self.quorum(cx, memory).sources.iter().all(|it| it.0 != *id))
+    }
+
+    /// The stores to name as those that we wait for. One that cannot save may never be read either.
+    fn awaited(&self, cx: &Context, memory: &Memory) -> Option<Vec<NodeId>> {
+        match self.backlog() == 0 {
+            true => self.quorum_among(cx, memory, |it| it.is_saved).awaited(Access::Write),
+            false => self.quorum(cx, memory).awaited(Access::Write),
+        }
+    }
+
+    /// A store whose disk has failed may be slow to read too, so it is a source only if that ends the wait.
     fn quorum<'a>(&'a self, cx: &'a Context, memory: &'a Memory) -> Quorum<'a> {
-        let counted =
-            |(id, it): &(NodeId, &Standing)| is_current(cx, id, it) && it.backs(self.generation);
+        let saved = self.quorum_among(cx, memory, |it| it.is_saved);
+        if self.standings().all(|it| it.1.is_saved) || saved.awaited(Access::Write).is_none() {
+            return saved;
+        }
+        let all = self.quorum_among(cx, memory, |_| true);
+        if all.awaited(Access::Write).is_none() { all } else { saved }
+    }
+
+    fn quorum_among<'a>(
+        &'a self,
+        cx: &'a Context,
+        memory: &'a Memory,
+        is_taken: fn(&Standing) -> bool,
+    ) -> Quorum<'a> {
+        let counted = |(id, it): &(NodeId, &Standing)| {
+            is_taken(it) && is_current(cx, id, it) && it.backs(self.generation)
+        };
         let all = Quorum { cx, memory, sources: self.standings().filter(counted).collect() };
         // A store that we do not list may have been replaced on its serial, or made up by a liar.
         // So we do without a source that names one, if we can.
@@ -427,5 +465,6 @@ fn names_only_listed(cx: &Context, standing: &Standing) -> bool {
 
 /// Whether `standing` comes from the latest life of `id` that we know of.
 fn is_current(cx: &Context, id: &NodeId, standing: &Standing) -> bool {
-    standing.own.life == cx.lives.of(id).life
+    let (told, known) = (standing.own.life, cx.lives.of(id).life);
+    told == known || (!standing.is_saved && told.number > known.number)
 }

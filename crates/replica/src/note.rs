@@ -225,6 +225,8 @@ pub(crate) enum Reply {
 /// What a source's answers are worth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
+    /// False if the source's disk has failed. It can give its messages, and promises nothing.
+    pub is_saved: bool,
     pub integrity: Integrity,
     /// See [`Memory`](crate::memory::Memory) for these five.
     pub entered: Generation,

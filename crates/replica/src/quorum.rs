@@ -117,7 +117,8 @@ impl<'a> Quorum<'a> {
             };
             // Three fenced keepers leave too few to answer a read under the old view, and meet
             // the three that any rival view has fenced. No silence, however long, stands for one.
-            let fenced = !replaced || group.len() - awaited.len() >= COPIES;
+            let unsaved = group.iter().filter(|id| self.is_unsaved(id)).count();
+            let fenced = !replaced || group.len() - awaited.len() - unsaved >= COPIES;
             // Neither a group of three nor any successor of it can write behind its keepers' backs,
             // and with few newcomers every read has two of those keepers.
             let newcomers = current.0.iter().filter(|id| !group.contains(id));
@@ -131,7 +132,14 @@ impl<'a> Quorum<'a> {
             // writes again only when three fellows have saved its return, so one of them would say.
             let Context { absent, lives, .. } = self.cx;
             let everyone = match &awaited[..] {
+                // One that cannot save has given its messages, as an excused one did before it
+                // went. Three others must have saved our life and our view in its place.
+                [] if unsaved > 0 => {
+                    let answers = group.iter().filter(|id| self.integrity(id).is_some());
+                    unsaved == 1 && answers.count() > COPIES
+                }
                 [] => true,
+                [_] if unsaved > 0 => false,
                 [id] if has_lost && !self.is_cleared_by_two(id) => false,
                 [id] => group.len() > COPIES && absent.is_cleared(lives, id, [span, current.1]),
                 _ => false,
@@ -194,7 +202,15 @@ impl<'a> Quorum<'a> {
         }
         let (_, standing) = self.sources.iter().find(|(source, _)| source == id)?;
         let distrusted = self.cx.fellows.distrusted.contains(id);
-        Some(if distrusted { Integrity::Lossy } else { standing.integrity })
+        Some(match standing.integrity {
+            _ if distrusted => Integrity::Lossy,
+            Integrity::Whole if !standing.is_saved => Integrity::Unknown,
+            told => told,
+        })
+    }
+
+    fn is_unsaved(&self, id: &NodeId) -> bool {
+        self.sources.iter().any(|(source, standing)| source == id && !standing.is_saved)
     }
 
     pub fn counts(&self, id: &NodeId) -> bool {

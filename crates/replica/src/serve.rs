@@ -33,7 +33,7 @@ type Asker = (NodeId, u64);
 pub(crate) struct Server {
     /// Times that we have found damage in this life.
     pub losses: u64,
-    /// Our disk has failed, so we give no standing, and nobody counts on us as a source.
+    /// Our disk has failed, so our standings promise nothing.
     pub failed: bool,
     /// Standings, each waiting for a save, with the count of losses at the time.
     held: VecDeque<(u64, Asker, Standing, u64)>,
@@ -142,8 +142,9 @@ impl Server {
 
     pub fn advance(&mut self, cx: &mut Context) {
         while let Some((_, (peer, id), standing, losses)) =
-            self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save) && !self.failed)
+            self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save) || self.failed)
         {
+            let standing = Standing { is_saved: !self.failed, ..standing };
             cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing.into()) });
         }
         let open = self.throttle.is_open(cx.now.instant);

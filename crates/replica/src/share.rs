@@ -145,6 +145,7 @@ impl Share {
         let members: Set<_> = self.memory.members().copied().collect();
         let cleared = cx.absent.cleared().iter();
         Standing {
+            is_saved: true,
             own: cx.lives.own(),
             lives: members.into_iter().map(|id| (id, cx.lives.of(&id))).take(MAX_LIVES).collect(),
             cleared: cleared.filter(|it| it.0.overlaps(&self.memory.epoch.span)).copied().collect(),

@@ -177,6 +177,7 @@ impl Replica {
             let lossy = self.recovery.disk(cx.caught_up) == Disk::Damaged;
             let integrity = if lossy { Integrity::Lossy } else { Integrity::Unknown };
             let blank = Standing {
+                is_saved: true,
                 integrity,
                 entered: Generation::default(),
                 generation: cx.generation,
@@ -210,7 +211,9 @@ impl Replica {
     }
 
     fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, mut reply: Reply) {
+        // A life that cannot be saved never serves, and must not end its store's excuse.
         if let Reply::Standing(standing) = &reply
+            && standing.is_saved
             && self.shares.iter().any(|share| share.awaits_standing(&peer, id))
         {
             self.hear_of_lives(peer, standing);

@@ -74,7 +74,6 @@ fn they_serve_pages_after_a_power_cut_too() {
 
 /// The upgrade from the first release is such a start, since that leaves no note of a clean stop.
 #[test]
-#[should_panic(expected = "they wait for it")]
 fn four_stores_serve_after_a_power_cut_though_the_fifth_cannot_write() {
     let mut world = World::running(Settings { relays: 0, ..Settings::default() });
     world.publish(Node(1), &topic(0), b"m").unwrap();
@@ -83,4 +82,34 @@ fn four_stores_serve_after_a_power_cut_though_the_fifth_cannot_write() {
     world.hang_disk(Node(0), true);
     world.run_for(60 * SECOND);
     world.history(Node(1), &topic(0)).expect("they wait for it");
+}
+
+/// The fifth is a home, and the other two go back to before the messages.
+#[test]
+fn they_copy_from_it_first_what_only_it_holds() {
+    for seed in 0..6 {
+        let mut world = World::running(Settings { seed, relays: 0, ..Settings::default() });
+        let old = [1, 2].map(|store| (Node(store), world.disk(Node(store)).snapshot()));
+        let publish = |number| vec![world.publish(Node(0), &topic(number), b"m").unwrap().0];
+        let sent: Vec<_> = (0..TOPICS).map(publish).collect();
+        world.stores().into_iter().for_each(|store| world.power_cut(store));
+        old.into_iter().for_each(|(store, disk)| _ = world.swap_disk(store, disk));
+        world.stores().into_iter().for_each(|store| world.start(store));
+        world.hang_disk(Node(4), true);
+        world.run_for(60 * SECOND);
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
+
+/// Too few would remember the others' new lives.
+#[test]
+fn two_stores_do_not_go_on_beside_a_third_that_cannot_write_nor_three_beside_two() {
+    for (stores, sick) in [(3, 1), (4, 2), (5, 2)] {
+        let mut world = World::running(Settings { stores, relays: 0, ..Settings::default() });
+        world.stores().into_iter().for_each(|store| world.power_cut(store));
+        world.stores().into_iter().for_each(|store| world.start(store));
+        (1..=sick).for_each(|store| world.hang_disk(Node(store), true));
+        world.run_for(60 * SECOND);
+        assert_eq!(world.status(Node(0)).store.unwrap().replica.ready_spans, 0);
+    }
 }
