@@ -52,5 +52,35 @@ Such a keeper now first merges from at least two ready fellows, of which one mus
 A tester of these fixes had one of three restored stores meet the rest 5 s before the others, with a `repair_rate` of 250 kB/s. Cursors then skipped up to half of their messages for good, in 7 of 8 runs.
 The merge from the two former keepers fetched from the first, which was a keeper by then, and kept the old dates. It now has the same jury as a home's repair, so what most ready keepers lack counts as new.
 
-With real processes that case then passed three times of three. Just before the fix, one run of three skipped, and two had not finished copying. **No test in the repository fails without this fix:** five variants of it in the simulator passed either way.
-The tester also saw that nothing refuses reads while homes copy from a restored store that is still a keeper. Pages lacked its messages for up to 48 s. That is not mended, and has no test of its own.
+With real processes that case then passed three times of three. Just before the fix, one run of three skipped, and two had not finished copying. Five variants of it in the simulator passed either way, since the homes' repair won the race.
+`what_a_former_keeper_shares_with_one_fellow_is_new_to_the_others` leaves repair nothing to notice, and fails without the fix.
+
+## A restored store that is still a keeper
+
+**Found by** the same tester. Pages lacked its messages for up to 48 s, while the homes copied them as they would a failed publish.
+
+**Cause.** Only a store outside the group could be a claimant.
+
+**Fix.** A keeper that was ready in an earlier group says so, and saves that, until each ready fellow has merged from it. Those that became ready without it take it for a claimant.
+Each keeper also saves whom it refuses reads for, since a crash had opened them again until the next comparison.
+
+Refusing reads whenever repair finds a message that most keepers lack was only reasoned about. Every failed publish would then hold reads up, and repair is not billed, so one keeper could do it for ever.
+
+**Tests.** `no_page_is_served_while_homes_copy_from_a_restored_store…` and `nor_after_all_have_crashed…`, which fail on 7 and 6 of 9 seeds without it.
+
+**Cost.** A few more beats and a save at each change of group. A keeper that returns late with a failed publish pays for it, and reads wait while that is copied. The saved state and a beat have new fields.
+
+**Wrong at first.** The saved list outlived a change of group, after which such a store no longer announced itself. Reads then waited for it in vain.
+
+## Waiting and fetching in vain
+
+Both were **found by** reading, and then shown in the simulator.
+
+| fault | fix | test |
+|---|---|---|
+| One of three former keepers was switched off while keepers copied. The other two brought everything, and reads stayed refused for all the time that had been paid for. | A lost claimant is not awaited once another with the very same digest has been merged. | `nobody_waits_for_a_former_keeper_that_is_switched_off…` |
+| What did not fit the disk, or the claimant's allowance, was fetched again every 3 s: up to 610 MB in five minutes, for 6 MB of messages. | After such a refusal a merge fetches only once the log has more room, or after a wait that doubles from 2 s to an hour. | `keepers_do_not_fetch_again_and_again…` |
+
+The first guess for the lost claimant was to let it go if its merge gave no message up. It failed when that store had come first, and so had had a merge to itself.
+
+**Cost.** A handover that was short of allowance can wait up to an hour longer than it must.

@@ -23,3 +23,16 @@ Setting the room aside after each save did nothing for a restart: redb cuts the 
 On a file system that copies on write the room is not kept, and a store that starts there when it is full still waits for room.
 
 **Tests.** `sim/tests/keeping/absence.rs`, and `saves_after_a_restart_need_no_more_room_than_the_file_had`.
+
+## After a power cut, four waited for a fifth that could not write
+
+**Found by** a tester of these fixes. No disk is proven after a power cut, so every keeper must answer, and the fifth's answer waited for a save.
+
+An answer does two jobs: it offers messages, and it promises to remember the asker's life and view. A store whose disk has failed now gives the first without the second.
+That is all that an excused store has given, so the same rule holds: one of a group of four or five, while three others have saved. It never counts as a whole disk, nor towards a fence.
+
+**Wrong at first.** Its reads may hang too. A catch-up then named nobody in its health check, and went on waiting for 20 s after a `give-up`. Such a store is now a source only for as long as nothing else will do.
+
+**Tests.** `four_stores_serve_after_a_power_cut…`, `they_copy_from_it_first_what_only_it_holds` and `two_stores_do_not_go_on_beside_a_third…`.
+
+**Cost.** One flag in the answer. The four wait the 10 s in which the fifth finds that its disk has failed. Two such stores in a group, or one of three, still stop it.
