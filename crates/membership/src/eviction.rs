@@ -38,7 +38,9 @@ pub fn apply<'a>(places: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>
     for _ in 0..MAX_ROUNDS {
         let is_out = |it: &&Store| {
             let voters = votes.get(&(it.id, it.incarnation)).filter(|_| it.live);
-            voters.is_some_and(|voters| carried(places, it, it.position, voters))
+            voters.is_some_and(|voters| {
+                carried(places, it, it.position, voters) || is_all_but_one(places, it, voters)
+            })
         };
         let out: Set<_> = places.iter().filter(is_out).map(|it| it.id).collect();
         if out.is_empty() {
@@ -118,14 +120,31 @@ pub fn bar<'a>(
 
 /// It takes three voters near `position`, of three operators if the target has that many others there.
 fn carried(places: &[Store], target: &Store, position: u64, voters: &[Voter]) -> bool {
+    let mut near = electorate(places, target, position);
+    let others = near.iter().filter(|store| store.live && !store.shares_operator(target));
+    let needed = count_operators(others.copied());
+    near.retain(|store| has_voted(store, voters));
+    near.len() >= COPIES && count_operators(near.into_iter()) >= needed
+}
+
+/// Of two stores that die among few operators, each would need the other's vote. So all other live
+/// stores but one will do, whoever runs them. They are three keepers of every group as it is.
+fn is_all_but_one(places: &[Store], target: &Store, voters: &[Voter]) -> bool {
+    let live = electorate(places, target, target.position).into_iter().filter(|it| it.live);
+    let (voted, silent): (Vec<_>, Vec<_>) = live.partition(|it| has_voted(it, voters));
+    voted.len() >= COPIES && silent.len() <= 1
+}
+
+/// The stores whose votes count at `position`, each once.
+fn electorate<'a>(places: &'a [Store], target: &Store, position: u64) -> Vec<&'a Store> {
     let mut near: Vec<_> = around(places, position, REACH, |it| it.id != target.id).collect();
     near.sort_by_key(|it| (it.id, !it.live));
     near.dedup_by_key(|it| it.id);
+    near
+}
 
-    let others = near.iter().filter(|store| store.live && !store.shares_operator(target));
-    let needed = count_operators(others.copied());
-    near.retain(|store| voters.iter().any(|&(id, seat)| id == store.id || seat == store.seat()));
-    near.len() >= COPIES && count_operators(near.into_iter()) >= needed
+fn has_voted(store: &Store, voters: &[Voter]) -> bool {
+    voters.iter().any(|&(id, seat)| id == store.id || seat == store.seat())
 }
 
 /// The places to either side of `position`, up to the live ones of `reach` operators.

@@ -130,6 +130,21 @@ fn a_store_that_was_seen_voted_out_can_still_return() {
     network.settle(6);
 }
 
+/// One operator runs the first three stores, and the others have one each.
+#[test]
+fn one_operator_votes_a_store_out_only_if_it_runs_all_others_but_one() {
+    for (stores, left) in [(5, 3), (6, 6)] {
+        let mut file = None;
+        let world = World::admitting(stores, 1, |mint, n, id| match n {
+            ..3 => file.get_or_insert_with(|| mint.operator()).admit(id).unwrap(),
+            _ => mint.credential(id),
+        });
+        let targets: Vec<_> = (3..stores).collect();
+        let ballots = Directory::with((0..3).map(|voter| world.ballot(voter, 0, &targets)));
+        assert_eq!(world.directory(stores).and(&ballots).len(), left);
+    }
+}
+
 /// The others learn of the votes and of the revocation together. To them, the votes may have been
 /// signed after it.
 #[test]

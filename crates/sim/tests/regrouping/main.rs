@@ -540,3 +540,29 @@ fn replacements_take_the_serials_of_stores_that_are_given_up_however_many_died()
         Some(world.settle(60 * SECOND).is_err() || refused(&mut world) > 0)
     });
 }
+
+/// Each letter is a store's operator. The last two stores die, and are given up.
+#[test]
+fn two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left() {
+    for (seed, operators) in (0..).zip(["aabcd", "aaabc", "aabbcd"]) {
+        let (mut world, mut all) = (World::new(lossy(seed, operators.len())), invitations(seed).1);
+        let stores = world.stores();
+        for (&store, operator) in stores.iter().zip(operators.bytes()) {
+            let credential = all[usize::from(operator - b'a') + 40].admit(&world.id(store));
+            world.setup_mut(store).credential = credential.ok();
+        }
+        let directory = provision(&world, &stores);
+        world.nodes().for_each(|node| world.setup_mut(node).directory = directory.clone());
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let (id, _) = world.publish(Node(0), &topic(0), b"m").unwrap();
+
+        let dead = &stores[stores.len() - 2..];
+        dead.iter().for_each(|&store| world.kill(store));
+        world.run_for(13 * SECOND);
+        dead.iter().for_each(|&store| assert!(world.give_up(Node(0), store)));
+        world.run_for(30 * SECOND);
+        assert_eq!(world.status(Node(0)).stores, stores.len() - 2, "{operators}");
+        assert!(refused(&mut world) == 0 && !has_hole(&mut world, &topic(0), &[id]), "{operators}");
+    }
+}
