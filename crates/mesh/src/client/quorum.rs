@@ -1,7 +1,5 @@
 //! What each of a topic's keepers has said to one errand, and whether that is enough.
 
-use std::time::Duration;
-
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp, codec};
 use membership::View;
@@ -269,7 +267,7 @@ impl Quorum {
     ) -> Result<(), Refusal> {
         // A keeper that catches up skips what three others hold by then. An answer that one of
         // them gave earlier may lack it, and with this keeper's would make a quorum with a hole.
-        let ready = now - Duration::from_millis(100 * u64::from(finding.ready_for));
+        let ready = now - finding.time_ready();
         if ready > asked {
             // It could say so every time, so it is its own answer that does not count.
             return Err(Refusal::CatchingUp);
@@ -435,6 +433,8 @@ fn hardness(reason: Refusal) -> u8 {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use Refusal::*;
     use base::{Record, TopicId};
 

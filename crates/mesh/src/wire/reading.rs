@@ -1,5 +1,7 @@
 //! The parts of the frames that ask for history and answer with it.
 
+use std::time::Duration;
+
 use base::{Key, NodeId, Record, Signature, Stamp, TopicId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -108,6 +110,12 @@ pub struct Finding {
     pub found: Found,
     /// A limit cut `found` short.
     pub more: bool,
+}
+
+impl Finding {
+    pub fn time_ready(&self) -> Duration {
+        Duration::from_millis(100 * u64::from(self.ready_for))
+    }
 }
 
 #[cfg(test)]

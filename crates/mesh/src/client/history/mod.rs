@@ -378,8 +378,10 @@ impl History {
                 Step::Scan
             }
             // Keepers that regroup are ready within seconds, and a majority's page is worth that.
-            (None, Err(Refusal::CatchingUp | Refusal::StaleView))
-                if is_partial && waited < 2 * PARTIAL_PATIENCE =>
+            (None, Err(reason))
+                if is_partial
+                    && is_regrouping(reason, &findings, waited)
+                    && waited < paging.patience(&findings) =>
             {
                 Step::Scan
             }
@@ -415,6 +417,13 @@ impl History {
             _ => self.actions.push_back(Action::Answer(reader, Box::new(page))),
         }
     }
+}
+
+/// Whether a round has failed while its keepers were getting ready. One that only got so while the page
+/// `waited` shows that too: it has outdated the others' answers, which there was no time to ask for again.
+fn is_regrouping(reason: Refusal, findings: &[(NodeId, Finding)], waited: Duration) -> bool {
+    matches!(reason, Refusal::CatchingUp | Refusal::StaleView)
+        || is_passing(reason) && findings.iter().any(|it| it.1.time_ready() <= waited)
 }
 
 /// Whether most keepers say that the lap has only just begun. One that claims to have caught up since

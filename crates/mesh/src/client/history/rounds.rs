@@ -1,16 +1,17 @@
 //! What a page makes of each round's findings, and what it asks for next.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use base::{Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
-use super::Reader;
 use super::late::{Late, stale};
 use super::merge::{Bounds, Entry, Merged};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
-use crate::api::{Call, Page};
+use super::{PARTIAL_PATIENCE, Reader};
+use crate::api::{Call, DEADLINE, Page};
 use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
@@ -29,6 +30,13 @@ impl Paging {
             self.reader,
             Reader::User { partial: false, ticket: None, .. } | Reader::Stretch { .. }
         )
+    }
+
+    /// How long it waits for keepers that are not ready, if it may be partial. A page over chapters
+    /// has further reads to make in the same time.
+    pub(super) fn patience(&self, findings: &[(NodeId, Finding)]) -> Duration {
+        let is_alone = !self.topic.is_part() && !self.meets_chapters(findings);
+        if is_alone { DEADLINE - PARTIAL_PATIENCE } else { DEADLINE / 2 }
     }
 
     /// Whether it is asking if its reader has had some late messages.

@@ -2,7 +2,8 @@
 
 use base::Set;
 use mesh::{Command, Reply, Start};
-use sim::{Blocks, Settings, World};
+use rayon::prelude::*;
+use sim::{Blocks, Heard, Role, Settings, World};
 
 use super::{five, keepers, partial_page, publish, read_on};
 use crate::{SECOND, ids, topic};
@@ -118,4 +119,41 @@ fn a_partial_page_asks_again_those_whose_answers_a_newly_ready_keeper_has_outdat
             assert_eq!(page.map(|it| ids(&it.messages)), Ok(sent.clone()), "{tenths}");
         }
     }
+}
+
+/// How many of the partial pages that are asked for around a join lack a message. So many keepers are
+/// cut off, so many milliseconds after the newcomer's start.
+fn short_pages(seed: u64, silent: usize, cut_ms: i32) -> usize {
+    let mut settings = Settings { seed, stores: 5, relays: 1, ..Settings::default() };
+    (settings.wires.rtt, settings.wires.loss) = (120 * SECOND / 1000, 0.05);
+    let mut world = World::running(settings);
+    let (keepers, reader) = (keepers(&world), world.relays()[0]);
+    let (sent, newcomer) = (publish(&mut world, reader, 5), world.add(Role::Store));
+    for ms in (-2000..3000).step_by(20) {
+        if ms == 0 {
+            world.start(newcomer);
+        }
+        if ms == cut_ms {
+            world.partition(&keepers[..silent], Blocks::Both);
+        }
+        let (topic, start, max_bytes) = (topic(0), Start::Latest, usize::MAX);
+        let read = Command::History { topic, start, limit: 50, max_bytes, partial: true };
+        world.command(reader, read);
+        world.run_for(SECOND / 50);
+    }
+    world.run_for(10 * SECOND);
+    let is_short =
+        |it: &&Heard| matches!(&it.reply, Reply::Page(Ok(page)) if ids(&page.messages) != sent);
+    world.replies().iter().filter(is_short).count()
+}
+
+/// A spare is ready first, since it copies nothing. Its answer alone must not make the page, while
+/// those who have the messages are about to give theirs.
+#[test]
+fn a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes() {
+    let times = || (-1000..3000).step_by(200);
+    let cases = (0..12).flat_map(|seed| times().flat_map(move |ms| [(seed, 1, ms), (seed, 2, ms)]));
+    let is_short = |&(seed, silent, ms): &_| short_pages(seed, silent, ms) > 0;
+    let short: Vec<_> = Vec::from_iter(cases).into_par_iter().filter(is_short).collect();
+    assert_eq!(short, []);
 }
