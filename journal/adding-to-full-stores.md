@@ -35,7 +35,7 @@ Chapters were not enough: after three more rounds of publishes, 37 topics were s
 **Tiny stores.** Three stores of 10 MB beside three of 20 GB made groups that could not hold a third copy of anything. A store under 1/32 of the median now stays out of the directory if it
 would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_topic`). Smaller differences are what further places are for.
 
-**Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then leaves its messages on the disk twice, until they expire. No format changes.
+**Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then left its messages on the disk twice until they expired, as reading the code showed. A segment that is weighed now also drops the frames that another has, and one lookup finds that other (`what_a_crash_has_left_in_two_segments_is_freed`). No format changes.
 
 **What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.
 While three keepers of a group are full, what refused publishes left on fewer than three keeps those from being ready (`…beside_one_new_one`, which is expected to fail). They cannot tell it from what

@@ -1,8 +1,10 @@
 //! Making room on a log that is nearly full, by dropping the spans that its store has handed over.
 //!
 //! What is still wanted of a segment is written to a new one, which then takes its place. A crash in
-//! between leaves some messages in both. Summaries count those twice, and other answers name them once.
+//! between leaves some messages in both. Summaries count those twice, and other answers name them once,
+//! until one of the two is weighed again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use base::Span;
@@ -12,7 +14,7 @@ use crate::disk::unless_gone;
 use crate::index::Blocks;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
-use crate::{FileName, Store, StoreError, frame};
+use crate::{Entry, FileName, Store, StoreError, frame};
 
 /// A segment is written again only if that frees one part in this many of it.
 const WORTHWHILE: u64 = 32;
@@ -39,21 +41,43 @@ impl Store {
             let Some(old) = segments.iter().find(|it| it.facts.number == number) else {
                 return Ok(());
             };
-            let (mut wanted, mut freed) = (Vec::new(), 0);
-            for all in Selection::span(Span::ALL, Period::ALL, Period::ALL) {
-                old.sweep(&mut Blocks::new(&*self.disk), &all, |row| {
-                    match spans.iter().any(|span| span.contains(row.topic().prefix())) {
-                        true => wanted.push(*row),
-                        false => freed += row.frame_len() as u64,
-                    }
-                })?;
-            }
+            let mut wanted = self.rows(old)?;
+            let weight = |rows: &[Row]| rows.iter().map(|it| it.frame_len() as u64).sum::<u64>();
+            let before = weight(&wanted);
+            wanted.retain(|row| spans.iter().any(|span| span.contains(row.topic().prefix())));
             wanted.sort_unstable_by_key(Row::offset);
+            for other in segments.iter().filter(|it| it.facts.number != number) {
+                self.leave_out_twins(&mut wanted, other)?;
+            }
+            let freed = before - weight(&wanted);
             match freed > u64::from(old.facts.len) / WORTHWHILE {
                 true => self.supplant(old, &wanted, &spans),
                 false => Ok(()),
             }
         })
+    }
+
+    fn rows(&self, segment: &Segment) -> Result<Vec<Row>, Fault> {
+        let mut rows = Vec::new();
+        for all in Selection::span(Span::ALL, Period::ALL, Period::ALL) {
+            segment.sweep(&mut Blocks::new(&*self.disk), &all, |row| rows.push(*row))?;
+        }
+        Ok(rows)
+    }
+
+    /// Takes from `wanted` the frames that a crash has left in `other` too. They were copied in order, so
+    /// the first is among them if any is.
+    fn leave_out_twins(&self, wanted: &mut Vec<Row>, other: &Segment) -> Result<(), Fault> {
+        let gist = |row: &Row| (row.entry(), row.arrived(), row.stored_at(), row.frame_len());
+        let first = wanted.first().filter(|it| other.facts.sent.contains(it.entry().key.sent_at));
+        let Some(first @ (Entry { topic, key }, ..)) = first.map(gist) else { return Ok(()) };
+        let (same, mut is_twin) = (Selection::keys(topic, key, key, Period::ALL), false);
+        other.sweep(&mut Blocks::new(&*self.disk), &same, |row| is_twin |= gist(row) == first)?;
+        if is_twin {
+            let twins: BTreeSet<_> = self.rows(other)?.iter().map(gist).collect();
+            wanted.retain(|row| !twins.contains(&gist(row)));
+        }
+        Ok(())
     }
 
     fn next_to_weigh(&self) -> Option<(u64, Arc<[Span]>)> {

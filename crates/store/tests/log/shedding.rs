@@ -104,6 +104,35 @@ fn no_failed_write_or_power_cut_meanwhile_loses_a_wanted_message() {
 }
 
 #[test]
+fn what_a_crash_has_left_in_two_segments_is_freed() {
+    let wide = || {
+        Some(
+            (0..4)
+                .map(|it| topic(it).id().prefix())
+                .map(|at| Span { first: at, last: at })
+                .collect(),
+        )
+    };
+    let config = Config { shed_above: 0, ..config() };
+    let after = |changes: Option<u64>| {
+        let (disk, store, wanted) = filled(FULL);
+        let before = fetched(&store, &wanted);
+        store.set_spans(wide());
+        disk.fail_after(changes);
+        (0..4).for_each(|_| _ = store.upkeep());
+        drop(store);
+        disk.fail_after(None);
+        let store = Store::open(disk, config, START).unwrap();
+        store.set_spans(wide());
+        settle(&store);
+        assert!(fetched(&store, &wanted) == before, "{changes:?}");
+        store.condition().messages
+    };
+    let unharmed = after(None);
+    (0..80).for_each(|changes| assert_eq!(after(Some(changes)), unharmed, "{changes}"));
+}
+
+#[test]
 fn damage_in_what_is_moved_is_counted() {
     for seed in 0..40 {
         let (disk, store, wanted) = filled(FULL);
