@@ -66,6 +66,8 @@ Commit 57b3e24 was judged by a model that did not write it, by reading and by ru
 |---|---|---|
 | `the_bench_finds_no_violation_under_every_kind_of_fault` | the bench gives the destroyed store up after the traffic, if the emptied one names it. It did in 3 of 3 runs. | Somewhat looser than [that cost](a-liar-beside-a-lost-disk.md). Faults, seed and assertions are the same, and only such a wait sets it off. But a `give-up` ends every store's wait for the dead one, and comes before the checks of readiness and of three copies. So the test no longer shows that the other stores get ready and repair unaided. They do: in four networks with no `give-up`, only the emptied store waited, and every message was on three disks at 30 s. Checking both before the `give-up` would close the gap. |
 
+The bench now does so: before it gives a store up, all others must be ready, and every acknowledged message on three disks within 20 s of the loss.
+
 ## The trials' check that no operator is needed
 
 Two seeds on e089ff1 failed it, and the check was wrong in both.

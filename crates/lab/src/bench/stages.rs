@@ -21,7 +21,7 @@ use super::observer::Observer;
 use super::readback::read_back;
 use super::usage::Usage;
 use crate::checker::{Latencies, Ledgers, Tally, Violation};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Member};
 use crate::plan::{Lane, Outage, Plan};
 use crate::report::Report;
 use crate::workload::{AdversaryKind, FaultKind};
@@ -191,12 +191,19 @@ impl Bench {
         for destroyed in outages(&[FaultKind::Destroy]) {
             nodes.retain(|&node| !destroyed.nodes.contains(&(node as u32)));
         }
+        let losses = outages(&[FaultKind::Wipe, FaultKind::Destroy]);
+        let repaired =
+            losses.map(|loss| loss.during.start + REPAIR_WITHIN).max().unwrap_or_default();
         let mut failures = cluster.borrow_mut().failures();
         if failures.is_empty() {
+            let mut waits = Vec::new();
             for wipe in outages(&[FaultKind::Wipe]) {
                 for death in outages(&[FaultKind::Destroy]) {
-                    self.give_up_if_asked(wipe, death).await?;
+                    waits.extend(self.waits(wipe, death).await);
                 }
+            }
+            if !waits.is_empty() {
+                failures.extend(self.give_up(&waits, &nodes, repaired).await?);
             }
             let ready = cluster.borrow_mut().wait_until_ready(nodes.iter().copied()).await;
             failures.extend(ready.err().map(|error| error.to_string()));
@@ -208,33 +215,54 @@ impl Bench {
             .newest(|a, b, connected| connected && nodes.contains(&a) && nodes.contains(&b));
         observer.await_agreement(&newest, "the traffic").await;
 
-        let losses = outages(&[FaultKind::Wipe, FaultKind::Destroy]);
-        let repaired = losses.map(|loss| loss.during.start + REPAIR_WITHIN).max();
-        target.wait_until(repaired.unwrap_or_default()).await;
+        target.wait_until(repaired).await;
         failures.extend(cluster.borrow_mut().failures());
         cluster.borrow_mut().stop().await;
         self.check_disks(&nodes)?;
         Ok((failures, read_back.into_iter().sum()))
     }
 
-    /// An emptied store waits for a fellow that died too lately to be excused. As its operator would,
-    /// this gives up one that its health names. No other wait is ended.
-    async fn give_up_if_asked(&self, wipe: &Outage, death: &Outage) -> Result<()> {
+    /// An emptied store waits for a fellow that died too lately to be excused. These are the stores
+    /// whose health asks for such a one to be given up, each with that one.
+    async fn waits(&self, wipe: &Outage, death: &Outage) -> Vec<[usize; 2]> {
+        let mut waits = Vec::new();
         if wipe.during.start.abs_diff(death.during.start) > EXCUSED_WITHIN {
-            return Ok(());
+            return waits;
         }
-        let member = |node: &u32| self.cluster.borrow().nodes()[*node as usize].clone();
-        for emptied in wipe.nodes.iter().filter(|it| !death.nodes.contains(it)).map(member) {
-            let reason = emptied.endpoint().status().await.ok().and_then(|it| it.not_ready);
+        for &emptied in wipe.nodes.iter().filter(|it| !death.nodes.contains(it)) {
+            let status = self.member(emptied as usize).endpoint().status().await;
+            let reason = status.ok().and_then(|it| it.not_ready);
             let reason = reason.filter(|it| it.contains("give-up")).unwrap_or_default();
-            for dead in death.nodes.iter().map(member) {
-                if reason.contains(&format!("{:?}", dead.id)) {
-                    eprintln!("{} gives {} up", emptied.name, dead.name);
-                    emptied.endpoint().give_up(client::Id(dead.id.0)).await?;
-                }
-            }
+            let pairs = death.nodes.iter().map(|&dead| [emptied as usize, dead as usize]);
+            waits.extend(
+                pairs.filter(|it| reason.contains(&format!("{:?}", self.member(it[1]).id))),
+            );
         }
-        Ok(())
+        waits
+    }
+
+    /// Ends those waits as an operator would. That ends every other store's wait too, so first the rest
+    /// must be ready, streams whole, and each message on three disks by the time that all is `repaired`.
+    async fn give_up(
+        &self,
+        waits: &[[usize; 2]],
+        nodes: &[usize],
+        repaired: Duration,
+    ) -> Result<Option<String>> {
+        let rest = nodes.iter().copied().filter(|node| waits.iter().all(|it| it[0] != *node));
+        let ready = self.cluster.borrow_mut().wait_until_ready(rest).await;
+        self.each_lane(Driver::await_deliveries).await;
+        self.target.wait_until(repaired).await;
+        self.check_disks(nodes)?;
+        for [emptied, dead] in waits.iter().map(|it| it.map(|node| self.member(node))) {
+            eprintln!("{} gives {} up", emptied.name, dead.name);
+            emptied.endpoint().give_up(client::Id(dead.id.0)).await?;
+        }
+        Ok(ready.err().map(|error| error.to_string()))
+    }
+
+    fn member(&self, node: usize) -> Member {
+        self.cluster.borrow().nodes()[node].clone()
     }
 
     fn check_disks(&self, nodes: &[usize]) -> Result<()> {
