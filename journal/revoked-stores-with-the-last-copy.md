@@ -18,3 +18,7 @@ Merging from every revoked store would be simpler, but any of them could then ad
 A revoked store that was not heard can add messages until it says farewell, within the allowance that all strangers share. If it alone holds more than that, it does not finish handing over.
 
 **What is left.** Three restored stores that serve apart from the rest, and are all revoked before they meet it, are not believed.
+`what_was_acknowledged_apart_survives_though_all_three…` is expected to fail. Take a second run, in which the three hear of their revocation first, and then write the same messages to their own disks.
+The rest receive the same bytes in both. To take them is to let revoked stores add messages of any date for ever, and on a network from 0.1.0 in any node's name. A keeper cannot check who signed a record, since only the topic's name opens it.
+
+Keepers that were replaced on their serials under an earlier release take the same path as revoked ones. Two more tests in `upgrades.rs` show that, and passed unchanged.

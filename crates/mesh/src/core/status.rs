@@ -10,7 +10,10 @@ impl Core {
     pub(super) fn status(&self) -> Status {
         let mut store = self.keeper.as_ref().map(|it| it.status());
         if let (Some(store), Some(credential)) = (&mut store, &self.credential) {
-            store.replica.handed_over &= !self.gossip.owes_farewell(self.now.instant, credential);
+            // One that waits to be listed keeps nothing either.
+            let has_departed = store.leaving || self.gossip.directory().is_revoked(credential);
+            store.replica.handed_over &=
+                has_departed && !self.gossip.owes_farewell(self.now.instant, credential);
         }
         let health = Health {
             id: self.id,

@@ -309,6 +309,25 @@ fn keepers_do_not_fetch_again_and_again_what_a_claimant_cannot_pay_for() {
     });
 }
 
+/// Nothing tells them from revoked stores that have made those messages up since.
+#[test]
+#[should_panic(expected = "3 of 3 seeds")]
+fn what_was_acknowledged_apart_survives_though_all_three_stores_are_revoked_before_the_meeting() {
+    assert_none(3, |seed| {
+        let ((mut world, cut), (mint, invitations)) =
+            (with_an_island(lossy(seed, 3)), invitations(seed));
+        let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
+        for n in 0..ISLAND.len() {
+            let revocation = mint.founder(n).revoke(invitations[n].chain()).unwrap();
+            world.command(relay, Command::Revoke(Box::new(revocation)));
+        }
+        world.run_for(30 * SECOND);
+        world.heal(cut);
+        world.run_for(60 * SECOND);
+        Some(sent.iter().any(|(topic, id)| has_hole(&mut world, topic, &[*id])))
+    });
+}
+
 /// Two guests list themselves, and are revoked before any other store has heard of them.
 #[test]
 fn a_revoked_store_hands_over_though_nobody_has_listed_it() {

@@ -262,6 +262,16 @@ fn a_leave_ends_though_a_successor_waits_for_the_serial() {
 }
 
 #[test]
+fn a_successor_that_waits_for_its_serial_does_not_say_that_it_has_handed_over() {
+    let mut world = World::running(lossy(0, 5));
+    let successor = add_store(&mut world, &mut invitations(0).1[4], 0);
+    world.start(successor);
+    world.run_for(30 * SECOND);
+    let status = world.status(successor);
+    assert!(status.not_ready.is_some() && !status.store.unwrap().replica.handed_over);
+}
+
+#[test]
 fn a_successor_on_the_same_serial_stops_no_topic_of_a_busy_group() {
     assert_none(10, |seed| Some(succession(seed, 0, SECOND / 100).1 > 0));
 }

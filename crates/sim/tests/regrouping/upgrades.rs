@@ -85,3 +85,51 @@ fn revoked_stores_that_were_given_up_hand_over_what_the_group_lacks() {
         Some(!hand_all_over(&mut world, &sent))
     });
 }
+
+/// Under an earlier release two stores left, and successors took their serials before they had handed
+/// over. One of the three that stay goes on with an `emptied` disk, or with an old log.
+fn upgrade_beside_replaced_stores(seed: u64, emptied: bool) -> Option<bool> {
+    let (mut world, sole, sent) = before_the_upgrade(seed)?;
+    let mut directory = provision(&world, &world.stores());
+    let successors = REVOKED.map(|old| {
+        let new = add_store(&mut world, &mut invitations(seed).1[old.index()], 0);
+        for store in [old, new] {
+            let setup = world.setup(store).clone();
+            let mut gossip =
+                Gossip::new(setup.charter, setup.identity, directory.clone(), Vec::new());
+            gossip.join(world.now(), setup.credential.unwrap(), store.address());
+            if store == old {
+                gossip.leave(world.now());
+            }
+            gossip.tick(world.now() + 60 * SECOND);
+            directory = gossip.directory().clone();
+        }
+        assert!(directory.ever_listed(&world.id(old)).is_none());
+        new
+    });
+    world.nodes().for_each(|node| world.setup_mut(node).directory = directory.clone());
+    let mut disk = World::running(lossy(seed, 5)).disk(sole).snapshot();
+    disk.saved = world.disk(sole).saved.clone();
+    world.swap_disk(sole, if emptied { Disk::default() } else { disk });
+    successors.into_iter().for_each(|store| world.start(store));
+    start_the_rest(&mut world);
+    let is_short = |n| world.history(Node(4), &topic(n)).is_ok_and(|page| page.is_empty());
+    let showed_holes = emptied && (0..TOPICS).any(is_short);
+
+    REVOKED.into_iter().for_each(|store| world.start(store));
+    world.run_for(60 * SECOND);
+    let is_whole = |(n, id)| {
+        world.history(Node(4), &topic(n)).is_ok_and(|it| it.iter().any(|it| it.key.id == id))
+    };
+    Some(showed_holes || !sent.into_iter().enumerate().all(is_whole))
+}
+
+#[test]
+fn an_upgrade_waits_for_stores_that_were_replaced_on_their_serials_if_another_disk_is_empty() {
+    assert_none(8, |seed| upgrade_beside_replaced_stores(seed, true));
+}
+
+#[test]
+fn such_stores_hand_over_what_a_group_that_did_without_them_lacks() {
+    assert_none(8, |seed| upgrade_beside_replaced_stores(seed, false));
+}
