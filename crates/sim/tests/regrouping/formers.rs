@@ -317,7 +317,7 @@ fn what_was_acknowledged_apart_survives_though_all_three_stores_are_revoked_befo
         let ((mut world, cut), (mint, invitations)) =
             (with_an_island(lossy(seed, 3)), invitations(seed));
         let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
-        for n in 0..ISLAND.len() {
+        for n in ISLAND.map(Node::index) {
             let revocation = mint.founder(n).revoke(invitations[n].chain()).unwrap();
             world.command(relay, Command::Revoke(Box::new(revocation)));
         }
