@@ -26,4 +26,4 @@ Each family counts once in a group, and the weight is at most 16, or stores that
 
 **Test.** `a_guest_that_takes_all_it_can…`. **Cost.** A lone guest gets a quarter less, and one that has more already is refused until some expires.
 
-**What is left.** A node cannot see what its host's other guests have used, so a later guest expects too much. Keepers would have to say what is left with their proofs.
+**What is left.** A node cannot see what its host's other guests have used, so a later guest expects too much. Keepers would have to say what is left with their proofs. `a_guest_expects_no_more_than_its_hosts_other_guests_have_left` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** After any start, each dead partner costs a dial every 7 s.
 
-**What is left.** That ends after a day, since partners that are gone for good add up, and their addresses pass to others. It also pauses while handshakes are slow, as when many nodes start on one machine.
+**What is left.** That ends after a day, since partners that are gone for good add up, and their addresses pass to others (`many_unmet_partners_are_called…` is expected to fail). It also pauses while handshakes are slow, as when many nodes start on one machine.

@@ -21,7 +21,7 @@ Test: `…from_as_many_machines_as_places`.
 Four busy sybils took each unit as it came, so a larger loan was never there. Each stranger must now leave as much as it has borrowed before, up to half of the pool.
 Test: `…gets_a_loan_beside_busy_sybils_that_serve`.
 
-**Cost.** A stranger that has borrowed for long can use only the upper half. Sybils that serve under ever new keys can still empty it.
+**Cost.** A stranger that has borrowed for long can use only the upper half. Sybils that serve under ever new keys can still empty it (`…under_ever_new_keys…` is expected to fail).
 
 ## A store that fails its audits
 

@@ -254,6 +254,11 @@ impl Ledger {
         !self.strict || if held { *deferred_total >= PRESSING } else { check.is_doubted() }
     }
 
+    /// Whether it is a new member that is held until it has served.
+    pub fn is_on_probation(&self, account: AccountId) -> bool {
+        self.accounts[account].probation != Probation::None && !self.has_served(account)
+    }
+
     pub fn is_held(&self, now: Instant, account: AccountId) -> bool {
         let account = &self.accounts[account];
         account.is_held(account.hold(now), &self.config)

@@ -57,3 +57,17 @@ impl Newcomers {
         self.pool.spend(now, self.rate, -(units as f64));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No rule can tell a new key from a new stranger.
+    #[test]
+    #[should_panic(expected = "they use up the pool")]
+    fn sybils_that_serve_under_ever_new_keys_leave_a_stranger_a_loan() {
+        let (mut newcomers, now) = (Newcomers::new(&Config::default()), Instant(0));
+        (0..1000).for_each(|_| _ = newcomers.lend(now, WELCOME, true, 0));
+        assert!(newcomers.lend(now, WELCOME, true, 0), "they use up the pool");
+    }
+}

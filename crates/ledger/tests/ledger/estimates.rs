@@ -35,21 +35,24 @@ fn straits(disks: &[(u8, u64)]) -> Straits {
     Straits::new(stakes.usable_bytes(), (0..disks.len()).map(group))
 }
 
+/// What `who` can write to a `keeper`.
+fn flood(keeper: &mut Allowances, who: Lineage) -> u64 {
+    let (payer, usage, mut taken) =
+        (Payer::Operator(who), Usage { disk: CHUNK, ..Usage::default() }, 0);
+    while keeper.check(Instant(0), payer, usage).is_ok() {
+        keeper.charge(Instant(0), payer, usage);
+        taken += CHUNK;
+    }
+    taken
+}
+
 /// Checks the estimate against what `who` can write to a topic whose keepers include the `small` stores.
 fn assert_near(who: Lineage, small: usize, stores: usize) {
     let size = |store: usize| if store < small { SMALL } else { LARGE };
     let node = || among((0..stores).map(|it| (lineage(it as u8, it as u8), size(it))));
-    let flood = |store| {
-        let (mut keeper, payer) = (node(), Payer::Operator(who));
-        let (usage, mut taken) = (Usage { disk: CHUNK, ..Usage::default() }, 0);
-        keeper.set_disk(size(store), 0);
-        while keeper.check(Instant(0), payer, usage).is_ok() {
-            keeper.charge(Instant(0), payer, usage);
-            taken += CHUNK;
-        }
-        taken
-    };
-    let taken = flood(stores.min(GROUP) - COPIES);
+    let mut keeper = node();
+    keeper.set_disk(size(stores.min(GROUP) - COPIES), 0);
+    let taken = flood(&mut keeper, who);
     let expected = node().estimate(who, LARGE).unwrap().store_bytes * COPIES as u64 / stores as u64;
     let disks: Vec<_> = (0..stores).map(|it| (it as u8, size(it))).collect();
     let ratio = expected as f64 / straits(&disks).weight(0) / taken as f64;
@@ -95,4 +98,16 @@ fn small_keepers_lower_it_only_where_three_families_have_them_in_one_group() {
     assert_eq!(weights(&[(0, SMALL), (1, SMALL), (2, SMALL)]), [4.0, 4.0, 1.0, 1.0]);
     assert_eq!(weights(&[(0, 1), (1, 1), (2, 1)]), [16.0, 16.0, 1.0, 1.0]);
     assert_eq!(weights(&[(0, 1), (0, 1), (1, 1)]), [1.0; 4]);
+}
+
+/// Its node cannot see what the first has used.
+#[test]
+#[should_panic(expected = "its first heavy user gets all")]
+fn a_guest_expects_no_more_than_its_hosts_other_guests_have_left() {
+    let mut keeper = among((0..3).map(|it| (lineage(it, it), LARGE)));
+    keeper.set_disk(LARGE, 0);
+    let guests = [lineage(201, 200), lineage(202, 200)];
+    let [_, taken] = guests.map(|guest| flood(&mut keeper, guest));
+    let expected = keeper.estimate(guests[1], LARGE).unwrap().store_bytes;
+    assert!(expected / 2 < taken, "its first heavy user gets all: {expected} against {taken}");
 }

@@ -4,7 +4,7 @@
 //! against it takes a decoy publish, tried again by another way if it fails.
 //!
 //! A relay can finish a probe only if some keeper will take it on credit, which none does for a
-//! peer that is cut off, or for a stranger in a flood. A keeper therefore sends such a peer a probe
+//! peer that is cut off or held, or a stranger in a flood. A keeper therefore sends such a peer a probe
 //! for a topic of its own, and takes it back whatever the peer's limits.
 
 use std::ops::Range;
@@ -38,7 +38,11 @@ pub fn plan(
         return None;
     }
     let limited = matches!(ledger.standing(link.account), Standing::Throttled | Standing::CutOff);
-    let held = ledger.is_large() && ledger.is_held(cx.net.now, link.account);
+    // A new member's own work may use up all that it has on probation, while the probe is on its way.
+    let held = match ledger.is_large() {
+        true => ledger.is_held(cx.net.now, link.account),
+        false => ledger.is_on_probation(link.account),
+    };
     let lacks_credit = untried || limited || held || !ledger.trusted(link.account);
     let needs_evidence = untried || ledger.needs_evidence(link.account);
     // A failure is held against a peer only if the decoy then succeeds another way. Those copies

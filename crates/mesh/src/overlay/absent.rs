@@ -151,6 +151,32 @@ mod tests {
     use super::*;
     use crate::overlay::dialer::Dialer;
 
+    /// The longest that one of 60 partners from before the start goes without a call, in 100 s from `first` on.
+    fn longest_gap_from(first: u64) -> u64 {
+        let (mut absent, mut dialer, mut last) =
+            (Absent::default(), Dialer::default(), Map::default());
+        for number in 0..60 {
+            let address = ([127, 0, 0, number], 1).into();
+            absent.resume(Instant(0), Contact { id: NodeId([number; 32]), address }, false);
+        }
+        let mut longest = 0;
+        for second in first..first + 100 {
+            let now = Instant(second * 1_000_000);
+            for dial in dialer.choose(now, 0, absent.dials(now, |_| true).collect()) {
+                dialer.on_failed(now + Duration::from_secs(3), dial.address);
+                longest = longest.max(second - last.insert(dial.address, second).unwrap_or(second));
+            }
+        }
+        longest
+    }
+
+    #[test]
+    #[should_panic(expected = "after a day")]
+    fn many_unmet_partners_are_called_every_few_seconds_however_long_ago_the_start() {
+        assert!(longest_gap_from(0) < 8);
+        assert!(longest_gap_from(REMEMBERED.as_secs()) < 8, "after a day");
+    }
+
     #[test]
     fn a_partner_whose_checkpoint_may_differ_is_called_every_few_seconds_however_long_it_is_away() {
         let (mut absent, mut dialer) = (Absent::default(), Dialer::default());

@@ -19,6 +19,8 @@ pub struct Arrears {
     failed_its_last: bool,
     /// We refused that for the neighbour's own standing, which is no excuse.
     by_choice: bool,
+    /// When we last served it.
+    served_at: Instant,
 }
 
 impl Arrears {
@@ -44,15 +46,22 @@ impl Arrears {
     }
 
     /// We have finished a request of the neighbour's, or refused it.
-    pub fn on_answered(&mut self, served: bool) {
+    pub fn on_answered(&mut self, now: Instant, served: bool) {
+        if served {
+            self.served_at = now;
+        }
         (self.failed_its_last, self.by_choice) = (!served, false);
         self.unserved = self.unserved.filter(|_| !served);
     }
 
     /// We have not admitted a request of the neighbour's.
     pub fn on_turned_down(&mut self, reason: Refusal) {
-        self.on_answered(false);
-        self.by_choice = reason.party() == Party::Asker;
+        (self.failed_its_last, self.by_choice) = (true, reason.party() == Party::Asker);
+    }
+
+    /// Whether we have served it since then, which it cannot have known when it answered a request of that time.
+    pub fn has_served_since(&self, asked: Instant) -> bool {
+        self.served_at > asked
     }
 
     /// Whether we have stopped asking only because each of us holds the other.

@@ -178,6 +178,10 @@ impl Transfer {
         let Some(link) = net.links.get(id) else { return };
         let Some(ask) = self.asks.get(&number).filter(|ask| ask.link == id) else { return };
         let (peer, direct) = (&mut self.peers[&id], ask.is_direct());
+        // On a long link it may be waiting for work that is on its way.
+        let is_serving = peer.reserved > 0 || peer.arrears.has_served_since(ask.sent);
+        let reason =
+            if reason == Refusal::NotServing && is_serving { Refusal::Unsettled } else { reason };
         let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
         if ask.paid == 0 && ask.open & !places == 0 {
             // Only what it refuses outright is for its own queue.

@@ -289,7 +289,7 @@ impl Transfer {
     pub(super) fn close_bill(&mut self, net: &mut Net, bill: Bill) {
         let peer = &mut self.peers[&bill.link];
         peer.reserved -= bill.reserved;
-        peer.arrears.on_answered(bill.paid > 0);
+        peer.arrears.on_answered(net.now, bill.paid > 0);
         let account = bill.account;
         bill.tab.close(net.now, net.ledger, account, bill.paid > 0);
         if bill.reserved > 0 {

@@ -179,6 +179,32 @@ fn an_honest_user_hears_of_no_debt_though_most_neighbours_lie() {
     assert!(told == 0, "an honest user is told of a debt {told} times");
 }
 
+/// How the publishes end of a member that is given them from its first start, so far from the stores.
+fn ends_of_a_new_member(seed: u64, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
+    let mut settings = lossy(seed, 5, 0);
+    settings.wires.rtt = SECOND * rtt_ms / 1000;
+    let mut world = World::running(settings);
+    world.run_for(32 * SECOND + SECOND * seed as u32 / 10);
+    let node = world.add(Role::Relay);
+    world.setup_mut(node).directory = Default::default();
+    world.start(node);
+    offer(&mut world, &[node], 20, 6 * SECOND);
+    world.run_for(10 * SECOND);
+    outcomes(&mut world, node)
+}
+
+#[test]
+fn a_new_member_on_a_long_link_earns_its_standing_though_its_users_publish_at_once() {
+    for seed in 0..10 {
+        assert_eq!(ends_of_a_new_member(seed, 300), [Ok(()); 120], "seed {seed}");
+        // Joining takes most of the time that its first publishes have.
+        let ends = ends_of_a_new_member(seed, 600);
+        let refusals: Vec<_> = ends.into_iter().filter_map(Result::err).collect();
+        let is_late = |it: &Refusal| matches!(it, Refusal::Unreachable | Refusal::Backlogged);
+        assert!(refusals.len() < 20 && refusals.iter().all(is_late), "seed {seed}: {refusals:?}");
+    }
+}
+
 #[test]
 fn a_real_debt_is_not_the_cause_when_too_few_keepers_are_up() {
     let ledger = ledger::Config { gift: 0, ..Default::default() };
