@@ -33,5 +33,18 @@ Two stores on old directories that met each other never found a new key at their
 **Cost.** One more file and thread for each node. The file is rewritten after a change, with a pause of 50 ms for each store. A first node on another machine needs `--first`, and cannot be copied elsewhere before there are three stores.
 
 **What is left.** A node whose whole folder is restored, `known-stores` included, knows only what that copy knew until another node reaches it.
-A disk that is rolled back whole, to before there were three stores, can begin the network again: no byte tells that from the first start.
-`nor_does_a_disk_that_is_rolled_back…` is expected to fail.
+
+## A disk that is rolled back whole
+
+**Found by** reasoning, and shown with hard links. No byte tells such a disk from the first start, but two things are not on the disk.
+
+| what has moved on | rule | test |
+|---|---|---|
+| the machine's memory | At three stores the node leaves an empty file in `/dev/shm`, named after its founding. That one never counts again. | `nor_does_a_disk_that_is_rolled_back…` |
+| the time | The node touches its founding every ten minutes. One that is a day old does not count. | `nor_does_a_snapshot_of_two_days_ago…` |
+
+**Cost.** A first node that is off for a day before there are three stores, or that starts a day after `join`, waits until its operator touches the file. Its log says so.
+
+Binding the founding to one boot was only reasoned about. Every power cut before the third store would need an operator, and the service's unit hides the boot's id.
+
+**What is left.** A snapshot of under a day ago, on a machine that has restarted since: `nor_does_a_snapshot_of_an_hour_ago…` is expected to fail. That is a first start after a reboot, in all that the node can see.

@@ -6,6 +6,8 @@
 //! That file is backed up, and may be impossible to replace. So it never holds a directory that new
 //! stores could begin from. The first node has such a one in its data folder, until there are three.
 
+mod rollback;
+
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -65,8 +67,9 @@ pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Sc
         remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
     let known: Directory = read(&file, network).unwrap_or_default();
-    let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
-    Ok((directory, Scribe::start(file, founding, network, known.version())?))
+    let first = read_founding(&founding, network);
+    let scribe = Scribe::start(file, (founding, first.is_some()), network, known.version())?;
+    Ok((known.and(&first.unwrap_or_default()), scribe))
 }
 
 /// Only the file that [`begin`] wrote counts. The network may have run since a copy was made.
@@ -80,7 +83,9 @@ fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
             path.display()
         );
     }
-    is_original.then_some(first)
+    let doubt = rollback::doubt(path).filter(|_| is_original);
+    doubt.iter().for_each(|doubt| tracing::warn!("{doubt}"));
+    (is_original && doubt.is_none()).then_some(first)
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
@@ -119,10 +124,10 @@ struct Desk {
 }
 
 impl Scribe {
-    /// `file` holds the directory whose version is `written`.
+    /// `file` holds the directory whose version is `written`. The founding is kept fresh if it counts.
     fn start(
         file: PathBuf,
-        founding: PathBuf,
+        (founding, counts): (PathBuf, bool),
         network: NetworkId,
         mut written: u64,
     ) -> Result<Self> {
@@ -131,13 +136,22 @@ impl Scribe {
         let work = move || {
             let (mut desk, bell, mut warned) = (shared.0.lock(), &shared.1, false);
             loop {
-                bell.wait_while(&mut desk, |it| it.unwritten.is_none() && !it.closed);
+                while desk.unwritten.is_none() && !desk.closed {
+                    if counts {
+                        // It is gone once there are three stores.
+                        _ = MutexGuard::unlocked(&mut desk, || rollback::renew(&founding));
+                    }
+                    let is_idle = |it: &mut Desk| it.unwritten.is_none() && !it.closed;
+                    bell.wait_while_for(&mut desk, is_idle, rollback::RENEWAL);
+                }
                 let Some(directory) = desk.unwritten.take() else { return };
                 if directory.version() == written {
                     continue;
                 }
                 let mut pause = PAUSE * directory.len() as u32;
                 let keep = || {
+                    // Most nodes have no founding, and some machines no such memory.
+                    _ = rollback::spend(&founding);
                     let spent = if founding.exists() { remove(&founding) } else { Ok(()) };
                     files::write_private(&file, &encode(network, &directory))?;
                     spent.with_context(|| format!("cannot remove {}", founding.display()))
@@ -178,6 +192,8 @@ impl Drop for Scribe {
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
     use membership::mint::{self, Mint};
 
     use super::*;
@@ -233,6 +249,27 @@ mod tests {
         std::fs::create_dir(&file).unwrap();
         run(&config, &three);
         assert!(!is_founded(&config));
+    }
+
+    #[test]
+    fn a_founding_lapses_while_its_node_is_off_until_it_is_touched() {
+        let home = tempfile::tempdir().unwrap();
+        let (config, _) = first_node(home.path());
+        let file = File::open(&foundings(&config)[0]).unwrap();
+        let age = || file.metadata().unwrap().modified().unwrap().elapsed().unwrap_or_default();
+        let set_age = |hours: u64| {
+            file.set_modified(SystemTime::now() - Duration::from_secs(hours * 3600)).unwrap()
+        };
+        set_age(25);
+        assert!(!is_founded(&config) && !is_founded(&config));
+        set_age(23);
+        let running = open(&config, NETWORK).unwrap();
+        assert!(running.0.is_founded());
+        let is_renewed = |_| {
+            std::thread::sleep(PAUSE);
+            age() < rollback::RENEWAL
+        };
+        assert!((0..200).any(is_renewed));
     }
 
     #[test]
