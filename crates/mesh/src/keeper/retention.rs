@@ -163,9 +163,13 @@ impl Retention {
 
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
-    pub fn stamp(&self, now: Now, sent_at: Stamp) -> Stamp {
+    pub fn stamp(&self, now: Now, clock: Stamp, sent_at: Stamp) -> Stamp {
         // Our own clock counts as far as the sender's bears it out, since fellows' may have been behind.
-        let date = self.latest(now).max(now.wall.clamp(sent_at, sent_at + MAX_BEHIND));
+        let mut date = self.latest(now).max(now.wall.clamp(sent_at, sent_at + MAX_BEHIND));
+        // Until they are heard, only the arrival `clock` can show that ours is.
+        if self.group.is_none() && self.vouched.is_none() {
+            date = date.max(clock.min(now.wall + MAX_AHEAD));
+        }
         let room = self.count.map(|count| date - (count + self.step(now.instant)));
         self.headroom.update(|headroom| room.map_or(headroom, |room| room.min(headroom)));
         self.dawn.update(|dawn| dawn.min(date));

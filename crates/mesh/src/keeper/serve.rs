@@ -224,7 +224,8 @@ impl Keeper {
         let (topic, len) = (record.topic(), record.bytes().len());
         if topic.is_contents() {
             let stored_at =
-                self.retention.stamp(now, record.sent_at()) + self.retention.head_start(topic);
+                self.retention.stamp(now, self.writes.clock(now.instant), record.sent_at())
+                    + self.retention.head_start(topic);
             self.actions
                 .extend(self.weights.on_pointer(topic, stored_at).then_some(Action::FirstPointer));
         } else {

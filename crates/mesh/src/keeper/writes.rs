@@ -279,8 +279,8 @@ impl Writes {
         self.duties.push_back(duty);
         for (count, record) in (1..).zip(bundle.iter().cloned()) {
             let arrived = self.clock.for_publish(now.instant);
-            let stored_at =
-                retention.stamp(now, record.sent_at()) + retention.head_start(record.topic());
+            let stored_at = retention.stamp(now, duty.arrived, record.sent_at())
+                + retention.head_start(record.topic());
             let append = Append { record, arrived, stored_at, copy: bundle.is_carried() };
             self.begin(now.instant, append, Some(count == bundle.len()));
         }

@@ -78,7 +78,7 @@ impl Group {
 
     /// The date of a message that a sender with the same clock publishes at this store now.
     fn publish(&self, at: usize) -> Stamp {
-        self.of(at).stamp(self.now(at), self.now(at).wall)
+        self.of(at).stamp(self.now(at), Stamp(0), self.now(at).wall)
     }
 
     /// How many of the running stores have let such a message expire.
@@ -225,7 +225,7 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
             own.on_reckoning(now.instant, liar, now.instant, lie);
         }
         assert!(own.expiry().horizon() < before);
-        assert!((now.wall..=now.wall + SHORT).contains(&own.stamp(now, now.wall)));
+        assert!((now.wall..=now.wall + SHORT).contains(&own.stamp(now, Stamp(0), now.wall)));
     }
 }
 
@@ -502,7 +502,7 @@ fn a_message_from_a_slow_clock_is_not_dated_before_its_keepers_own_clock() {
         );
     }
     store.tick(now, fellows.into_iter());
-    let message = store.stamp(now, now.wall - SHORT);
+    let message = store.stamp(now, Stamp(0), now.wall - SHORT);
     group.run(SHORT - 2 * SECOND);
     assert_eq!(group.expired(message), 0);
 }

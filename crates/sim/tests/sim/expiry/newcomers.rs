@@ -6,7 +6,7 @@ use base::{Now, Stamp};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::keeping::KeeperNote;
 use mesh::{Core, Frame, Input, Output, Start};
-use sim::{EPOCH, Node, Role, Settings, World};
+use sim::{Build, EPOCH, Node, Role, Settings, World};
 
 use super::{FORTY_DAYS_MS, publish_some};
 use crate::{SECOND, topic};
@@ -40,6 +40,13 @@ impl Filter for HardOfHearing {
     }
 }
 
+fn hard_of_hearing(most: usize, dates: Arc<Mutex<Vec<Stamp>>>) -> Build {
+    Arc::new(move |setup, now| {
+        let ear = HardOfHearing { links: Vec::new(), most, dates: dates.clone() };
+        filter(Box::new(Core::new(setup, now)), ear)
+    })
+}
+
 /// Its count would pass such a date as soon as its clock was put right. The others' clocks are
 /// behind too, or nobody could publish through it.
 #[test]
@@ -47,12 +54,7 @@ fn a_new_store_among_wild_clocks_dates_no_copy_early_however_few_counts_it_has_h
     let outcome = |most| {
         let mut world = World::running(Settings { stores: 8, ..Settings::default() });
         let (newcomer, dates) = (world.add(Role::Store), Arc::new(Mutex::new(Vec::new())));
-        let noted = dates.clone();
-        let build = move |setup, now| {
-            let ear = HardOfHearing { links: Vec::new(), most, dates: noted.clone() };
-            filter(Box::new(Core::new(setup, now)), ear)
-        };
-        world.set_build(newcomer, Arc::new(build));
+        world.set_build(newcomer, hard_of_hearing(most, dates.clone()));
         world.nodes().for_each(|node| world.set_clock(node, -10 * FORTY_DAYS_MS));
         world.start(newcomer);
         world.run_for(10 * SECOND);
@@ -85,4 +87,21 @@ fn a_store_that_began_with_its_clock_weeks_behind_makes_no_reader_hear_of_expiry
         let page = world.page(reader, &topic(0), Start::After(cursor), 50).unwrap();
         assert_eq!((page.messages.len(), page.expired), (5, false), "founder: {is_founder}");
     }
+}
+
+/// Its count has stood still, and its clock is too little behind for it to refuse.
+#[test]
+fn a_store_that_restarts_minutes_behind_dates_its_first_publishes_by_the_arrival_clock() {
+    let mut world = World::running(Settings { stores: 5, ..Settings::default() });
+    let (store, dates) = (Node(0), Arc::new(Mutex::new(Vec::new())));
+    world.set_build(store, hard_of_hearing(0, dates.clone()));
+    world.stop(store);
+    world.run_for(120 * SECOND);
+    world.set_clock(store, -300_000);
+    world.start(store);
+    world.run_for(5 * SECOND);
+    let began = world.wall(Node(1), world.now());
+    (0..20).for_each(|number| _ = world.publish(store, &topic(number), b"m").unwrap());
+    let earliest = *dates.lock().unwrap().iter().min().unwrap();
+    assert!(earliest + SECOND >= began, "{:?} early", began - earliest);
 }
