@@ -6,10 +6,11 @@
 
 **Cause.** The stream's source had missed that one, and got it from a spare. All who took it did so before the named one, and the source's later copy was dismissed as mere repair.
 
-**Fix.** A copy counts as late at a keeper that took the named message without it. For the first 13 s, when there may be no copy yet, what a spare took in the second before counts too.
+**Fix.** What a spare took in the second before counts as late, if a home took the named message without it. For the first 11 s, when that home may have no copy to show, it counts in any case.
 
-**Wrong guess.** That it needed a second's margin at every keeper, which would repeat much of each answer.
+**Wrong guesses.** That it needed a second's margin at every keeper, which would repeat much of each answer. And that any copy at such a home could count: a tester of that fix
+paused a home for 12 s, and its backlog of 600 pushed the one late message out of the answer.
 
-**Tests.** `it_does_so_though_lost_packets…`, `it_does_so_at_once_though_its_source…`.
+**Tests.** `it_does_so_though_lost_packets…`, `it_does_so_at_once_though_its_source…`, `of_a_homes_backlog…`.
 
-**Cost.** A reader may get again what a home missed just before the named message.
+**Cost.** A reader may get again what a home missed in the second before the named message, and that takes a round trip more.

@@ -39,38 +39,39 @@ pub fn marks(
         let arrived = arrival(&findings.iter().find(|it| it.0 == *keeper)?.1)?;
         (Came::of(arrived) == Came::Published).then_some(arrived)
     };
-    // Until the homes have copied what they missed, only the spares can show that they did.
-    let is_young = findings
-        .iter()
-        .any(|it| earliest < Stamp::MAX && it.1.position - earliest < ARRIVAL_SPREAD);
     let mark = |(rank, keeper)| match own(keeper) {
-        _ if rank >= COPIES && is_young => (keeper, earliest - DETOUR),
+        _ if rank >= COPIES && earliest < Stamp::MAX => (keeper, earliest - DETOUR),
         own => (keeper, own.unwrap_or(earliest)),
     };
     (group.iter().enumerate().map(mark).collect(), Some(earliest).filter(|it| *it < Stamp::MAX))
 }
 
-/// The messages that seem late for such `marks` only because repair has copied them since.
+/// The messages that only seem late for such `marks`: repair has copied them since, or a spare took
+/// them just before the named one.
 ///
 /// One that did come later is late where it was published, too. If those keepers have been replaced,
-/// the dates of its copies must do. And a keeper that took the named message without it may have fed
-/// the reader's stream.
-pub fn copies(marks: &Marks, findings: &[(NodeId, Finding)]) -> Set<Key> {
-    let is_intact = marks.iter().filter(|it| Came::of(it.1) == Came::Published).count() > 1;
-    let (mut late, mut copies) = (Set::default(), Set::default());
-    for (keeper, finding) in findings {
-        let took_it = marks.get(*keeper).is_some_and(|it| Came::of(it) == Came::Published);
-        for &(key, arrived) in &finding.late {
-            let is_late = Came::of(arrived) == Came::Published
-                || took_it
-                || !is_intact && original(arrived) > marks.oldest();
-            if is_late {
-                late.insert(key)
-            } else {
-                copies.insert(key)
-            };
-        }
-    }
-    copies.retain(|key| !late.contains(key));
-    copies
+/// the dates of its copies must do. One that went to a spare counts if a home, which may have fed the
+/// reader's stream, took the named message without it, or if it is too early to tell.
+pub fn copies(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Set<Key> {
+    let is_published = |arrival: Stamp| Came::of(arrival) == Came::Published;
+    let homes: Vec<_> = group.iter().take(COPIES).filter_map(|it| cursor.marks.get(*it)).collect();
+    let named = homes.iter().copied().min().unwrap_or_default();
+    let is_intact = homes.into_iter().filter(|it| is_published(*it)).count() > 1;
+    let is_young = findings.iter().any(|it| it.1.position - named < ARRIVAL_SPREAD);
+    let keys_where = |holds: &dyn Fn(NodeId, Key, Stamp) -> bool| -> Set<Key> {
+        let listed = findings.iter().flat_map(|(id, it)| it.late.iter().map(move |it| (*id, it)));
+        listed.filter(|(id, it)| holds(*id, it.0, it.1)).map(|(_, it)| it.0).collect()
+    };
+    let late = keys_where(&|_, _, arrived| match is_published(arrived) {
+        true => is_young || arrived > named,
+        false => !is_intact && original(arrived) > named,
+    });
+    let missed = keys_where(&|keeper, _, arrived| {
+        !is_published(arrived) && cursor.marks.get(keeper).is_some_and(is_published)
+    });
+    // The spare that took it may not have been read.
+    let near = keys_where(&|_, key, arrived| {
+        is_published(arrived) || cursor.through.sent_at - key.sent_at < DETOUR
+    });
+    keys_where(&|_, key, _| !(late.contains(&key) || missed.contains(&key) && near.contains(&key)))
 }

@@ -304,7 +304,7 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let copies = paging.from.is_wary.then(|| anchor::copies(&paging.from.marks, &findings));
+        let copies = paging.from.is_wary.then(|| anchor::copies(&paging.from, group, &findings));
         let given = |key| {
             stream.is_some_and(|call| given(call, key))
                 || copies.as_ref().is_some_and(|copies| copies.contains(&key))
