@@ -38,8 +38,6 @@ would leave a group fewer than three larger keepers (`three_tiny_stores_stop_no_
 **Cost.** Appends wait while a segment is written again, and the log passes its cap by that segment meanwhile. A crash then left its messages on the disk twice until they expired, as reading the code showed. A segment that is weighed now also drops the frames that another has, and one lookup finds that other (`what_a_crash_has_left_in_two_segments_is_freed`). No format changes.
 
 **What is left.** Tiny stores that are listed already, that join at the same moment, or whose larger fellows leave, can still make such a group. One of them must then leave.
-While three keepers of a group are full, what refused publishes left on fewer than three keeps those from being ready (`…beside_one_new_one`, which is expected to fail). They cannot tell it from what
-old disks have lost, and serve pages while all keepers are up.
 
 ## A full home named no chapter
 
@@ -51,3 +49,16 @@ to the span passes for whole only while it has taken nothing. The test is `keepe
 Passing over what a jury finds unacknowledged was only reasoned about: one lying juror would then cost a copy. Full keepers that lose power still take no pointer.
 
 That shifted the timing of `they_serve_no_hole_though…`, which then showed a false cause: a page that a full keeper refused said that two keepers did not answer. It now says that a keeper is full.
+
+## Full keepers that were never ready again
+
+**Found by** the same testers. After one store had joined five full ones, what refused publishes had left on one or two keepers had no room for a third copy, and so kept the others from being ready.
+
+A keeper that has found no room now merges again, and passes over a message if no group has three holders of it. That needs every store of every group that any source remembers to have answered from a whole disk.
+An acknowledged message then shows three holders, or two if a liar hides its copy. So one with two is passed over only once two of today's keepers hold it. A read then meets an honest copy, as it did before the change.
+
+**Wrong at first, on paper.** A keeper that was ready stood for the groups before it, as in any catch-up. It can be the only one that has copied from such a group, and its messages then seem to have one holder.
+
+**Tests.** `five_full_stores_are_ready_beside_one_new_one`, and `every_acknowledged_message_has_three_copies_or…`. The test of pointers above now has a dead store too, since its keepers would otherwise be ready.
+
+**What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then. Pages are served while all keepers are up.

@@ -11,4 +11,7 @@ Otherwise the refusal says that the keepers have no room.
 
 **Tests.** `full_stores_serve_whole_pages_after_one_is_revoked`, and `they_serve_no_hole_though_two_of_them_have_lost_their_disks`.
 
-**What is left.** If such a group then loses power, its disks are in doubt and only the revoked store could settle that. It refuses pages until it has room (`they_serve_pages_after_a_power_cut_too`).
+**After a power cut** its disks were in doubt, and it refused pages until it had room. It need not reason from the disks, since it can look. A keeper that has found no room now merges again,
+and copies only what no keeper holds. If that succeeds from enough sources, it answers as incomplete. The test is `they_serve_pages_after_a_power_cut_too`.
+
+**What is left.** If messages that only a departed store holds fit on no keeper, pages are refused until there is room. They may have been acknowledged.

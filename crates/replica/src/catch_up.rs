@@ -1,10 +1,13 @@
 //! Becoming ready in a span: fence enough stores, then merge from them.
 
+mod room;
+
 use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set};
 use store::StoreError;
 
+use self::room::{Aim, Room};
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::{Disk, MAX_HISTORY, Memory};
@@ -33,7 +36,9 @@ pub(crate) struct CatchUp {
     review_at: Instant,
     /// With the time at which it started.
     merge: Option<(Merge, Instant)>,
-    memo: Memo,
+    /// What that merge or the next is after, and a memo for each such aim.
+    aim: Aim,
+    memos: [Memo; 3],
     next_merge: Instant,
     /// When a merge last went well.
     progress_at: Instant,
@@ -50,16 +55,6 @@ pub(crate) struct CatchUp {
     generation: Generation,
     /// When a source may next raise it. Each time the others must be asked again, so a liar must pause.
     next_raise: Instant,
-}
-
-/// Whether our disk can take what we lack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Room {
-    Untried,
-    /// It cannot, but all of that is on today's keepers.
-    Cramped,
-    /// It cannot, and some of that may be only on stores that no reader asks.
-    Lacking,
 }
 
 /// Our question about one store's standing.
@@ -82,7 +77,8 @@ impl CatchUp {
             probes: Map::default(),
             review_at: now,
             merge: None,
-            memo: Memo::default(),
+            aim: Aim::All,
+            memos: Default::default(),
             next_merge: now,
             progress_at: now,
             trouble: None,
@@ -239,8 +235,9 @@ impl CatchUp {
         let status = cx.fellows.status(peer, &memory.epoch);
         let prompts = match self.probes.get_mut(peer) {
             Some(probe) => {
-                // A store that refused us beats when its directory changes.
-                let current = |(standing, _): &(Standing, _)| is_current(cx, peer, standing);
+                // A store that refused us beats when its directory changes, and one that could not
+                // save when it can.
+                let current = |(it, _): &(Standing, _)| it.is_saved && is_current(cx, peer, it);
                 probe.outdated |=
                     probe.status != status || !probe.standing.as_ref().is_some_and(current);
                 probe.outdated
@@ -261,7 +258,7 @@ impl CatchUp {
         let needless: Vec<_> = self.needless(cx, memory).collect();
         if let Some((merge, _)) = &mut self.merge {
             needless.iter().for_each(|id| merge.lose(id));
-            merge.advance(cx, &self.memo);
+            merge.advance(cx, &self.memos[self.aim as usize]);
             if !merge.is_over() || !cx.saves.has_finished(cx.saves.pledges) {
                 return false;
             }
@@ -290,8 +287,13 @@ impl CatchUp {
             });
             let named = self.named(memory);
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
-            let mut merge = self.quorum(cx, memory).empanel(merge);
-            merge.advance(cx, &self.memo);
+            let merge = self.quorum(cx, memory).empanel(merge);
+            let mut merge = match self.aim {
+                Aim::All => merge,
+                Aim::Acknowledged => merge.for_acknowledged(self.groups(memory)),
+                Aim::WholeReads => merge.for_whole_reads(),
+            };
+            merge.advance(cx, &self.memos[self.aim as usize]);
             self.merge = Some((merge, cx.now.instant));
         }
         false
@@ -406,13 +408,23 @@ impl CatchUp {
         let now = cx.now.instant;
         let in_time = started >= cx.hold_until;
         self.next_merge = if in_time { now + RETRY } else { cx.hold_until };
-        match merge.finish(cx, &mut self.memo) {
-            Ok(merged) => {
+        let aim = std::mem::replace(&mut self.aim, Aim::All);
+        let result = merge.finish(cx, &mut self.memos[aim as usize]);
+        result.iter().for_each(|merged| self.probes.retain(|id, _| merged.contains(id)));
+        match result {
+            Ok(_) if aim == Aim::Acknowledged && !self.is_unharmed(cx, memory) => false,
+            Ok(_) if aim == Aim::WholeReads => {
+                if self.quorum(cx, memory).awaited(Access::Write).is_none() {
+                    self.room = Room::Cramped;
+                    cx.port.actions.push_back(Action::Changed);
+                }
+                false
+            }
+            Ok(_) => {
                 (self.progress_at, self.trouble) = (now, None);
                 if self.room == Room::Lacking {
                     self.room = Room::Untried;
                 }
-                self.probes.retain(|id, _| merged.contains(id));
                 let quorum = self.quorum(cx, memory);
                 let [readable, ready] = [Access::Read, Access::Write]
                     .map(|access| in_time && quorum.awaited(access).is_none());
@@ -422,35 +434,13 @@ impl CatchUp {
                 ready
             }
             Err(error) => {
-                // A group of full stores cannot even out what failed publishes left on some of
-                // them, nor tell that from what an old disk has lost. Readers must ask them all.
-                if error == StoreError::Full && in_time && self.room != Room::Cramped {
-                    self.room = Room::Lacking;
-                    if self.keepers_hold_all(cx, memory) {
-                        self.room = Room::Cramped;
-                        cx.port.actions.push_back(Action::Changed);
-                    }
+                if error == StoreError::Full && in_time {
+                    self.on_full(cx, memory, aim);
                 }
-                // A disk that is new to the span passes for whole only while it has taken no writes.
-                self.writable |= error == StoreError::Full
-                    && in_time
-                    && memory.disk == Disk::Sound
-                    && self.quorum(cx, memory).awaited(Access::Write).is_none();
                 self.trouble = Some(error);
                 false
             }
         }
-    }
-
-    /// Whether any three keepers of an earlier group include one of today's that has lost nothing.
-    fn keepers_hold_all(&self, cx: &Context, memory: &Memory) -> bool {
-        let all = self.quorum(cx, memory);
-        // A store that has departed may be the only one that has merged from a group before its own.
-        let sources = all.sources.iter().copied().filter(|it| memory.keepers.contains(&it.0));
-        let keepers = Quorum { cx, memory, sources: sources.collect() };
-        let is_lost = |id: &&NodeId| !memory.keepers.contains(id) || !keepers.counts(id);
-        let mut earlier = all.earlier_groups().into_iter().chain(keepers.earlier_groups());
-        earlier.all(|past| past.keepers.iter().filter(is_lost).count() < COPIES)
     }
 }
 

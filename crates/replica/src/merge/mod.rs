@@ -9,6 +9,7 @@ mod jury;
 mod plan;
 mod recount;
 mod squeeze;
+mod thrift;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub(crate) use plan::Memo;
 use plan::{Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
 pub(crate) use squeeze::Squeeze;
+use thrift::Thrift;
 
 /// Steps under way at once.
 const WINDOW: usize = 8;
@@ -66,6 +68,7 @@ pub(crate) struct Merge {
     /// It has ended at its first fetch, for which there was still no room.
     is_squeezed: bool,
     juries: Vec<Jury>,
+    thrift: Option<Thrift>,
     pub recount: Option<Recount>,
 }
 
@@ -124,6 +127,7 @@ impl Merge {
             error: None,
             is_squeezed: false,
             juries: Vec::new(),
+            thrift: None,
             recount: None,
         }
     }
@@ -311,8 +315,14 @@ impl Merge {
     fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
-        let planner =
-            Planner { sources: &self.sources, claims: self.claims, memo, learned, recount };
+        let planner = Planner {
+            sources: &self.sources,
+            claims: self.claims,
+            thrift: self.thrift.as_ref(),
+            memo,
+            learned,
+            recount,
+        };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {

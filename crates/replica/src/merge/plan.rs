@@ -6,7 +6,7 @@ use std::ops::Range;
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
-use super::{Claims, Recount, Source, Squeeze};
+use super::{Claims, Recount, Source, Squeeze, Thrift};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
@@ -164,6 +164,7 @@ impl Memo {
 pub(super) struct Planner<'a> {
     pub sources: &'a [Source],
     pub claims: Claims,
+    pub thrift: Option<&'a Thrift>,
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
     pub recount: Option<&'a mut Recount>,
@@ -227,7 +228,8 @@ impl Planner<'_> {
                 .filter(|(at, bucket)| !self.memo.holds(shift, self.sources[*at].id, bucket))
                 .collect();
             let holders: Sources = differing.iter().map(|(at, _)| *at).collect();
-            let copies_all = !self.is_safe((0..self.sources.len()).collect());
+            let copies_all =
+                self.thrift.is_none() && !self.is_safe((0..self.sources.len()).collect());
             if holders.is_empty() || !self.claims.wants(holders) {
                 differing.clear();
             } else if self.claims.include(holders) || !copies_all {
@@ -292,6 +294,7 @@ impl Planner<'_> {
         }
         let missing = missing.saturating_sub(holders.len() as u64);
         holders.retain(|_, (_, holders)| self.claims.wants(*holders) && !self.is_safe(*holders));
+        holders.retain(|_, it| !self.thrift.is_some_and(|thrift| thrift.passes_over(it.1)));
         let needed = holders.into_iter().map(|(it, (latest, by))| ((it, latest), by)).collect();
         let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
         if last.is_some() {

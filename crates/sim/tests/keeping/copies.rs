@@ -223,9 +223,43 @@ fn five_full_stores_are_ready_beside_seven_new_ones() {
 
 /// Three or four of each group are still full, and a third copy of those messages fits nowhere.
 #[test]
-#[should_panic(expected = "cannot catch up: the store is full")]
 fn five_full_stores_are_ready_beside_one_new_one() {
     assert_ready_after_adding(1);
+}
+
+/// What they pass over is only what was refused, even if a store has lost its disk, or is away.
+#[test]
+fn every_acknowledged_message_has_three_copies_or_the_full_stores_are_not_ready() {
+    for seed in 0..6 {
+        let mut settings = Settings { seed, stores: 5, relays: 0, ..Settings::default() };
+        settings.log.max_bytes = 5_000_000;
+        let mut world = World::running(settings);
+        let publish =
+            |n: usize| Some((n % 64, world.publish(Node(0), &topic(n % 64), &[0; 16_000]).ok()?.0));
+        let sent: Vec<_> = (0..1000).filter_map(publish).collect();
+        if seed % 3 > 0 {
+            world.kill(Node(4));
+        }
+        if seed % 3 == 1 {
+            world.swap_disk(Node(4), Disk::default());
+            world.start(Node(4));
+        }
+        add_stores(&mut world, 1, 10_000_000);
+        let is_ready = world.settle(120 * SECOND).is_ok();
+        assert!(is_ready || seed % 3 > 0, "seed {seed}");
+        let running = world.stores().into_iter().filter(|&it| world.is_running(it));
+        let held: Vec<_> = running.flat_map(|it| world.disk(it).messages()).collect();
+        for number in 0..64 {
+            let page = world.history(Node(0), &topic(number)).ok();
+            for (_, id) in sent.iter().filter(|it| it.0 == number) {
+                assert!(page.iter().all(|page| page.iter().any(|it| it.key.id == *id)), "a hole");
+                assert!(
+                    !is_ready || held.iter().filter(|it| *it == id).count() >= 3,
+                    "seed {seed}"
+                );
+            }
+        }
+    }
 }
 
 /// A topic whose home is full can go on only in a chapter.
@@ -235,8 +269,10 @@ fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
     settings.log.max_bytes = 5_000_000;
     let mut world = World::running(settings);
     assert!(refused(&mut world, 1000, 16_000) > 0);
+    // With a keeper missing, the others cannot tell what was never acknowledged.
+    world.kill(Node(4));
     add_stores(&mut world, 1, 10_000_000);
-    let stores = world.stores();
+    let stores: Vec<_> = world.stores().into_iter().filter(|&it| world.is_running(it)).collect();
     let stuck = world.statuses(&stores).into_iter().filter(|it| it.not_ready.is_some());
     assert!(stuck.count() >= 3);
     for number in 0..16 {

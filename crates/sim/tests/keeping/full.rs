@@ -59,9 +59,8 @@ fn they_serve_no_hole_though_two_of_them_have_lost_their_disks() {
     }
 }
 
-/// Nothing shows that their disks are not old ones, and they cannot copy from the revoked store.
+/// Nothing shows that their disks are not old ones, so they must look at what the revoked store holds.
 #[test]
-#[should_panic(expected = "pages are refused")]
 fn they_serve_pages_after_a_power_cut_too() {
     let (mut world, sent) = revoked_when_full(0, 5);
     for store in (0..4).map(Node) {
@@ -111,5 +110,21 @@ fn two_stores_do_not_go_on_beside_a_third_that_cannot_write_nor_three_beside_two
         (1..=sick).for_each(|store| world.hang_disk(Node(store), true));
         world.run_for(60 * SECOND);
         assert_eq!(world.status(Node(0)).store.unwrap().replica.ready_spans, 0);
+    }
+}
+
+/// The sick one is a home throughout, so its beats show no change when it is mended.
+#[test]
+fn a_store_that_answered_while_it_could_not_save_is_asked_again_once_it_can() {
+    for seed in 0..8 {
+        let settings = Settings { seed, stores: 3, relays: 0, ..Settings::default() };
+        let mut world = World::running(settings);
+        world.hang_disk(Node(0), true);
+        world.power_cut(Node(2));
+        world.swap_disk(Node(2), Default::default());
+        world.start(Node(2));
+        world.run_for(30 * SECOND);
+        world.hang_disk(Node(0), false);
+        assert_eq!(world.settle(30 * SECOND), Ok(()), "seed {seed}");
     }
 }

@@ -1,0 +1,77 @@
+//! Catching up with too little room.
+//!
+//! A group of full stores cannot even out what failed publishes left on some of them. Unless it can
+//! tell that from what an old disk has lost, readers must ask them all.
+
+use base::{COPIES, NodeId};
+
+use super::CatchUp;
+use crate::context::Context;
+use crate::memory::{Disk, Memory};
+use crate::quorum::Quorum;
+use crate::{Access, Action};
+
+/// Whether our disk can take what we lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Room {
+    Untried,
+    /// It cannot, but all of that is on today's keepers.
+    Cramped,
+    /// It cannot, and some of that may be only on stores that no reader asks.
+    Lacking,
+}
+
+/// Each is tried once the one before has found no room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Aim {
+    All,
+    /// See [`Merge::for_acknowledged`](crate::merge::Merge::for_acknowledged). It makes us ready too.
+    Acknowledged,
+    /// See [`Merge::for_whole_reads`](crate::merge::Merge::for_whole_reads). It leaves us [`Room::Cramped`].
+    WholeReads,
+}
+
+impl CatchUp {
+    /// A merge that was in time to make us ready has found no room for its `aim`.
+    pub(super) fn on_full(&mut self, cx: &mut Context, memory: &Memory, aim: Aim) {
+        if self.room != Room::Cramped {
+            self.room = Room::Lacking;
+            if self.keepers_hold_all(cx, memory) {
+                self.room = Room::Cramped;
+                cx.port.actions.push_back(Action::Changed);
+            }
+        }
+        // A disk that is new to the span passes for whole only while it has taken no writes.
+        self.writable |=
+            memory.disk == Disk::Sound && self.quorum(cx, memory).awaited(Access::Write).is_none();
+        self.aim = match aim {
+            Aim::All if self.is_unharmed(cx, memory) => Aim::Acknowledged,
+            Aim::All | Aim::Acknowledged if self.room == Room::Lacking => Aim::WholeReads,
+            _ => Aim::All,
+        };
+    }
+
+    /// Today's group, and all that we or a source remember. A keeper that is ready cannot stand for
+    /// those here, since it may be the only one that has copied from them.
+    pub(super) fn groups<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = &'a [NodeId]> {
+        let earlier = self.standings().flat_map(|it| &it.1.history).chain(&memory.history);
+        earlier.map(|past| &past.keepers[..]).chain([&memory.keepers[..]])
+    }
+
+    /// Whether we have been ready here, and every store of those groups has answered and lost nothing.
+    pub(super) fn is_unharmed(&self, cx: &Context, memory: &Memory) -> bool {
+        let quorum = self.quorum(cx, memory);
+        memory.disk == Disk::Sound && self.groups(memory).flatten().all(|id| quorum.counts(id))
+    }
+
+    /// Whether any three keepers of an earlier group include one of today's that has lost nothing.
+    fn keepers_hold_all(&self, cx: &Context, memory: &Memory) -> bool {
+        let all = self.quorum(cx, memory);
+        // A store that has departed may be the only one that has merged from a group before its own.
+        let sources = all.sources.iter().copied().filter(|it| memory.keepers.contains(&it.0));
+        let keepers = Quorum { cx, memory, sources: sources.collect() };
+        let is_lost = |id: &&NodeId| !memory.keepers.contains(id) || !keepers.counts(id);
+        let mut earlier = all.earlier_groups().into_iter().chain(keepers.earlier_groups());
+        earlier.all(|past| past.keepers.iter().filter(is_lost).count() < COPIES)
+    }
+}
