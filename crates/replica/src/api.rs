@@ -92,6 +92,16 @@ pub struct Arrival {
     pub durable: Stamp,
 }
 
+/// Why a copy is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    Lacking,
+    /// It is from a publish that failed, so readers may have passed its date without it.
+    News,
+    /// We hold it from an earlier try, and it is to arrive anew.
+    Retry,
+}
+
 #[derive(Debug)]
 pub enum Action {
     Send {
@@ -111,8 +121,7 @@ pub enum Action {
         stored_at: Stamp,
         /// The latest arrival that any source has listed. Its own may be that of a try that failed.
         latest: Stamp,
-        /// It is from a publish that failed, so readers may have passed its date without it.
-        is_news: bool,
+        occasion: Occasion,
     },
     /// Replaces the value to pass at the next start. Answered by
     /// [`Replica::saved`](crate::Replica::saved).

@@ -13,6 +13,7 @@ use crate::lives::{Known, Lives};
 use crate::memory::{Disk, Memory, Stage};
 use crate::note::{Health, Integrity};
 use crate::port::{Port, Saves, Throttle};
+use crate::retries::Outages;
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub fellows: Fellows,
     pub lives: Lives,
     pub absent: Absent,
+    pub outages: Outages,
     /// The highest that we have had in any span.
     pub generation: Generation,
     /// See [`Generation::ceiling`].

@@ -110,6 +110,12 @@ impl Fellows {
         changed
     }
 
+    /// When any was last heard.
+    pub fn last_heard(&self) -> Instant {
+        let linked = self.table.values().filter(|fellow| fellow.beat.is_some());
+        linked.map(|fellow| fellow.heard_at).max().unwrap_or_default()
+    }
+
     /// Makes a beat due to every fellow.
     pub fn tell_all(&mut self) {
         self.table.values_mut().for_each(|fellow| fellow.told_at = None);

@@ -29,6 +29,7 @@ mod relief;
 mod repair;
 mod replica;
 mod report;
+mod retries;
 mod serve;
 mod share;
 mod strays;
@@ -37,7 +38,7 @@ mod vote;
 
 use std::time::Duration;
 
-pub use api::{Access, Action, Arrival, Config, Holding, Intact, Report, Setup};
+pub use api::{Access, Action, Arrival, Config, Holding, Intact, Occasion, Report, Setup};
 pub use note::Note;
 pub use quorum::majority;
 pub use replica::Replica;

@@ -197,6 +197,12 @@ pub(crate) enum Question {
         after: Option<Entry>,
     },
     Fetch(Vec<Entry>),
+    /// A list of only what was published there from the arrival `since` on.
+    Published {
+        sent: Range<Stamp>,
+        since: Stamp,
+        after: Option<Entry>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use base::{Instant, NodeId, Stamp};
 use store::{Query, StoreError};
 
-use crate::Action;
 use crate::memory::Epoch;
 use crate::note::{Aged, Body, Note, Question};
+use crate::{Action, Occasion};
 
 #[derive(Debug, Default)]
 pub(crate) struct Port {
@@ -52,14 +52,14 @@ impl Port {
     }
 
     /// `records` must not be empty.
-    pub fn copy(&mut self, now: Instant, records: Vec<(Aged, Stamp)>, is_news: bool) -> u64 {
+    pub fn copy(&mut self, now: Instant, records: Vec<(Aged, Stamp)>, occasion: Occasion) -> u64 {
         let (id, messages) = (self.next_id(), records.len());
         let (records, latest): (Vec<_>, Vec<_>) = records.into_iter().unzip();
         let bytes = weigh(&records);
         let batch = Batch { id, since: now, messages, bytes, unfinished: messages, result: Ok(()) };
         self.batches.push_back(batch);
         for (Aged { record, age, stored_at }, latest) in records.into_iter().zip(latest) {
-            self.actions.push_back(Action::Copy { record, age, stored_at, latest, is_news });
+            self.actions.push_back(Action::Copy { record, age, stored_at, latest, occasion });
         }
         id
     }

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Recount, Source};
 use crate::note::{Health, Role};
+use crate::retries::Doubt;
 use crate::strays::{Offered, Taken};
 
 /// The time between comparisons while nothing is known to be amiss.
@@ -51,11 +52,25 @@ struct Home {
     pass: Option<(Merge, bool)>,
     memo: Memo,
     offered: Offered,
+    /// The arrival clock when the first of those was named.
+    offered_at: Stamp,
+    retries: Retries,
     /// When the next comparison is due, and how soon it may begin.
     due: Instant,
     earliest: Instant,
     /// When the last [`Recount`] began, and where the next will.
     recounted: (Instant, Stamp),
+}
+
+/// What a home has yet to ask about [retries](crate::retries).
+#[derive(Debug, Default)]
+struct Retries {
+    doubt: Option<Doubt>,
+    /// What the pass that is under way asks about, if that is its kind.
+    asked: Option<Doubt>,
+    earliest: Instant,
+    /// When the last outage ended that it has taken up.
+    noted: Option<Instant>,
 }
 
 /// A keeper that is not silent: its id, its life, and whether its copies count.
@@ -96,11 +111,15 @@ impl Repair {
         self.taken.add(cx, memory, entry);
     }
 
-    pub fn on_strays(&mut self, now: Instant, memory: &Memory, peer: NodeId, entries: Vec<Entry>) {
+    pub fn on_strays(&mut self, cx: &Context, memory: &Memory, peer: NodeId, entries: Vec<Entry>) {
         let inside = entries.iter().all(|entry| memory.epoch.span.contains(entry.topic.prefix()));
         let home = self.home.as_mut().filter(|_| inside && memory.keepers.contains(&peer));
-        if home.is_some_and(|home| !home.offered.add(peer, entries)) {
-            self.compare_soon(now);
+        let Some(home) = home else { return };
+        if home.offered.0.is_empty() {
+            home.offered_at = cx.outages.clock;
+        }
+        if !home.offered.add(peer, entries) {
+            self.compare_soon(cx.now.instant);
         }
     }
 
@@ -137,18 +156,37 @@ impl Home {
             self.earliest = if moved { now + STEADY } else { self.earliest.min(now + STEADY) };
             (self.basis, self.fenced, self.behind, self.due) = (basis.collect(), fenced, true, now);
             self.pass.iter_mut().for_each(|(_, whole)| *whole = false);
+            // Missing copies come first.
+            if let Some(asked) = self.retries.asked.take() {
+                asked.add_to(&mut self.retries.doubt);
+                self.pass = None;
+            }
         }
         if self.pass.is_none() && now >= self.due.max(self.earliest) {
             self.compare(cx, memory, since);
+        } else if self.pass.is_none()
+            && !self.behind
+            && let Some(doubt) = self.retries.begin(cx)
+        {
+            let sources = sources(cx, memory, false);
+            self.pass = Some((Merge::of_retries(cx, memory.epoch, sources, doubt), false));
         } else if self.pass.is_none() && !self.offered.0.is_empty() {
             let mut entries = std::mem::take(&mut self.offered.0);
             entries.retain(|_, holder| cx.fellows.linked.contains(holder));
-            self.pass = Some((Merge::of_entries(cx, memory.epoch, entries), false));
+            let merge = Merge::of_entries(cx, memory.epoch, entries).named_at(self.offered_at);
+            self.pass = Some((merge, false));
         }
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
+        merge.doubt.clone().into_iter().for_each(|it| it.add_to(&mut self.retries.doubt));
         merge.recount.iter().for_each(|it| self.recounted.1 = it.end.unwrap_or_default());
         let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
+        // Two others suffice to show a retry, so one fellow cannot have it asked again and again.
+        if let Some(asked) =
+            self.retries.asked.take().filter(|_| merged.len() + 2 < self.basis.len())
+        {
+            asked.add_to(&mut self.retries.doubt);
+        }
         if whole && self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
             self.behind = false;
         } else if whole {
@@ -157,9 +195,7 @@ impl Home {
     }
 
     fn compare(&mut self, cx: &Context, memory: &Memory, since: Instant) {
-        let sources = (memory.keepers.iter())
-            .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
-            .map(|&id| Source { id, vouches: self.sparing && cx.vouches(&id), losses: None });
+        let sources = sources(cx, memory, self.sparing);
         let (mut merge, now) = (Merge::new(cx, memory.epoch, sources), cx.now.instant);
         // Copies that are known to be missing come first.
         if !self.behind && now >= self.recounted.0.max(since) + PERIOD {
@@ -176,6 +212,22 @@ impl Home {
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));
         (self.due, self.earliest) = (now + if unnamed { SOON } else { PERIOD }, now + RETRY);
     }
+}
+
+impl Retries {
+    /// What to ask about now, if anything.
+    fn begin(&mut self, cx: &Context) -> Option<Doubt> {
+        cx.outages.news(&mut self.noted).into_iter().for_each(|it| it.add_to(&mut self.doubt));
+        self.asked = Some(self.doubt.take_if(|_| cx.now.instant >= self.earliest)?);
+        self.earliest = cx.now.instant + SOON;
+        self.asked.clone()
+    }
+}
+
+fn sources(cx: &Context, memory: &Memory, is_sparing: bool) -> impl Iterator<Item = Source> {
+    (memory.keepers.iter())
+        .filter(|id| cx.fellows.role(id, &memory.epoch).is_some() && !cx.is_silent(id))
+        .map(move |&id| Source { id, vouches: is_sparing && cx.vouches(&id), losses: None })
 }
 
 /// The homes hold everything, so that they agree and comparing them is cheap. A spare that stands in

@@ -191,6 +191,8 @@ fn query(span: Span, question: Question) -> Option<Query> {
             after,
             limit: MAX_ENTRIES,
         }),
+        Question::Published { sent, since, after } => (sent.start <= sent.end)
+            .then_some(Query::Published { span, sent, since, after, limit: MAX_ENTRIES }),
         Question::Fetch(entries) => {
             let inside = entries.iter().all(|entry| span.contains(entry.topic.prefix()));
             (inside && entries.len() <= MAX_FETCH)

@@ -1,6 +1,7 @@
 //! The answer to each kind of [`Query`].
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use base::{Key, Set, Span, Stamp};
@@ -9,7 +10,7 @@ use crate::reader::{Held, Reader};
 use crate::row::{Period, Row, Selection};
 use crate::segment::Fault;
 use crate::summary::Summaries;
-use crate::{Answer, Direction, Entry, Had, Query, Scan, frame};
+use crate::{Answer, Came, Direction, Entry, Had, Query, Scan, frame};
 
 pub fn answer(
     reader: &mut Reader<'_>,
@@ -38,7 +39,10 @@ pub fn answer(
             Answer::Buckets(summaries.buckets(reader, span, Period::of(sent), shift, salt)?)
         }
         Query::List { span, ref sent, after, limit } => {
-            list(reader, span, Period::of(sent), after, limit)?
+            list(reader, parts(reader, span, Period::of(sent), after), limit)?
+        }
+        Query::Published { span, ref sent, since, after, limit } => {
+            published(reader, parts(reader, span, Period::of(sent), after), since, limit)?
         }
         Query::Draw { ref stored, lot } => {
             let drawn = draw(reader, Period::of(stored), lot)?;
@@ -88,16 +92,43 @@ fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault
     Ok((found, more))
 }
 
-fn list(
+/// What lies `after` an entry in `span`, in order.
+fn parts(reader: &Reader<'_>, span: Span, sent: Period, after: Option<Entry>) -> Vec<Selection> {
+    let rest = |part: Selection| after.map_or(Some(part), |it| part.beyond(it, Direction::Newer));
+    Selection::span(span, sent, reader.live).filter_map(rest).collect()
+}
+
+fn published(
     reader: &mut Reader<'_>,
-    span: Span,
-    sent: Period,
-    after: Option<Entry>,
+    parts: Vec<Selection>,
+    since: Stamp,
     limit: usize,
 ) -> Result<Answer, Fault> {
-    let rest = |part: Selection| after.map_or(Some(part), |it| part.beyond(it, Direction::Newer));
+    let (count, mut found) = (limit.saturating_add(1), BTreeMap::<Entry, Stamp>::new());
+    for segment in reader.segments.iter().filter(|it| it.facts.arrived.last >= since) {
+        for part in &parts {
+            segment.walk(&mut reader.blocks, part, Direction::Newer, |row| {
+                if found.len() == count && found.keys().next_back() < Some(&row.entry()) {
+                    return ControlFlow::Break(());
+                }
+                if row.arrived() >= since && Came::of(row.arrived()) == Came::Published {
+                    let last = found.entry(row.entry()).or_default();
+                    *last = row.arrived().max(*last);
+                }
+                if found.len() > count {
+                    found.pop_last();
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+    }
+    let more = found.len() > limit;
+    Ok(Answer::Entries { entries: found.into_iter().take(limit).collect(), more })
+}
+
+fn list(reader: &mut Reader<'_>, parts: Vec<Selection>, limit: usize) -> Result<Answer, Fault> {
     let mut found = Vec::new();
-    for part in Selection::span(span, sent, reader.live).filter_map(rest) {
+    for part in parts {
         reader.gather(part, Direction::Newer, limit.saturating_add(1), |_| true, &mut found)?;
     }
     let more = cut(&mut found, limit, usize::MAX);

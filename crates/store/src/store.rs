@@ -127,7 +127,10 @@ impl Store {
             Query::Page(scan) | Query::Keys(scan) => scan.limit,
             Query::Locate { keys, .. } => keys.len(),
             Query::Fetch { entries, .. } => entries.len(),
-            Query::Summary { .. } | Query::List { .. } | Query::Draw { .. } => return None,
+            Query::Summary { .. }
+            | Query::List { .. }
+            | Query::Published { .. }
+            | Query::Draw { .. } => return None,
         };
         let (segments, horizon) = {
             let state = self.state.read();

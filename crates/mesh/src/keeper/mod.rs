@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
 use membership::{Credential, Directory, Gossip, View};
-use replica::{Access, Replica};
+use replica::{Access, Occasion, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError, Synced};
 
 use self::answer::Answering;
@@ -475,11 +475,19 @@ impl Keeper {
             replica::Action::Query { ticket, query } => {
                 self.look_up(Lookup::Replica(ticket), query)
             }
-            replica::Action::Copy { record, age, stored_at, latest, is_news } => {
+            replica::Action::Copy { record, age, stored_at, latest, occasion } => {
                 // Near the end of its time, most keepers may lack it because it has expired there.
-                let is_news = is_news && age < self.retention.expiry().retention / 2;
+                let is_news =
+                    occasion == Occasion::News && age < self.retention.expiry().retention / 2;
                 let latest = if is_news { Stamp::MAX } else { latest };
-                self.writes.copy(now, &self.retention, record, (age, latest), stored_at)
+                self.writes.copy(
+                    now,
+                    &self.retention,
+                    record,
+                    (age, latest),
+                    stored_at,
+                    occasion == Occasion::Retry,
+                )
             }
             other => {
                 if matches!(other, replica::Action::Changed) {

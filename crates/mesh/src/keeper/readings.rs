@@ -36,18 +36,22 @@ impl Readings {
         Self(ages.iter().map(|it| (count - it.0, it.1)).collect())
     }
 
-    /// Fills the time up to `now` that it has missed, from its fellows'. It goes by the second lowest,
+    /// Fills the times before `now` that it has missed, from its fellows'. It goes by the second lowest,
     /// so that one of them can neither hide an expiry nor, beside two honest ones, a step.
     pub fn learn(&mut self, told: &[Self], now: Stamp, retention: Duration) {
         let mut counts: Vec<_> = told.iter().flat_map(|it| &it.0).map(|it| it.0).collect();
         counts.sort_unstable();
-        for count in counts.into_iter().filter(|it| *it < now && now - *it <= retention) {
+        for count in
+            counts.into_iter().filter(|it| *it + SMALL_STEP < now && now - *it <= retention)
+        {
+            let next = self.0.partition_point(|it| it.0 <= count + SMALL_STEP);
+            if self.0[..next].last().is_some_and(|it| count - it.0 < retention / PER_RETENTION) {
+                continue;
+            }
             let mut clocks: Vec<_> = told.iter().map(|it| it.at(count)).collect();
             clocks.sort_unstable();
-            if let Some(&clock) = clocks.get(1).filter(|it| **it < Stamp::MAX)
-                && self.is_due(count, retention)
-            {
-                self.add(count, clock, retention);
+            if let Some(&clock) = clocks.get(1).filter(|it| **it < Stamp::MAX) {
+                self.0.insert(next, (count, clock));
             }
         }
     }

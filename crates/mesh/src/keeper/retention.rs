@@ -56,6 +56,8 @@ pub struct Retention {
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Cell<Stamp>,
     readings: Readings,
+    /// A fellow has told its own since they were last compared.
+    has_news: bool,
     calm: Calm,
     next_save: Instant,
 }
@@ -121,6 +123,7 @@ impl Retention {
             gone,
             dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
+            has_news: false,
             calm: Calm::new(now.instant),
             next_save: now.instant,
         }
@@ -241,16 +244,16 @@ impl Retention {
     pub fn note_clock(&mut self, now: Instant, clock: Stamp, is_ready: impl FnOnce() -> bool) {
         let retention = self.expiry.retention;
         self.calm.note(now, clock);
-        if let Some(count) = self.count.filter(|_| self.group.is_some())
-            && self.readings.is_due(count, retention)
-            && is_ready()
-        {
+        let Some(count) = self.count.filter(|_| self.group.is_some()) else { return };
+        if self.readings.is_due(count, retention) && is_ready() {
+            self.readings.add(count, clock, retention);
+            self.next_save = now;
+        }
+        if self.is_grounded && std::mem::take(&mut self.has_news) {
             let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
             let told =
                 heard.map(|it| Readings::from_ages(&it.readings, count - (self.ran.0 - it.ran)));
             self.readings.learn(&told.collect::<Vec<_>>(), count, retention);
-            self.readings.add(count, clock, retention);
-            self.next_save = now;
         }
     }
 
@@ -277,7 +280,7 @@ impl Retention {
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
         let counts = heard.filter_map(|it| Some(it.count? + (ran - it.ran)));
-        self.vouched = second(counts).map(|count| (count, now));
+        (self.vouched, self.has_news) = (second(counts).map(|count| (count, now)), true);
     }
 
     /// It may have restarted with another setting.

@@ -50,6 +50,8 @@ enum Task {
         seen: Instant,
         stored_at: Stamp,
         latest: Stamp,
+        /// It arrives anew though it is held.
+        is_retry: bool,
     },
 }
 
@@ -162,8 +164,16 @@ impl Writes {
         record: Record,
         (age, latest): (Duration, Stamp),
         stored_at: Stamp,
+        is_retry: bool,
     ) {
-        self.undated.push_back(Task::Copy { record, age, seen: now.instant, stored_at, latest });
+        self.undated.push_back(Task::Copy {
+            record,
+            age,
+            seen: now.instant,
+            stored_at,
+            latest,
+            is_retry,
+        });
         self.admit_copies(now, retention);
     }
 
@@ -255,18 +265,22 @@ impl Writes {
         {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
-                Task::Copy { record, age, seen, stored_at, latest } => {
+                Task::Copy { record, age, seen, stored_at, latest, is_retry } => {
                     let age = age.saturating_add(now.instant - seen);
                     let clock = self.clock.read(now.instant);
                     let arrived = self.clock.for_copy(now.instant, age.min(clock - latest));
                     let ahead = retention.head_start(record.topic());
+                    // Its source may have only an earlier try.
+                    let retried = Some(age.saturating_sub(clock - latest))
+                        .filter(|it| Came::of(latest) == Came::Published && *it > ARRIVAL_SPREAD);
+                    let stored_at = stored_at + retried.unwrap_or_default();
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =
                         retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)
                             + ahead;
                     self.begin(
                         now.instant,
-                        Append { record, arrived, stored_at, copy: true },
+                        Append { record, arrived, stored_at, copy: !is_retry },
                         None,
                     );
                 }

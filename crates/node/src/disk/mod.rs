@@ -216,7 +216,8 @@ impl Disk {
             }
         }
         let log = self.log();
-        let is_survey = matches!(query, Query::Summary { .. } | Query::List { .. });
+        let is_survey =
+            matches!(query, Query::Summary { .. } | Query::List { .. } | Query::Published { .. });
         let pool = if is_survey { &log.surveyor } else { &log.readers };
         pool.send((ticket, query)).expect(ALIVE);
     }

@@ -8,20 +8,23 @@ mod claims;
 mod jury;
 mod plan;
 mod recount;
+mod review;
 mod squeeze;
 mod thrift;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
+use crate::Occasion;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
 use crate::port::weigh;
 use crate::relief;
+use crate::retries::Doubt;
 use claims::Claims;
 pub(crate) use claims::Contents;
 use jury::Jury;
@@ -70,6 +73,12 @@ pub(crate) struct Merge {
     juries: Vec<Jury>,
     thrift: Option<Thrift>,
     pub recount: Option<Recount>,
+    /// If it is only after retries: the first arrival to ask about.
+    review: Option<Stamp>,
+    /// When the entries that it was given were published, by the arrival clock. Zero if that is not known.
+    named_at: Stamp,
+    /// About the messages that we hold, and that a source has had published later.
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Debug)]
@@ -129,6 +138,9 @@ impl Merge {
             juries: Vec::new(),
             thrift: None,
             recount: None,
+            review: None,
+            named_at: Stamp(0),
+            doubt: None,
         }
     }
 
@@ -281,7 +293,14 @@ impl Merge {
                 }
             }
             Step::List { sent, after, from, .. } => {
-                ask(*from, Question::List { sent: sent.clone(), after: *after });
+                let (sent, after) = (sent.clone(), *after);
+                ask(
+                    *from,
+                    match self.review {
+                        Some(since) => Question::Published { sent, since, after },
+                        None => Question::List { sent, after },
+                    },
+                );
             }
             Step::Check(held) => {
                 for same in by_topic(held) {
@@ -304,9 +323,9 @@ impl Merge {
                     Question::Fetch(entries.iter().map(|it| it.0).collect()),
                 );
             }
-            Step::Store { records, is_news, .. } => {
+            Step::Store { records, occasion, .. } => {
                 let records = std::mem::take(records);
-                calls.insert(cx.port.copy(cx.now.instant, records, *is_news), None);
+                calls.insert(cx.port.copy(cx.now.instant, records, *occasion), None);
             }
         }
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
@@ -322,6 +341,7 @@ impl Merge {
             memo,
             learned,
             recount,
+            is_wary: self.review.is_some(),
         };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
@@ -344,22 +364,28 @@ impl Merge {
             }
             Step::Check(mut entries) => {
                 // One message may be in two chapters, under the same key.
-                let mut found = BTreeSet::new();
+                let mut found = BTreeMap::new();
                 for (same, answer) in by_topic(&entries).zip(answers.into_values()) {
                     if let Answer::Arrivals { arrivals, .. } = answer {
                         let topic = same[0].0.0.topic;
-                        found.extend(arrivals.into_iter().map(|(key, _)| Entry { topic, key }));
+                        found.extend(
+                            arrivals.into_iter().map(|(key, at)| (Entry { topic, key }, at)),
+                        );
                     }
                 }
-                entries.retain(|((entry, _), _)| !found.contains(entry));
+                entries.retain(|(it, _)| self.is_needed(*it, found.get(&it.0).copied()));
                 plan::fetches(entries)
             }
             Step::Fetch { entries, from } => {
                 let reply = replies.into_iter().next();
                 let holders = from.and(self.alive);
                 let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
-                let is_news = is_claimed || self.is_unacknowledged(holders);
-                after_fetch(entries, holders, reply, is_news)
+                let occasion = match self.review {
+                    Some(_) => Occasion::Retry,
+                    None if is_claimed || self.is_unacknowledged(holders) => Occasion::News,
+                    None => Occasion::Lacking,
+                };
+                after_fetch(entries, holders, reply, occasion)
             }
             Step::Store { .. } => Vec::new(),
         };
@@ -385,7 +411,7 @@ fn after_fetch(
     mut entries: Vec<Listed>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
-    is_news: bool,
+    occasion: Occasion,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
@@ -398,7 +424,7 @@ fn after_fetch(
             from = from.without(at);
         }
         if !records.is_empty() {
-            next.push(Step::Store { count: records.len(), records, is_news });
+            next.push(Step::Store { count: records.len(), records, occasion });
         }
     }
     if !entries.is_empty() && !from.is_empty() {

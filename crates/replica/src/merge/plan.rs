@@ -7,6 +7,7 @@ use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
 use super::{Claims, Recount, Source, Squeeze, Thrift};
+use crate::Occasion;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
@@ -98,8 +99,7 @@ pub(super) enum Step {
     Store {
         records: Vec<(Aged, Stamp)>,
         count: usize,
-        /// This group has never acknowledged them.
-        is_news: bool,
+        occasion: Occasion,
     },
 }
 
@@ -168,6 +168,8 @@ pub(super) struct Planner<'a> {
     pub memo: &'a Memo,
     pub learned: &'a mut Memo,
     pub recount: Option<&'a mut Recount>,
+    /// An arrival takes two sources' word.
+    pub is_wary: bool,
 }
 
 impl Planner<'_> {
@@ -283,19 +285,22 @@ impl Planner<'_> {
         let cut = pages.iter().filter(|(.., more)| *more);
         let last = cut.filter_map(|(_, entries, _)| Some(entries.last()?.0)).min();
         let from = pages.iter().map(|(at, ..)| *at).collect();
-        let mut holders = BTreeMap::<Entry, (Stamp, Sources)>::new();
+        let mut holders = BTreeMap::<Entry, ([Stamp; 2], Sources)>::new();
         for (at, entries, _) in pages {
             for (entry, arrived) in
                 entries.into_iter().filter(|it| last.is_none_or(|last| it.0 <= last))
             {
-                let (latest, holders) = holders.entry(entry).or_default();
+                let ([latest, next], holders) = holders.entry(entry).or_default();
+                *next = arrived.min(*latest).max(*next);
                 (*latest, *holders) = (arrived.max(*latest), holders.with(at));
             }
         }
         let missing = missing.saturating_sub(holders.len() as u64);
         holders.retain(|_, (_, holders)| self.claims.wants(*holders) && !self.is_safe(*holders));
         holders.retain(|_, it| !self.thrift.is_some_and(|thrift| thrift.passes_over(it.1)));
-        let needed = holders.into_iter().map(|(it, (latest, by))| ((it, latest), by)).collect();
+        let rank = usize::from(self.is_wary);
+        let needed =
+            holders.into_iter().map(|(it, (latest, by))| ((it, latest[rank]), by)).collect();
         let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
         if last.is_some() {
             steps.push(Step::List { sent, after: last, from, bare, missing });

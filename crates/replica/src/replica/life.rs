@@ -14,6 +14,7 @@ use crate::memory::{Disk, Roll, Saved};
 use crate::note::Health;
 use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
+use crate::retries::Outages;
 use crate::serve::Server;
 use crate::share::{Share, State};
 use crate::{Action, Intact, PROOF_LIFE, Setup};
@@ -65,6 +66,7 @@ impl Replica {
                 me: identity.id(),
                 lives: Lives::new(identity, life, sure_round, roll.others, seals),
                 absent: roll.absent,
+                outages: Outages::new(now.instant, &condition),
                 generation,
                 ceiling: Generation::default(),
                 now,

@@ -232,6 +232,8 @@ impl Replica {
         let reading = Reading { time: arrival.clock, ..self.clock.read(now.instant) };
         self.clock.follow(now.instant, reading);
         self.heart.reached(arrival.durable);
+        let (heard, unseen) = (self.cx.fellows.last_heard(), self.cx.unseen());
+        self.cx.outages.tick(arrival.clock, heard, unseen, &self.condition);
         // This also forgets the stores that no longer want us.
         self.cx.wants_changed = true;
         let kept = self.shares.iter().filter(|share| share.is_kept());

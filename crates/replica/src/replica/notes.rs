@@ -26,7 +26,7 @@ impl Replica {
                 if let Some(Share { memory, state: State::Ready(repair), .. }) =
                     self.shares.iter_mut().find(|share| share.is_in(&epoch))
                 {
-                    repair.on_strays(now.instant, memory, peer, entries);
+                    repair.on_strays(&self.cx, memory, peer, entries);
                 }
             }
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),

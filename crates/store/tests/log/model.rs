@@ -1,10 +1,13 @@
 //! The contract of `ops.rs`, written the slow and obvious way.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use base::{Record, Stamp};
-use store::{Answer, Append, Bucket, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored};
+use base::{Record, Span, Stamp};
+use store::{
+    Answer, Append, Bucket, Came, Direction, Entry, Expiry, Query, REARRIVAL, Scan, Stored,
+};
 
 use crate::entry;
 
@@ -111,16 +114,30 @@ impl Model {
                 Answer::Buckets(buckets.into_values().collect())
             }
             Query::List { span, sent, after, limit } => {
-                let mut found =
-                    all.map(|(entry, it)| (*entry, it.stored().arrived)).filter(|(entry, _)| {
-                        span.contains(entry.topic.prefix())
-                            && sent.contains(&entry.key.sent_at)
-                            && Some(*entry) > *after
-                    });
-                let entries = found.by_ref().take(*limit).collect();
-                Answer::Entries { entries, more: found.next().is_some() }
+                self.list((*span, sent, *after), *limit, |_| true)
+            }
+            Query::Published { span, sent, since, after, limit } => {
+                let is_wanted = |at| at >= *since && Came::of(at) == Came::Published;
+                self.list((*span, sent, *after), *limit, is_wanted)
             }
         }
+    }
+
+    fn list(
+        &self,
+        (span, sent, after): (Span, &Range<Stamp>, Option<Entry>),
+        limit: usize,
+        is_wanted: impl Fn(Stamp) -> bool,
+    ) -> Answer {
+        let last = |it: &Message| it.frames.iter().map(|it| it.arrived).rfind(|at| is_wanted(*at));
+        let all = self.messages.iter().filter_map(|(entry, it)| Some((*entry, last(it)?)));
+        let mut found = all.filter(|(entry, _)| {
+            span.contains(entry.topic.prefix())
+                && sent.contains(&entry.key.sent_at)
+                && Some(*entry) > after
+        });
+        let entries = found.by_ref().take(limit).collect();
+        Answer::Entries { entries, more: found.next().is_some() }
     }
 
     fn page(&self, scan: &Scan) -> (Vec<Stored>, bool) {

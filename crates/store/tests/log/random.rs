@@ -239,6 +239,9 @@ impl Run {
             let query = self.query();
             self.check(&query);
         }
+        let (span, since) = (Span::ALL, self.now - 3 * self.pace);
+        let after = self.sent.last().map(entry).filter(|_| self.sent.len().is_multiple_of(2));
+        self.check(&Query::Published { span, sent: ALWAYS, since, after, limit: 5 });
         assert_eq!(
             self.store.condition().last_arrival,
             self.model.last_arrival,

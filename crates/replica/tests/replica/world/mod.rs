@@ -309,7 +309,8 @@ impl World {
                 let delay = Duration::from_micros(self.rng.u64(100..5000));
                 self.post(delay, host, Input::Query(ticket, query));
             }
-            Action::Copy { record, age, stored_at, is_news, .. } => {
+            Action::Copy { record, age, stored_at, occasion, .. } => {
+                let is_news = occasion == replica::Occasion::News;
                 self.copies.push((Entry { topic: record.topic(), key: record.key() }, is_news));
                 let arrived = self.now().wall - age;
                 self.enqueue(

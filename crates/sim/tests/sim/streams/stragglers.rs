@@ -165,6 +165,19 @@ fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
 
 /// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
 fn skips_a_retry(seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
+    skips_a_retry_past(Away::Paused, seed, rank, turns)
+}
+
+/// Why the retry does not reach the keeper of the first try.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Away {
+    Paused,
+    Down,
+    /// Only the writer cannot reach it.
+    Unasked,
+}
+
+fn skips_a_retry_past(away: Away, seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
     let mut world = World::running(Settings { seed, ..Settings::default() });
     let (keepers, [reader, writer, _]) = (keepers(&world), world.relays().try_into().unwrap());
     let lone = keepers[rank];
@@ -181,11 +194,19 @@ fn skips_a_retry(seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
     world.run_for(30 * SECOND);
     world.publish(reader, &topic(0), b"meanwhile").unwrap();
     let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
-    world.pause(lone);
+    match away {
+        Away::Paused => world.pause(lone),
+        Away::Down => world.power_cut(lone),
+        Away::Unasked => _ = world.sever(&[lone], &[writer]),
+    }
     world.heal(cut);
-    world.run_for(10 * SECOND);
+    world.run_for(if away == Away::Unasked { 30 } else { 10 } * SECOND);
     assert!(publish(&mut world));
-    world.resume(lone);
+    match away {
+        Away::Paused => world.resume(lone),
+        Away::Down => world.start(lone),
+        Away::Unasked => {}
+    }
     for turn in turns {
         world.run_for(30 * SECOND);
         for store in turn.iter().map(|it| keepers[*it]).filter(|it| *it != lone) {
@@ -206,9 +227,18 @@ fn a_cursor_gets_an_acknowledged_retry_after_its_copies_have_been_replaced() {
     assert_eq!(skipped.collect::<Vec<_>>(), []);
 }
 
-/// The spares copy nothing that three homes hold, though one of those has only the first try's date.
+/// The spares copy nothing that three homes hold, so the first try's keeper must learn of the retry.
 #[test]
-#[should_panic(expected = "the cursor skips it")]
 fn it_gets_one_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks() {
     assert!(!skips_a_retry(0, 0, &[&[3], &[4], &[1, 2]]), "the cursor skips it");
+}
+
+#[test]
+fn it_does_however_the_retry_went_past_the_first_trys_keeper() {
+    for away in [Away::Paused, Away::Down, Away::Unasked] {
+        for (rank, others) in [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])] {
+            let turns = [&[3][..], &[4], &others];
+            assert!(!skips_a_retry_past(away, rank as u64, rank, &turns), "{away:?}, {rank}");
+        }
+    }
 }

@@ -1,0 +1,37 @@
+//! A merge that is after [retries](crate::retries), and what other merges notice of them.
+
+use base::Stamp;
+
+use super::plan::{Listed, Step};
+use super::{Merge, Source};
+use crate::context::Context;
+use crate::memory::Epoch;
+use crate::retries::{Doubt, is_retry};
+
+impl Merge {
+    pub fn of_retries(
+        cx: &Context,
+        epoch: Epoch,
+        sources: impl IntoIterator<Item = Source>,
+        Doubt { sent, since }: Doubt,
+    ) -> Self {
+        let mut merge = Self { review: Some(since), ..Self::idle(cx, epoch, sources) };
+        merge.push(Step::List { sent, after: None, from: merge.alive, bare: false, missing: 0 });
+        merge
+    }
+
+    /// For strays, which were published just before a spare named them.
+    pub fn named_at(self, clock: Stamp) -> Self {
+        Self { named_at: Stamp(clock.0 / 8 * 8), ..self }
+    }
+
+    /// Whether to fetch a message that was listed, given its latest arrival here.
+    pub(super) fn is_needed(&mut self, (entry, theirs): Listed, ours: Option<Stamp>) -> bool {
+        let Some(ours) = ours else { return self.review.is_none() };
+        let theirs = theirs.max(self.named_at);
+        if self.review.is_none() && is_retry(theirs, ours) {
+            Doubt::of(entry.key.sent_at, theirs).add_to(&mut self.doubt);
+        }
+        self.review.is_some() && is_retry(theirs, ours)
+    }
+}
