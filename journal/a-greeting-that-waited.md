@@ -10,7 +10,7 @@
 and `publish` returns once the lower has passed it, so the stamp lies within the call. The binary form had no way to ask, and an unknown request ends an older node's connection, so it asks by a ping.
 
 **Wrong at first.** A greeting that was behind counted if the one before it agreed. A tester of that fix ran a job on a fixed timer, which made every greeting wait equally long.
-Then stamps went by the quickest greeting alone, which left them behind by its delay, and this page said that only the node could stamp exactly.
+Then stamps went by the quickest greeting alone, which left them behind by its delay, and this page said that only the node could stamp exactly. A tester of the bounds found that they widened without end against a released node, which cannot be asked.
 
 **Tests.** `a_publish_keeps_its_order_with_others_though_every_greeting_is_slow`, and those of `clock` in both clients.
 

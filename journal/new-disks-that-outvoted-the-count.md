@@ -9,6 +9,8 @@ A store that had lost only its state began at its last message's date, which wro
 
 **Fix.** Such a count is neither told nor saved until the store has heard a fellow that has one, whose count it then takes if that is lower, or has heard all its fellows. A fellow that tells no count may have counted anything.
 
-**Test.** `stores_that_lose_their_counts_among_wrong_clocks…`.
+**Wrong at first.** A tester of that fix did the same at an upgrade from 0.1.0, where the sound store has no count either. It now tells when its newest message was stored, and a new disk begins no later.
+
+**Tests.** `stores_that_lose_their_counts_among_wrong_clocks…`, `nor_do_new_disks_outvote_a_log…`.
 
 **Cost.** In a network that is new, or upgraded from 0.1.0, nothing expires until one store has heard all its fellows.

@@ -32,3 +32,8 @@ If saving fails all the same, the token is refused until the node restarts, and 
 
 A tester of the operator's tools found one more: an admin token that was replaced under an earlier release works again if its file is restored. Those releases kept no record of it, and an operator
 may write a token by hand, so nothing tells the two apart (`an_admin_token_that_an_earlier_release_replaced_stays_out`).
+
+## The upgrade's own backup
+
+A tester of the fixes stopped 4ed7657, copied its folders at once, upgraded and revoked a user. With the copy moved back, her token worked. A file of that release counted as the original if it was born within 5 s of its last
+writing, which is its stop. It must now also be born no later than its contents and the data folder's note, as no copy is (`the_backup_that_is_made_for_an_upgrade…`). That costs nothing.

@@ -32,3 +32,12 @@ test("a stamp lies within its publish, wherever the only greeting waited", async
     assert(stamp.sent_at < node());
   }
 });
+
+test("greetings that nobody asked for put no stamp further and further ahead", (t) => {
+  let now = 1000;
+  t.mock.method(performance, "now", () => now);
+  const clock = new Clock();
+  clock.set(HOUR + steadyTime(), steadyTime());
+  for (; now < 3.6e6; now += 15_000) clock.set(HOUR + steadyTime());
+  assert.equal(clock.stamp().sent_at, HOUR + steadyTime());
+});

@@ -60,7 +60,8 @@ impl Clock {
             Some(latest) if earliest <= high && low <= latest => {
                 (low.max(earliest), high.min(latest))
             }
-            None if earliest <= high => (low.max(earliest), high),
+            // An older node gives no other kind, so these must not widen the bounds.
+            None if earliest <= high => (low.max(earliest), high.min(low.max(earliest) + width)),
             // The node's clock has been set.
             latest => (earliest, latest.unwrap_or(earliest + width)),
         };
@@ -158,6 +159,17 @@ mod tests {
         assert!(clock.time_until(stamp.sent_at.into()).is_some());
         clock.set(stamp.sent_at, None);
         assert!(clock.time_until(stamp.sent_at.into()).is_none());
+    }
+
+    #[test]
+    fn greetings_that_nobody_asked_for_do_not_widen_the_bounds() {
+        let clock = clock();
+        clock.set(HOUR, Some(clock.steady()));
+        let width = |state: &State| state.latest - state.earliest;
+        let before = width(&clock.state().0);
+        clock.state().0.widened -= 60_000_000;
+        clock.set(HOUR, None);
+        assert!(width(&clock.state().0) <= before);
     }
 
     #[test]

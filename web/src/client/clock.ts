@@ -34,9 +34,10 @@ export class Clock {
     const drift = Math.ceil((steady - this.greeted.steady) / DRIFT);
     const [low, high] = [this.earliest - drift, this.latest + drift];
     const wasSet = earliest > high || (latest ?? low) < low || this.wasRefused;
-    [this.earliest, this.latest] = wasSet
-      ? [earliest, latest ?? earliest + this.latest - this.earliest]
-      : [Math.max(low, earliest), Math.min(high, latest ?? high)];
+    // An older node greets only unasked, which must not widen the bounds.
+    const width = this.latest - this.earliest;
+    this.earliest = wasSet ? earliest : Math.max(low, earliest);
+    this.latest = Math.min(latest ?? this.earliest + width, wasSet ? Infinity : high);
     if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
     this.wasRefused = false;
     this.greeted = { wall: Date.now(), steady };

@@ -138,7 +138,7 @@ impl Session {
             return Err(invalid(format!("an idempotency key is 1 to {MAX_KEY} bytes")));
         }
         let (topic, now) = self.admit_publish(name, payload)?;
-        let key = KeyId::new(&self.user.key_space, topic.id(), key);
+        let key = KeyId::new(&self.user.key, topic.id(), key);
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| match stamp {
             Some(stamp) => clock::check(Stamp(stamp.sent_at)),

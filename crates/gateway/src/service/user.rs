@@ -15,8 +15,8 @@ use crate::Config;
 pub struct User {
     pub name: String,
     pub is_admin: bool,
-    /// What sets their idempotency keys apart, also from those of an earlier user with this name.
-    pub(super) key_space: String,
+    /// See [`Account::key`].
+    pub(super) key: String,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
@@ -37,7 +37,7 @@ pub struct User {
 
 impl User {
     pub(super) fn new(
-        Account { profile, token_hash, has_own_keys }: &Account,
+        account @ Account { profile, .. }: &Account,
         usage: Arc<Usage>,
         config: &Config,
         pools: &Pools,
@@ -50,7 +50,7 @@ impl User {
         Arc::new(Self {
             name: profile.name.clone(),
             is_admin,
-            key_space: if *has_own_keys { token_hash } else { &profile.name }.clone(),
+            key: account.key().to_owned(),
             number: MADE.fetch_add(1, Relaxed) + 1,
             connections: share(&pools.connections, config.user_connections.get().max(rate)),
             rate: profile.rate.zip(profile.burst).map(|(rate, burst)| RateLimit::new(rate, burst)),

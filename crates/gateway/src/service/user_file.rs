@@ -34,9 +34,16 @@ const SLACK: i64 = 5;
 pub struct Account {
     pub profile: Profile,
     pub token_hash: String,
-    /// Earlier releases filed idempotency keys under the user's name, and their users' stay there.
+    /// Earlier releases filed all under the user's name, and their users' stays there.
     #[serde(default)]
     pub has_own_keys: bool,
+}
+
+impl Account {
+    /// What its idempotency keys and its use are filed under, apart from an earlier user's of this name.
+    pub fn key(&self) -> &str {
+        if self.has_own_keys { &self.token_hash } else { &self.profile.name }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,7 +129,14 @@ impl UserFile {
 
     fn judge(&mut self, snapshot: &Snapshot, file: &Metadata, data: &Path) {
         let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-        let is_born_by = |at| born.is_none_or(|born| born.as_secs() as i64 - at <= SLACK);
+        // A copy is born after the contents, whose time it may keep, and after the last note.
+        let modified = file.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        let limit = modified.into_iter().chain(self.witness.noted_at()).min();
+        let is_born_by = |at| {
+            born.is_none_or(|born| {
+                born.as_secs() as i64 - at <= SLACK && limit.is_none_or(|it| born <= it)
+            })
+        };
         let is_untouched = match self.witness.has_note() {
             true => self.witness.has_seen(file),
             // Most ways to copy a file keep the time of its contents.

@@ -87,9 +87,9 @@ impl Users {
         let admin = admin(&config.admin_name, &admin_hash);
         let user = |account @ Account { profile, token_hash, .. }: &Account| {
             let commons = (*token_hash != admin_hash).then(|| commons.clone());
-            let days = days.remove(&profile.name).unwrap_or_default();
+            let days = days.remove(account.key()).unwrap_or_default();
             let usage = Usage::new(commons, profile.quota.unwrap_or_default(), days);
-            *usage.focus.lock() = places.remove(&profile.name).unwrap_or_default();
+            *usage.focus.lock() = places.remove(account.key()).unwrap_or_default();
             usage.roll(clock::wall_clock());
             (token_hash.clone(), User::new(account, usage, config, &pools))
         };
@@ -251,10 +251,10 @@ impl Users {
         if !last && (!state.usage_changed || Instant::now() < state.next_usage_save) {
             return;
         }
-        let days = users.iter().map(|user| (&user.name, user.usage.days()));
+        let days = users.iter().map(|user| (&user.key, user.usage.days()));
         let text =
             json::encode(&days.filter(|(_, days)| !days.is_empty()).collect::<BTreeMap<_, _>>());
-        let places = users.iter().map(|user| (&user.name, user.usage.focus.lock().clone()));
+        let places = users.iter().map(|user| (&user.key, user.usage.focus.lock().clone()));
         let places =
             json::encode(&places.filter(|(_, it)| !it.is_empty()).collect::<BTreeMap<_, _>>());
         state.next_usage_save =
@@ -328,7 +328,7 @@ fn read_or_create(path: &Path) -> io::Result<Token> {
     Ok(Token(durable::read_text(path)?.trim().to_owned()))
 }
 
-/// By name. Without the file, everyone starts from nothing.
+/// By [`Account::key`]. Without the file, everyone starts from nothing.
 fn load_usage<T: serde::de::DeserializeOwned>(path: &Path) -> HashMap<String, T> {
     let Ok(bytes) = fs::read(path) else { return HashMap::new() };
     let warn =

@@ -9,6 +9,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use base::NodeId;
 use durable::Birth;
@@ -101,6 +102,13 @@ impl Witness {
 
     pub fn has_note(&self) -> bool {
         self.written.is_some()
+    }
+
+    /// When the users' file had last changed, as of the note.
+    pub fn noted_at(&self) -> Option<Duration> {
+        let (seconds, nanos) = self.written.as_ref()?.trim().split_once('.')?;
+        Duration::from_secs(seconds.parse().ok()?)
+            .checked_add(Duration::from_nanos(nanos.parse().ok()?))
     }
 
     /// Whether nothing but this node has changed `users` since the last note.

@@ -307,3 +307,30 @@ async fn a_revocation_has_room_set_aside_and_bars_its_user_even_if_it_cannot_be_
     node.restart();
     assert_eq!(read(&node, &eve).await, 401);
 }
+
+/// The copy is made at once and keeps the file's time, as by `cp -a`, and is later moved back.
+#[tokio::test]
+async fn the_backup_that_is_made_for_an_upgrade_revives_no_token() {
+    for keeps_time in [true, false] {
+        let mut node = Node::start();
+        let backup = start_on_the_first_releases_folders(&mut node);
+        let (users, old) = &backup.0[0];
+        let mut old: serde_json::Value = serde_json::from_slice(old).unwrap();
+        old["written"] = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs().into();
+        empty_data(&mut node);
+        remove_files_but_users(node.home.path());
+        durable::write_private(users, old.to_string().as_bytes()).unwrap();
+        let (original, data) = (users.metadata().unwrap(), node.home.path().join("data"));
+        let note = format!("{:020}.{:09}\n", original.ctime(), original.ctime_nsec());
+        fs::create_dir(&data).unwrap();
+        fs::write(data.join("users-written"), note).unwrap();
+
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        durable::write_private(users, old.to_string().as_bytes()).unwrap();
+        if keeps_time {
+            fs::File::open(users).unwrap().set_modified(original.modified().unwrap()).unwrap();
+        }
+        node.restart();
+        assert_eq!(read(&node, "eve's").await, 503);
+    }
+}

@@ -251,3 +251,19 @@ async fn a_blocked_origins_live_messages_cost_nothing_and_move_the_cursor() {
     Events::open(stream().header("last-event-id", last_of_spam)).await.next().await.unwrap();
     assert!(used(&node).await[0].read < 3000);
 }
+
+#[tokio::test]
+async fn a_new_user_of_an_old_name_inherits_no_use_at_a_crash() {
+    let mut node = Node::start();
+    let ada = node.user("ada", 1000).await;
+    send(node.anonymous(Method::POST, MESSAGES).bearer_auth(ada).body(&PAYLOAD[..])).await;
+    node.restart();
+    let path = node.home.path().join("data/usage.json");
+    let saved = std::fs::read(&path).unwrap();
+    node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
+    node.user("ada", 1000).await;
+    node.stop();
+    std::fs::write(path, saved).unwrap();
+    node.restart();
+    assert_eq!(used(&node).await[0].publish, 0);
+}

@@ -37,6 +37,8 @@ pub struct Retention {
     count: Option<Stamp>,
     /// Until then the count has only our own wall clock behind it, and is neither told nor saved.
     is_grounded: bool,
+    /// See [`Reckoning::logged`].
+    logged: Option<Stamp>,
     lead: Option<Lead>,
     /// How far the count may rise before it passes a date that we have given since we were last down.
     headroom: Cell<Duration>,
@@ -79,6 +81,7 @@ struct Fellow {
 
 struct Heard {
     count: Option<Stamp>,
+    logged: Option<Stamp>,
     wall: Stamp,
     gone: Stamp,
     readings: Box<[(Duration, Stamp)]>,
@@ -112,6 +115,7 @@ impl Retention {
             setting,
             count,
             is_grounded: saved.count.is_some(),
+            logged: count.filter(|_| saved.count.is_none()),
             lead: saved.lead,
             headroom: Cell::new(Duration::MAX),
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
@@ -261,7 +265,15 @@ impl Retention {
         let count = self.grounded().map(|count| count + self.step(now.instant));
         let (dawn, gone) = (self.dawn.get(), self.gone);
         let readings = count.map(|count| self.readings.to_ages(count)).unwrap_or_default();
-        Reckoning { setting: self.setting, count, wall: now.wall, dawn, gone, readings }
+        Reckoning {
+            setting: self.setting,
+            count,
+            logged: self.logged,
+            wall: now.wall,
+            dawn,
+            gone,
+            readings,
+        }
     }
 
     /// Takes the answer to a question that was `asked` at that time.
@@ -275,8 +287,15 @@ impl Retention {
         }
         self.dawn.update(|dawn| dawn.min(it.dawn));
         let readings = it.readings.into_iter().take(MAX_TOLD).collect::<Box<_>>();
-        fellow.heard =
-            Some(Heard { count: it.count, wall: it.wall, gone: it.gone, readings, at: now, ran });
+        fellow.heard = Some(Heard {
+            count: it.count,
+            logged: it.logged,
+            wall: it.wall,
+            gone: it.gone,
+            readings,
+            at: now,
+            ran,
+        });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
         let counts = heard.filter_map(|it| Some(it.count? + (ran - it.ran)));
@@ -360,7 +379,8 @@ impl Retention {
         let mut count = before;
         // Stores that have lost their counts must not outvote, by their wall clocks, one that has not.
         if !self.is_grounded {
-            count = counts().fold(count, Stamp::min);
+            let logs = heard().filter_map(|it| it.logged).filter(|_| self.logged.is_none());
+            count = counts().chain(logs).fold(count, Stamp::min);
             self.is_grounded = counts().next().is_some() || heard().count() == self.fellows.len();
             if self.is_grounded {
                 self.next_save = now.instant;

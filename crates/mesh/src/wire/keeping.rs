@@ -29,6 +29,8 @@ pub struct Reckoning {
     pub setting: Duration,
     /// The time that it has counted up to. `None` while it has nothing to count from.
     pub count: Option<Stamp>,
+    /// When its newest message was stored, if it started with a log and no count.
+    pub logged: Option<Stamp>,
     pub wall: Stamp,
     /// As far as it has heard, no store of the network has dated a message earlier.
     pub dawn: Stamp,

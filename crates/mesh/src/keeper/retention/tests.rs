@@ -215,6 +215,7 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
             now = Now { instant: now.instant + TICK, wall: now.wall + TICK };
             own.tick(now, [liar, NodeId([2; 32])].into_iter());
             let lie = Reckoning {
+                logged: None,
                 setting,
                 count: Some(time),
                 wall: time,
@@ -514,4 +515,17 @@ fn the_clocks_step_at_an_upgrade_makes_no_cursor_older() {
     let mut store = Retention::new(now, SHORT, EPOCH, Some(&saved));
     store.resume(EPOCH + DAY);
     assert!(store.reach(EPOCH + DAY + 3 * SHORT).arrived < EPOCH + DAY - SHORT / 2);
+}
+
+#[test]
+fn nor_do_new_disks_outvote_a_log_that_has_no_count_as_at_an_upgrade() {
+    let mut group = Group::new(&[RETENTION; 3]);
+    let message = group.publish(0);
+    group.stores.iter_mut().for_each(|it| (it.saved, it.skew) = (None, micros(40 * DAY)));
+    (0..2).for_each(|at| group.start(at));
+    group.stores[2].running = Some(Retention::new(group.now(2), RETENTION, message, None));
+    for _ in 0..40 {
+        group.run(TICK);
+        assert_eq!(group.expired(message), 0);
+    }
 }
