@@ -251,6 +251,9 @@ impl Core {
             | Frame::Want { .. }
             | Frame::Crowded { .. }
             | Frame::Watch(_)
+            | Frame::Overhear { .. }
+            | Frame::Tip { .. }
+            | Frame::Enough { .. }
             | Frame::Silent(_)
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }

@@ -58,6 +58,8 @@ pub trait Host {
 
     /// Whether a neighbour that takes `streams` from us may take one more.
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal>;
+    /// The same for one that overhears so many `topics` here.
+    fn may_overhear(&self, link: LinkId, topics: usize) -> bool;
     /// Counts deliveries against the allowance of the neighbour's operator. With no bytes, only asks.
     fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal>;
     /// Reserves the price of deliveries against the neighbour's limits.

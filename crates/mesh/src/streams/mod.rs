@@ -6,6 +6,7 @@
 //! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
 //! | [`lookout`] | word that a source has died |
+//! | [`tips`] | word of new messages, past a source that keeps quiet |
 //! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
 mod archive;
@@ -24,9 +25,10 @@ mod sink;
 mod surroundings;
 #[cfg(test)]
 mod tests;
+mod tips;
 
 use base::{Instant, Key, Record, Stamp, TopicId};
-use store::{Answer, StoreError};
+use store::{Answer, Came, StoreError};
 
 pub use self::archive::Archivist;
 use self::billing::Billing;
@@ -43,11 +45,12 @@ use self::lookout::Lookout;
 use self::outbox::Outbox;
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
+use self::tips::{MAX_PRINTS, Tips};
 use crate::api::{Call, Command};
 use crate::client;
 use crate::link::{LOCAL, Link};
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Item, Upstream};
+use crate::wire::frame::{Frame, Item, Print, Upstream};
 
 #[derive(Default)]
 pub struct Streams {
@@ -55,6 +58,7 @@ pub struct Streams {
     channels: Channels,
     followers: Followers,
     lookout: Lookout,
+    tips: Tips,
     billing: Billing,
     out: Outbox,
 }
@@ -109,6 +113,18 @@ impl Streams {
             }
             _ => {}
         }
+        let (cx, tips, feeds) = &mut self.tips(host);
+        match frame {
+            Frame::Overhear { topic, interest } => {
+                let lately = feeds.lately(cx, topic, MAX_PRINTS);
+                return tips.on_overhear(cx, link, (topic, interest), lately);
+            }
+            Frame::Tip { topic, number, prints } => {
+                return tips.on_tip(cx, link, (topic, number), prints);
+            }
+            Frame::Enough { topic, number } => return tips.on_enough(cx, link, (topic, number)),
+            _ => {}
+        }
         let (cx, feeds, channels, _) = &mut self.split(host);
         match frame {
             Frame::Subscribe {
@@ -151,6 +167,9 @@ impl Streams {
     pub fn handle_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
         let topic = record.topic();
         self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
+        if Came::of(arrived) != Came::Backdated {
+            self.tips.hear(now, topic, std::iter::once(Print::of(record.key())));
+        }
     }
 
     pub fn handle_answer(
@@ -179,6 +198,7 @@ impl Streams {
         let (cx, feeds, channels, _) = &mut self.split(host);
         feeds.review(cx);
         channels.review(cx);
+        self.tips.review(host.now().instant);
     }
 
     /// A shortcut is up.
@@ -227,6 +247,7 @@ impl Streams {
         if was_fed && !cx.host.is_strained() {
             lookout.on_dead(cx, old.peer);
         }
+        self.tips.on_link_down(host.now().instant, link);
         self.out.remove(link);
         let reserved = self.billing.remove(link);
         // It may not know that the link has ended, and wait on it for the next message.
@@ -237,12 +258,13 @@ impl Streams {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.channels.next_wake().min(self.feeds.next_wake())
+        self.channels.next_wake().min(self.feeds.next_wake()).min(self.followers.next_wake())
     }
 
     pub fn wake(&mut self, host: &mut dyn Host) {
-        let (cx, feeds, channels, _) = &mut self.split(host);
+        let (cx, feeds, channels, followers) = &mut self.split(host);
         feeds.wake(cx.now);
+        followers.wake(cx);
         channels.wake(cx);
     }
 
@@ -256,6 +278,8 @@ impl Streams {
         cx.out.tick(cx.now);
         let (cx, lookout) = &mut self.lookout(host);
         lookout.tick(cx);
+        let (cx, tips, ..) = &mut self.tips(host);
+        tips.tick(cx);
     }
 
     /// The next thing to do. Call it until there is none, after each input.
@@ -279,10 +303,14 @@ impl Streams {
 
     /// Passes one thing from piece to piece. Returns whether there was any.
     fn step(&mut self, host: &mut dyn Host) -> bool {
-        let (cx, feeds, channels, followers) = &mut self.split(host);
+        let Self { feeds, channels, followers, tips, billing, out, .. } = self;
+        let cx = &mut Cx { now: host.now().instant, host, out, billing };
         if let Some(news) = channels.news().pop_front() {
             match news {
-                News::Started(start) => followers.on_start(cx, &start, None),
+                News::Started(start) => {
+                    tips.follow(cx, start.topic, channels.supply(cx, start.topic));
+                    followers.on_start(cx, &start, None)
+                }
                 News::Passed(topic, reports, parcels) => {
                     followers.on_batch(cx, topic, reports, &parcels)
                 }
@@ -291,15 +319,25 @@ impl Streams {
         } else if let Some(wish) = followers.next_wish() {
             match wish {
                 Wish::Follow(topic, call) => match channels.follow(cx, topic) {
-                    Ok(start) => start.iter().for_each(|it| followers.on_start(cx, it, Some(call))),
+                    Ok(Some(start)) => {
+                        tips.follow(cx, topic, channels.supply(cx, topic));
+                        followers.on_start(cx, &start, Some(call))
+                    }
+                    Ok(None) => {}
                     Err(reason) => followers.end(cx, call, reason),
                 },
-                Wish::Unfollow(topic) => channels.unfollow(cx, topic),
+                Wish::Unfollow(topic) => {
+                    tips.follow(cx, topic, None);
+                    channels.unfollow(cx, topic)
+                }
                 Wish::Doubt(topic) => channels.doubt(cx, topic),
             }
+        } else if let Some((topic, prints)) = tips.next_news() {
+            followers.on_tip(cx.now, topic, &prints);
         } else {
             return feeds.step(cx)
                 || channels.step(cx)
+                || tips.step(cx)
                 || followers.step(cx, |topic| channels.keepers(topic));
         }
         true
@@ -308,6 +346,11 @@ impl Streams {
     fn lookout<'a>(&'a mut self, host: &'a mut dyn Host) -> (Cx<'a>, &'a mut Lookout) {
         let Self { lookout, billing, out, .. } = self;
         (Cx { now: host.now().instant, host, out, billing }, lookout)
+    }
+
+    fn tips<'a>(&'a mut self, host: &'a mut dyn Host) -> (Cx<'a>, &'a mut Tips, &'a Feeds) {
+        let Self { tips, feeds, billing, out, .. } = self;
+        (Cx { now: host.now().instant, host, out, billing }, tips, feeds)
     }
 
     fn split<'a>(

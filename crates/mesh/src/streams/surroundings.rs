@@ -148,6 +148,11 @@ impl Host for Surroundings<'_> {
         Ok(())
     }
 
+    fn may_overhear(&self, link: LinkId, topics: usize) -> bool {
+        let link = self.net.links.get(link).filter(|it| it.carries_streams());
+        link.is_some_and(|it| topics < self.room().streams_of(it.member))
+    }
+
     fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal> {
         let link = self.net.links.get(link).ok_or(Refusal::Unreachable)?;
         self.net.ledger.set_listens_only(link.account, link.is_shortcut());

@@ -92,6 +92,22 @@ pub enum Frame {
     Watch(NodeId),
     /// That word. Sent to the store itself, it only shows whether it is still there.
     Silent(NodeId),
+    /// Asks a home, or a node beside it, for word of a topic's new messages.
+    Overhear {
+        topic: TopicId,
+        interest: Interest,
+    },
+    /// That word, with the number of the request.
+    Tip {
+        topic: TopicId,
+        number: u64,
+        prints: Vec<Print>,
+    },
+    /// Withdraws a request with this number or a lower one.
+    Enough {
+        topic: TopicId,
+        number: u64,
+    },
     Hello(Box<Hello>),
     Place(Box<Place>),
     Overlay(Box<meeting::Note>),
@@ -150,6 +166,9 @@ impl Frame {
             | Self::Receipts(_)
             | Self::Poll { .. }
             | Self::Watch(_)
+            | Self::Overhear { .. }
+            | Self::Tip { .. }
+            | Self::Enough { .. }
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. } => Wait::ForCompany,
             _ => Wait::No,

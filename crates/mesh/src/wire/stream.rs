@@ -27,6 +27,17 @@ pub enum Upstream {
     Relay(u8),
 }
 
+/// A request for tips of a topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interest {
+    /// A higher one replaces a lower one.
+    pub number: u64,
+    /// The streams that it is for all have the first home in turn as their root.
+    pub is_from_first_home: bool,
+    /// It is for others, and not for the sender's own users.
+    pub relayed: bool,
+}
+
 /// The start of a message's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Print([u8; 8]);

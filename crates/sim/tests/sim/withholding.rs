@@ -212,9 +212,7 @@ impl Filter for Mute {
     }
 }
 
-/// A stream has one root, so only its next check of history finds what that keeps back.
 #[test]
-#[should_panic(expected = "is withheld")]
 fn one_keeper_cannot_withhold_a_message() {
     let mut world = World::new(lossy(6, 5, 1));
     let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);

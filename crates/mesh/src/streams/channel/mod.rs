@@ -19,6 +19,7 @@ use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
 use self::crowd::HOME_CHILDREN;
+pub use self::crowd::keepers_in_turn;
 use self::root::Root;
 use self::search::{Agenda, Search};
 use self::shortcut::Shortcut;
@@ -26,6 +27,7 @@ use self::source::Source;
 use super::billing::Parcel;
 use super::host::Cx;
 use super::sink::Sink;
+use super::tips::Supply;
 use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Frame, Item, MAX_RELAYS, Report, Start, Upstream};
@@ -77,6 +79,10 @@ impl Channels {
     /// The keepers whose reports a live channel carries.
     pub fn keepers(&self, topic: TopicId) -> Option<Marks> {
         self.channels.get(&topic).filter(|it| it.search.is_over()).map(|it| it.branch.marks())
+    }
+
+    pub fn supply(&self, cx: &Cx, topic: TopicId) -> Option<Supply> {
+        self.channels.get(&topic).filter(|it| it.branch.is_followed())?.supply(cx)
     }
 
     pub fn sinks(&self, topic: TopicId) -> impl Iterator<Item = LinkId> {

@@ -8,9 +8,10 @@ use std::time::Duration;
 use base::{Instant, NodeId};
 
 use super::Channel;
-use super::crowd::role_of;
+use super::crowd::{keepers_in_turn, role_of};
 use super::search::Agenda;
 use crate::streams::host::{Action, Cx};
+use crate::streams::tips::Supply;
 use crate::wire::frame::Upstream;
 
 /// A channel that is back at a relay so soon stays there until then. The store may be refusing it,
@@ -48,6 +49,17 @@ impl Channel {
     pub(super) fn feeder(&self, cx: &Cx) -> Option<NodeId> {
         let is_store = |role| matches!(role, Upstream::Root { .. } | Upstream::Spreader { .. });
         cx.host.peer(self.sources.first().filter(|source| is_store(source.role))?.link)
+    }
+
+    /// Where it gets its messages, unless it is a root. A relay's word on that counts, since a root
+    /// that keeps quiet would be a second liar.
+    pub(super) fn supply(&self, cx: &Cx) -> Option<Supply> {
+        let source = self.sources.first().filter(|_| self.root.is_none())?.link;
+        let first = keepers_in_turn(cx.host, self.topic).map(|keepers| keepers[0]);
+        Some(Supply {
+            source,
+            is_from_first_home: self.feeder(cx).or(self.shortcut.feeder) == first,
+        })
     }
 
     /// Moves to the feeder if there is a link to it, and otherwise asks for one.

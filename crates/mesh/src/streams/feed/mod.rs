@@ -71,6 +71,8 @@ struct Feed {
     has_reminder: bool,
     /// When its messages so far would have been sent, at the free rate.
     due: Instant,
+    /// When the last of them came.
+    stored: Option<Instant>,
 }
 
 struct Root {
@@ -207,6 +209,7 @@ impl Feeds {
                 unsent,
                 has_reminder: false,
                 due: cx.now,
+                stored: None,
             };
             self.feeds.insert(topic, Box::new(feed));
         }
@@ -275,6 +278,7 @@ impl Feeds {
         }
         let is_brisk = feed.tail.came_within(BRISK, arrived);
         feed.tail.push(arrived, record.key());
+        feed.stored = Some(now);
         let takes = Duration::from_micros(record.bytes().len() as u64 * 1_000_000 / FREE_RATE);
         feed.due = (feed.due.max(now) + takes).min(now + 2 * FREE_BURST);
         if feed.opening.is_some() {
@@ -295,6 +299,14 @@ impl Feeds {
                 self.reminders.push_back((now + UNASKED / 4, topic));
             }
         }
+    }
+
+    /// The last messages of a topic that has a feed, if they have only just arrived.
+    pub fn lately(&self, cx: &Cx, topic: TopicId, most: usize) -> Vec<Print> {
+        let Some(feed) = self.feeds.get(&topic) else { return Vec::new() };
+        let Some(at) = feed.stored.filter(|at| cx.now - *at < BRISK) else { return Vec::new() };
+        let since = feed.tail.last() - (BRISK - (cx.now - at));
+        feed.tail.keys_after(since).take(most).map(Print::of).collect()
     }
 
     pub fn is_past_free_rate(&self, now: Instant, topic: TopicId) -> bool {

@@ -88,6 +88,11 @@ impl Tail {
         self.arrivals.iter().rev().map(|arrival| arrival.1)
     }
 
+    /// Those that arrived after `mark`, newest first.
+    pub fn keys_after(&self, mark: Stamp) -> impl Iterator<Item = Key> {
+        self.keys().take(self.arrivals.len() - self.count(mark))
+    }
+
     /// How many had arrived by `mark`.
     fn count(&self, mark: Stamp) -> usize {
         self.arrivals.partition_point(|arrival| arrival.0 <= mark)

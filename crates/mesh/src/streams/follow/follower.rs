@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 
+use super::suspicion::Suspicion;
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
 use super::watch::Watch;
 use super::{Handover, Manner, Queue};
 use crate::api::{Call, Notice, Page, Reply};
 use crate::client::Cut;
-use crate::streams::Headway;
 use crate::streams::host::Cx;
+use crate::streams::{HELD_UP, Headway};
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{Print, Start};
 
@@ -44,8 +45,10 @@ pub struct Follower {
     pub reads_again: Instant,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
-    /// When the user last got a cursor.
+    /// When the user last got a cursor, and a message.
     moved: Instant,
+    fed: Option<Instant>,
+    suspicion: Option<Box<Suspicion>>,
 }
 
 pub enum Stage {
@@ -94,6 +97,8 @@ impl Follower {
             reads_again,
             began,
             moved: cx.now,
+            fed: None,
+            suspicion: None,
         })
     }
 
@@ -127,6 +132,8 @@ impl Follower {
     }
 
     pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start) {
+        // A check may be waiting for the very keeper whose death has moved the channel.
+        let was_checking = self.drop_check();
         let begin = || {
             let mut tally = Tally::begin(start, cx.host.rng().u32(..), self.may_repeat);
             tally.on_live(start.clock, cx.host.now().wall);
@@ -149,7 +156,7 @@ impl Follower {
         if has_missed {
             self.reads_again = queue.read_again(cx.now, self.call);
         }
-        let gap = gap.or(has_missed.then_some((Cause::Move, true)));
+        let gap = gap.or((has_missed || was_checking).then_some((Cause::Move, true)));
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
             self.stage = Stage::Live;
@@ -170,6 +177,11 @@ impl Follower {
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, queue: &mut Queue, batch: &Opened) -> Outcome {
+        if let Stage::Sweeping(sweep) = &self.stage
+            && sweep.is_answered_by(batch)
+        {
+            self.drop_check();
+        }
         let Some(tally) = &mut self.tally else { return Ok(()) };
         self.watch.on_batch(batch);
         if matches!(self.stage, Stage::Live) {
@@ -191,6 +203,33 @@ impl Follower {
             }
         }
         self.give(cx)
+    }
+
+    /// Returns when to call [`Self::on_suspicion`], if it lacks a message that a tip has named.
+    pub fn on_tip(&mut self, now: Instant, prints: &[Print]) -> Option<Instant> {
+        let tally = self.tally.as_ref()?;
+        let lacking: Vec<_> = prints.iter().copied().filter(|it| !tally.has_print(*it)).collect();
+        if !lacking.is_empty() {
+            self.suspicion.get_or_insert_default();
+        }
+        self.suspicion.as_mut()?.add(now, self.fed, lacking)
+    }
+
+    /// The same.
+    pub fn on_suspicion(&mut self, cx: &Cx, queue: &mut Queue) -> Option<Instant> {
+        // A sweep that is under way may have begun too early.
+        if !matches!(self.stage, Stage::Live) || self.outage.is_some() || cx.host.is_strained() {
+            return Some(cx.now + HELD_UP);
+        }
+        let (suspicion, tally) = (self.suspicion.as_mut()?, self.tally.as_ref()?);
+        let sought = suspicion.take_lacking(cx.now, |print| tally.has_print(print));
+        if !sought.is_empty() {
+            self.sweep(queue, Cause::Check, true);
+        }
+        if let Stage::Sweeping(sweep) = &mut self.stage {
+            sweep.sought = sought;
+        }
+        self.on_tip(cx.now, &[])
     }
 
     /// The channel has no source. One that has had no answer waits only for the keepers.
@@ -361,6 +400,18 @@ impl Follower {
         outcome.map(|()| goes_on)
     }
 
+    /// Leaves a check that holds nothing back, without its answer. Returns whether it did.
+    fn drop_check(&mut self) -> bool {
+        let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) else {
+            return false;
+        };
+        let is_idle = sweep.weight() == 0 && self.told.is_none();
+        let Some(cursor) = is_idle.then(|| sweep.give_up()).flatten() else { return false };
+        tally.go_back(cursor);
+        self.stage = Stage::Live;
+        true
+    }
+
     fn take_page(&mut self, cx: &mut Cx, page: Page, is_behind: bool) {
         let was_held_up = is_behind || self.told.is_some();
         if page.expired && was_held_up {
@@ -388,7 +439,9 @@ impl Follower {
         let Some((events, outcome)) = self.tally.as_mut().map(Tally::take_events) else {
             return Ok(());
         };
-        self.moved = if events.is_empty() { self.moved } else { cx.now };
+        if !events.is_empty() {
+            (self.moved, self.fed) = (cx.now, Some(cx.now));
+        }
         events.into_iter().for_each(|event| cx.out.reply(self.call, Reply::Event(Box::new(event))));
         outcome
     }

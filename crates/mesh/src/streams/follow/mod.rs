@@ -2,6 +2,7 @@
 
 mod follower;
 mod handover;
+mod suspicion;
 mod sweep;
 mod tally;
 mod watch;
@@ -60,6 +61,7 @@ pub struct Followers {
     /// Those not yet answered, in the order of their deadlines.
     starting: VecDeque<(Instant, Call)>,
     checks: Timers<Call>,
+    suspicions: Timers<Call>,
     queue: Queue,
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
@@ -206,6 +208,23 @@ impl Followers {
         }
         for call in audience {
             self.update(cx, call, |cx, follower, queue| follower.on_batch(cx, queue, &batch));
+        }
+    }
+
+    pub fn on_tip(&mut self, now: Instant, topic: TopicId, prints: &[Print]) {
+        for &call in self.audiences.get(&topic).into_iter().flatten() {
+            self.all[&call].on_tip(now, prints).inspect(|&at| self.suspicions.set(at, call));
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.suspicions.next_wake()
+    }
+
+    pub fn wake(&mut self, cx: &Cx) {
+        while let Some((_, call)) = self.suspicions.pop_due(cx.now) {
+            let again = self.all.get_mut(&call).and_then(|it| it.on_suspicion(cx, &mut self.queue));
+            again.inspect(|&at| self.suspicions.set(at, call));
         }
     }
 

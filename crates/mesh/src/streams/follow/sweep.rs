@@ -63,6 +63,8 @@ pub struct Sweep {
     pub overdue: Instant,
     /// What a new source started with. The keepers that were read may lack some of it.
     pub listed: Vec<Report>,
+    /// The messages that it is reading for, on a tip.
+    pub sought: Vec<Print>,
     /// Where a check began.
     before: Option<Cursor>,
     large: bool,
@@ -89,6 +91,7 @@ impl Sweep {
             headway: Headway::default(),
             overdue: Instant::MAX,
             listed: Vec::new(),
+            sought: Vec::new(),
             before,
             large,
             is_throttled,
@@ -110,6 +113,11 @@ impl Sweep {
 
     pub fn holds(&self, print: Print) -> bool {
         self.held.iter().any(|batch| batch.messages.contains_key(&print))
+    }
+
+    /// Whether its source was only slow.
+    pub fn is_answered_by(&self, batch: &Opened) -> bool {
+        !self.sought.is_empty() && self.sought.iter().all(|it| batch.messages.contains_key(it))
     }
 
     /// More may have been missed since it began.

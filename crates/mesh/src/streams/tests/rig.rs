@@ -293,6 +293,10 @@ impl Host for Node {
         Ok(())
     }
 
+    fn may_overhear(&self, _: LinkId, topics: usize) -> bool {
+        topics < self.room.streams_of(true)
+    }
+
     fn meter(&mut self, _: LinkId, _: usize, _: bool) -> Result<(), Refusal> {
         Ok(())
     }

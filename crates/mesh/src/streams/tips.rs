@@ -1,0 +1,282 @@
+//! Word of a topic's new messages that does not come through its root, which could keep quiet.
+//!
+//! A subscriber *overhears* its topic at another home, or at an entry that does so for it. A home
+//! sends a *tip* with the prints of what it has stored: at once, and then after a pause. Nobody takes
+//! a tip on trust. A subscriber that still lacks the message reads history.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use base::{COPIES, Instant, Map, TopicId};
+
+use super::channel::keepers_in_turn;
+use super::host::Cx;
+use crate::machine::LinkId;
+use crate::timers::Timers;
+use crate::wire::frame::{Frame, Interest, Print};
+
+/// A tip names the latest of so many messages.
+pub const MAX_PRINTS: usize = 32;
+/// Between a topic's tips. It is longer for a crowd, up to a limit.
+const PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_PER_LISTENER: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(40);
+/// An ear that has nobody to ask tries again after this time.
+const RETRY: Duration = Duration::from_secs(10);
+/// The most ears that are moved in one tick. A lost neighbour can move a million.
+const BUDGET: usize = 2048;
+/// About what a tip takes on the wire beside its prints.
+const OVERHEAD: usize = 20;
+
+#[derive(Default)]
+pub struct Tips {
+    ears: Map<TopicId, Box<Ear>>,
+    /// How many of them each link listens at.
+    taken: Map<LinkId, usize>,
+    /// Those that may need other informants, and from when.
+    unsettled: Timers<TopicId>,
+    pauses: Timers<TopicId>,
+    numbers: u64,
+    /// For this node's followers.
+    news: VecDeque<(TopicId, Vec<Print>)>,
+}
+
+/// Where the messages of this node's followers come from.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Supply {
+    pub source: LinkId,
+    pub is_from_first_home: bool,
+}
+
+/// Exists while this node's followers, or a listener, want tips of a topic.
+#[derive(Default)]
+struct Ear {
+    own: Option<Supply>,
+    listeners: Vec<(LinkId, Interest)>,
+    informants: Vec<(LinkId, Interest)>,
+    is_unsettled: bool,
+    /// While it pauses: the prints that it has heard, and how many of those it has told.
+    pause: Option<(Vec<Print>, usize)>,
+}
+
+impl Tips {
+    /// This node's followers get `topic` in this way from now on, or need no tips.
+    pub fn follow(&mut self, cx: &mut Cx, topic: TopicId, supply: Option<Supply>) {
+        if self.ears.get(&topic).and_then(|ear| ear.own) != supply {
+            self.ears.entry(topic).or_default().own = supply;
+            self.settle(cx, topic);
+        }
+    }
+
+    /// `lately`: what this keeper has just stored, while the request may have been on its way.
+    pub fn on_overhear(
+        &mut self,
+        cx: &mut Cx,
+        link: LinkId,
+        (topic, interest): (TopicId, Interest),
+        lately: Vec<Print>,
+    ) {
+        let old = self.ears.get(&topic).and_then(|it| it.listeners.iter().find(|it| it.0 == link));
+        if old.is_some_and(|it| it.1.number >= interest.number) {
+            return;
+        }
+        self.drop_listener(link, topic, interest.number);
+        let taken = self.taken.get(&link).copied().unwrap_or(0);
+        if cx.host.room().has_channel_for_neighbour(self.ears.len(), taken)
+            && cx.host.may_overhear(link, taken)
+        {
+            let listeners = &mut self.ears.entry(topic).or_default().listeners;
+            listeners.reserve_exact(base::growth(listeners.len(), listeners.capacity()));
+            listeners.push((link, interest));
+            self.taken.insert(link, taken + 1);
+            tell(cx, topic, (link, interest), &lately);
+        }
+        self.settle(cx, topic);
+    }
+
+    pub fn on_enough(&mut self, cx: &mut Cx, link: LinkId, (topic, number): (TopicId, u64)) {
+        self.drop_listener(link, topic, number);
+        self.settle(cx, topic);
+    }
+
+    pub fn on_tip(
+        &mut self,
+        cx: &mut Cx,
+        link: LinkId,
+        (topic, number): (TopicId, u64),
+        prints: Vec<Print>,
+    ) {
+        match self.ears.get(&topic).is_some_and(|ear| ear.informants.iter().any(|it| it.0 == link))
+        {
+            true => self.hear(cx.now, topic, prints.into_iter().take(MAX_PRINTS)),
+            // That may have overtaken our request.
+            false => cx.out.send_later(cx.now, link, Frame::Enough { topic, number }),
+        }
+    }
+
+    /// These messages have reached a keeper, which may be this one.
+    pub fn hear(&mut self, now: Instant, topic: TopicId, prints: impl Iterator<Item = Print>) {
+        let Some(ear) = self.ears.get_mut(&topic) else { return };
+        let (heard, told) = ear.pause.get_or_insert_with(|| {
+            self.pauses.set(now, topic);
+            Default::default()
+        });
+        for print in prints {
+            if heard.len() == 2 * MAX_PRINTS {
+                heard.drain(..MAX_PRINTS);
+                *told = told.saturating_sub(MAX_PRINTS);
+            }
+            heard.extend((!heard.contains(&print)).then_some(print));
+        }
+    }
+
+    pub fn next_news(&mut self) -> Option<(TopicId, Vec<Print>)> {
+        self.news.pop_front()
+    }
+
+    /// Sends the tips of one topic that are due. Returns whether there was such a topic.
+    pub fn step(&mut self, cx: &mut Cx) -> bool {
+        let Some((_, topic)) = self.pauses.pop_due(cx.now) else { return false };
+        let Some(ear) = self.ears.get_mut(&topic) else { return true };
+        let Some((mut prints, told)) = ear.pause.take().filter(|it| it.0.len() > it.1) else {
+            return true;
+        };
+        prints.drain(..told.max(prints.len().saturating_sub(MAX_PRINTS)));
+        ear.listeners.iter().for_each(|&listener| tell(cx, topic, listener, &prints));
+        self.news.extend(ear.own.map(|_| (topic, prints.clone())));
+        let pause = PAUSE_PER_LISTENER.saturating_mul(ear.listeners.len() as u32);
+        self.pauses.set(cx.now + pause.clamp(PAUSE, LONGEST_PAUSE), topic);
+        let told = prints.len();
+        ear.pause = Some((prints, told));
+        true
+    }
+
+    pub fn on_link_down(&mut self, now: Instant, link: LinkId) {
+        self.taken.swap_remove(&link);
+        for (&topic, ear) in &mut self.ears {
+            let before = ear.listeners.len() + ear.informants.len();
+            ear.listeners.retain(|it| it.0 != link);
+            ear.informants.retain(|it| it.0 != link);
+            if ear.listeners.len() + ear.informants.len() < before {
+                ear.unsettle(&mut self.unsettled, now, topic);
+            }
+        }
+    }
+
+    /// Topics may have other keepers now.
+    pub fn review(&mut self, now: Instant) {
+        self.ears
+            .iter_mut()
+            .for_each(|(&topic, ear)| ear.unsettle(&mut self.unsettled, now, topic));
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        for _ in 0..BUDGET {
+            let Some((_, topic)) = self.unsettled.pop_due(cx.now) else { return };
+            self.ears.get_mut(&topic).into_iter().for_each(|ear| ear.is_unsettled = false);
+            self.settle(cx, topic);
+        }
+    }
+
+    fn drop_listener(&mut self, link: LinkId, topic: TopicId, number: u64) {
+        let Some(ear) = self.ears.get_mut(&topic) else { return };
+        let is_old = |it: &mut (LinkId, Interest)| it.0 == link && it.1.number <= number;
+        ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
+    }
+
+    /// Gives an ear the informants that it needs, or removes it.
+    fn settle(&mut self, cx: &mut Cx, topic: TopicId) {
+        let Some(ear) = self.ears.get_mut(&topic) else { return };
+        let (wanted, is_short) = ear.choose(cx, topic);
+        let interest = Interest {
+            number: 0,
+            is_from_first_home: ear.is_from_first_home(),
+            relayed: ear.own.is_none(),
+        };
+        for (link, old) in std::mem::take(&mut ear.informants) {
+            match wanted.contains(&link) {
+                true if Interest { number: 0, ..old } == interest => {
+                    ear.informants.push((link, old))
+                }
+                true => {}
+                false => cx.out.send(link, Frame::Enough { topic, number: old.number }),
+            }
+        }
+        for link in wanted {
+            if ear.informants.iter().all(|it| it.0 != link) {
+                self.numbers += 1;
+                let interest = Interest { number: self.numbers, ..interest };
+                cx.out.send(link, Frame::Overhear { topic, interest });
+                ear.informants.push((link, interest));
+            }
+        }
+        ear.informants.shrink_to_fit();
+        if ear.is_unused() {
+            self.ears.swap_remove(&topic);
+        } else if is_short {
+            ear.unsettle(&mut self.unsettled, cx.now + RETRY, topic);
+        }
+    }
+}
+
+impl Ear {
+    fn is_unused(&self) -> bool {
+        self.own.is_none() && self.listeners.is_empty()
+    }
+
+    fn is_from_first_home(&self) -> bool {
+        self.own.is_none_or(|it| it.is_from_first_home)
+            && self.listeners.iter().all(|it| it.1.is_from_first_home)
+    }
+
+    fn unsettle(&mut self, unsettled: &mut Timers<TopicId>, at: Instant, topic: TopicId) {
+        if !std::mem::replace(&mut self.is_unsettled, true) {
+            unsettled.set(at, topic);
+        }
+    }
+
+    /// Whom to ask, and whether those are too few. Where a stream's root is not known, one of two
+    /// homes is another.
+    fn choose(&self, cx: &mut Cx, topic: TopicId) -> (ArrayVec<LinkId, 2>, bool) {
+        let keepers = keepers_in_turn(cx.host, topic).unwrap_or_default();
+        let homes = &keepers[..COPIES.min(keepers.len())];
+        if self.is_unused() || homes.contains(&cx.host.id()) {
+            return (ArrayVec::new(), false);
+        }
+        let is_first = self.is_from_first_home();
+        let (others, roots) = match is_first {
+            true => (homes.get(1..), homes.get(..1)),
+            false => (Some(homes), Some(homes)),
+        };
+        let links = |homes: Option<&[_]>| -> Vec<_> {
+            homes.into_iter().flatten().filter_map(|it| cx.host.link_to(it)).collect()
+        };
+        let (others, mut avoid, needed) = (links(others), links(roots), 2 - usize::from(is_first));
+        match self.own.filter(|_| cx.host.distance(topic) > 0 && self.listeners.is_empty()) {
+            None => {
+                let wanted: ArrayVec<_, 2> = others.into_iter().rev().take(needed).collect();
+                let is_short = wanted.len() < needed;
+                (wanted, is_short)
+            }
+            Some(Supply { source, .. }) => {
+                avoid.push(source);
+                let present = self.informants.iter().map(|it| it.0).find(|it| !avoid.contains(it));
+                let entry = present.or_else(|| cx.host.next_hop(topic, 1, &avoid));
+                (entry.into_iter().collect(), entry.is_none())
+            }
+        }
+    }
+}
+
+/// A node that passes tips on is in no hurry, so its own wait for company.
+fn tell(cx: &mut Cx, topic: TopicId, (link, interest): (LinkId, Interest), prints: &[Print]) {
+    let bytes = OVERHEAD + size_of_val(prints);
+    if !prints.is_empty() && cx.host.meter(link, bytes, interest.relayed).is_ok() {
+        let tip = Frame::Tip { topic, number: interest.number, prints: prints.to_vec() };
+        match interest.relayed {
+            true => cx.out.send_later(cx.now, link, tip),
+            false => cx.out.send(link, tip),
+        }
+    }
+}
