@@ -14,6 +14,7 @@
 | on a resume one second old | The last reports of a quiet topic are old. | A live stream moves that time on, by its source's clock but never past its own. The gateway adds the silence since. |
 | silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
 | silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |
+| the same after its machine had slept (found by a tester of the core) | The monotonic clock stands still then. | A step of the wall clock by 15 s counts too (`expiry/sleep.rs`), at the cost of one read for each stream. |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.
@@ -34,4 +35,3 @@ Where only two keepers are read, one can make a cursor say it.
 So can a liar that alone answers a partial page, by giving an old mark. That no longer works before anything can have expired (`one_liar_among_three_makes_no_new_cursor_expire`), but does later
 (`nor_does_that_liar_once_the_network_is_older_than_its_retention`). No rule can be right there for a node that has heard no other keeper. Its only other witness is its wall clock. An honest keeper a retention ago,
 read by a node whose clock was that far ahead, gives the very same cursor, and that reader must be told. The vain notice is the lesser harm.
-A machine that sleeps for a retention stops the clock that would show it.

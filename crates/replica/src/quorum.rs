@@ -72,7 +72,8 @@ impl<'a> Quorum<'a> {
     /// Gives `merge` a [jury](Merge::with_jury) for each group that it must be merged from.
     pub fn empanel(&self, merge: Merge) -> Merge {
         let (me, never, earlier) = (&self.cx.me, Generation::default(), self.earlier_groups());
-        let sound = |id: &NodeId| self.accounts().find(|it| it.id == *id && self.counts(id));
+        let shows_no_loss = |id: &NodeId| self.integrity(id) != Some(Integrity::Lossy);
+        let sound = |id: &NodeId| self.accounts().find(|it| it.id == *id && shows_no_loss(id));
         // Once a keeper has been ready, it stands for groups that are not among the earlier ones.
         let is_new = !earlier.is_empty() && self.accounts().all(|it| it.settled == never);
         let is_juror = |id: &NodeId| sound(id).is_some_and(|it| is_new || it.settled > never);

@@ -261,8 +261,13 @@ impl Ear {
             }
             Some(Supply { source, .. }) => {
                 avoid.push(source);
-                let present = self.informants.iter().map(|it| it.0).find(|it| !avoid.contains(it));
-                let entry = present.or_else(|| cx.host.next_hop(topic, 1, &avoid));
+                let mut other_than = |avoid: &[LinkId]| {
+                    let present =
+                        self.informants.iter().map(|it| it.0).find(|it| !avoid.contains(it));
+                    present.or_else(|| cx.host.next_hop(topic, 1, avoid))
+                };
+                // A home that may be its root is better than none.
+                let entry = other_than(&avoid).or_else(|| other_than(&[source]));
                 (entry.into_iter().collect(), entry.is_none())
             }
         }

@@ -3,6 +3,8 @@
 //!
 //! A keeper that is ready holds every acknowledged message, or has seen three others hold it. So if
 //! all of a group but two lack one, and have lost nothing since they were ready there, it was not.
+//!
+//! A disk that has lost power speaks too, though it may be a moment old. Then readers get a repeat.
 
 use base::{COPIES, NodeId};
 

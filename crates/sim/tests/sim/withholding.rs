@@ -227,3 +227,34 @@ fn one_keeper_cannot_withhold_a_message() {
         assert_eq!(world.events(stream).len(), 1, "the message of topic {number} is withheld");
     }
 }
+
+/// Its tips come through an entry, and there wait for company.
+#[test]
+fn nor_from_a_far_subscriber_or_a_crowd_though_the_next_home_has_restarted() {
+    for (readers, mute) in [(3, 0), (40, 0), (40, 1), (40, 2)] {
+        let mut world = World::new(Settings { cells: Some(4), ..lossy(7, 40, readers) });
+        let id = topic(0).id();
+        let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
+        let homes = [0, 1, 2].map(|turn| group.keepers[(usize::from(id.0[15]) + turn) % 3]);
+        let homes = homes.map(|home| world.node(home).unwrap());
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);
+        world.set_build(homes[mute], Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let users = world.relays();
+        // The last of so many is checked too rarely for that to find it.
+        let mut listen = |&user: &Node| {
+            (0..20).rev().map(|n| world.subscribe(user, &topic(n), None).unwrap()).last().unwrap()
+        };
+        let streams: Vec<_> = users.iter().map(&mut listen).collect();
+        if mute == 0 {
+            world.kill(homes[2]);
+            world.start(homes[2]);
+        }
+        world.run_for(20 * SECOND);
+        world.publish(users[0], &topic(0), b"live").unwrap();
+        world.run_for(7 * SECOND);
+        let lacking = streams.into_iter().filter(|it| world.events(*it).is_empty()).count();
+        assert_eq!(lacking, 0, "of {readers}, with home {mute} mute");
+    }
+}

@@ -405,8 +405,9 @@ impl Channel {
         };
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
         agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
-        let longest =
-            (RETRY_SPACING * agenda.paused as u32).clamp(LONGEST_PAUSE.0, LONGEST_PAUSE.1);
+        // One that is throttled has its messages, or hears of its hard limit, only when it asks.
+        let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
+        let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
         let pause = (RETRY_PAUSE * (1 << (tries - QUICK_TRIES).min(8))).min(longest);
         let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());
         self.search.enter(agenda, Phase::Paused(until));

@@ -9,7 +9,7 @@ mod watch;
 
 use std::collections::VecDeque;
 
-use base::{Instant, Key, Map, Refusal, Topic, TopicId};
+use base::{Instant, Key, Map, Now, Refusal, Topic, TopicId};
 
 use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
@@ -67,6 +67,8 @@ pub struct Followers {
     reading: Map<u64, usize>,
     tickets: u64,
     archivist: Archivist,
+    /// When it last ran.
+    awake: Option<Now>,
 }
 
 /// Sweeps that wait for their turn.
@@ -170,6 +172,7 @@ impl Followers {
 
     /// The channel is live from `start`, which is news to all its followers or `only` to one.
     pub fn on_start(&mut self, cx: &mut Cx, start: &Start, only: Option<Call>) {
+        self.notice_absence(cx);
         self.heed(cx, start.topic, &start.reports);
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
@@ -186,6 +189,7 @@ impl Followers {
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, id: TopicId, reports: Vec<Report>, parcels: &[Parcel]) {
+        self.notice_absence(cx);
         self.heed(cx, id, &reports);
         let audience = self.audience(id);
         let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
@@ -280,10 +284,8 @@ impl Followers {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        // A process that has stood still may find new sources before it has missed the old.
-        if self.queue.ticked.replace(cx.now).is_some_and(|last| cx.now - last > LONG_ABSENCE) {
-            self.all.values_mut().for_each(|it| it.sweep(&mut self.queue, Cause::Absence, false));
-        }
+        self.notice_absence(cx);
+        self.queue.ticked = Some(cx.now);
         for call in std::mem::take(&mut self.queue.failed) {
             if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)
                 && sweep.turn == Turn::Failed
@@ -327,6 +329,16 @@ impl Followers {
         }
         if self.starting.is_empty() {
             self.starting.shrink_to_fit();
+        }
+    }
+
+    /// A process that has stood still may find new sources before it has missed the old. If its machine
+    /// has slept, only the wall clock shows that.
+    fn notice_absence(&mut self, cx: &Cx) {
+        let now = cx.host.now();
+        let last = self.awake.replace(now).unwrap_or(now);
+        if (now.instant - last.instant).max(now.wall - last.wall) > LONG_ABSENCE {
+            self.all.values_mut().for_each(|it| it.sweep(&mut self.queue, Cause::Absence, false));
         }
     }
 
