@@ -63,6 +63,7 @@ a publish in its own name, at its own cost. Only a store may carry another's mes
 A full home refused such a message, as reading the code had shown. It now takes some in the room that it keeps for copies.
 
 **Wrong guess: that the jury's word would do as the sign.** It also finds any publish that is under way during a comparison, and misses one that reached three keepers too late.
+At first a chapter that the contents did not list was taken for one that had closed empty. Two tests with made-up chapters then found a copy too many. A book now remembers the last that it has struck.
 
 **Tests.** `such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`, those in `chapters/outages/carriers.rs`, and `only_a_store_carries_anothers_message_and_nobody_a_pointer`.
 

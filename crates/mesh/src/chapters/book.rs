@@ -66,6 +66,8 @@ pub struct Book {
     pub topic: TopicId,
     /// In the order of their closing times.
     chapters: Map<TopicId, Chapter>,
+    /// The last that were struck, and when they closed.
+    struck: Map<TopicId, Stamp>,
     /// How far its contents have been read.
     cursor: Cursor,
     /// Every chapter is here that closes by this time, and can hold an acknowledged message.
@@ -99,6 +101,7 @@ impl Book {
         Self {
             topic,
             chapters,
+            struck: Map::default(),
             cursor,
             read_at,
             passed: Stamp(0),
@@ -269,7 +272,13 @@ impl Book {
 
     /// The chapter has closed with no message, so nobody need read it again.
     pub fn strike(&mut self, id: TopicId) {
-        self.chapters.shift_remove(&id);
+        self.struck.extend(self.chapters.shift_remove(&id).map(|it| (id, it.terms.closes)));
+        self.struck.drain(..self.struck.len().saturating_sub(MAX_OPEN));
+    }
+
+    /// When a chapter closes, though it may have been struck lately.
+    pub fn closes(&self, id: TopicId) -> Option<Stamp> {
+        self.get(id).map(|it| it.terms.closes).or(self.struck.get(&id).copied())
     }
 
     /// A time by which all that were to close have.

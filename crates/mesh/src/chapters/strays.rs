@@ -109,8 +109,8 @@ impl Chapters {
             return;
         }
         let Some(record) = record.out_of_chapter() else { return };
-        let known = self.books.get(&record.topic()).and_then(|book| book.get(chapter));
-        let (closes, note) = match known.map(|it| it.terms.closes) {
+        let known = self.books.get(&record.topic()).and_then(|book| book.closes(chapter));
+        let (closes, note) = match known {
             _ if !api::is_timely(record.sent_at(), now.wall) => return,
             Some(closes) if is_timely(arrived, closes) => return,
             Some(closes) => (Closing::At(closes), Note::Due),
@@ -204,11 +204,11 @@ impl Strays {
         for call in self.sought.extract_if(.., is_awaited).collect::<Vec<_>>() {
             let stray = &mut self.all[&call];
             let Closing::Unknown { arrived } = stray.target.closes else { continue };
-            // A book leaves out a chapter that has closed empty.
-            let listed = book.get(stray.target.chapter).map(|it| it.terms.closes);
-            match listed.or(is_fresh.then_some(Stamp(0))) {
+            match book.closes(stray.target.chapter) {
                 Some(closes) if is_timely(arrived, closes) => self.forget(call),
                 Some(closes) => (stray.target.closes, stray.due) = (Closing::At(closes), now),
+                // No reader knows of such a chapter.
+                None if is_fresh => self.forget(call),
                 None => self.postpone(now, call),
             }
         }

@@ -156,11 +156,10 @@ fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
     assert_eq!(missed, [0; 4]);
 }
 
-/// No keeper can tell then that its disk is not an old one, which lacks what was acknowledged.
 #[test]
-#[should_panic(expected = "only history has them")]
 fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
-    assert_eq!(missed_beside(0, Change::Blackout), 0, "only history has them");
+    let missed: Vec<_> = (0..6).map(|seed| missed_beside(seed, Change::Blackout)).collect();
+    assert_eq!(missed, [0; 6], "only history has them");
 }
 
 /// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
