@@ -13,7 +13,7 @@ use crate::generation::Generation;
 use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
 use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status};
-use crate::quorum::Quorum;
+use crate::quorum::{Quorum, has_lost_data};
 use crate::relief::Stay;
 use crate::{Access, Action};
 
@@ -49,6 +49,9 @@ pub(crate) struct CatchUp {
     room: Room,
     /// Only room keeps us from being ready. So we take the writes that still fit, as a pointer to a chapter does.
     writable: bool,
+    /// What names our [errand](crate::errand), and the fellows that had run it before the last merge began.
+    errand: Option<u64>,
+    runners: Vec<NodeId>,
     /// All the stores that we wait for are gone.
     stranded: bool,
     /// The highest that we or a source entered the epoch with. We become ready at this one.
@@ -85,10 +88,16 @@ impl CatchUp {
             readable: false,
             room: Room::Untried,
             writable: false,
+            errand: None,
+            runners: Vec::new(),
             stranded: false,
             generation: memory.entered,
             next_raise: now,
         }
+    }
+
+    pub fn errand(&self) -> Option<u64> {
+        self.errand
     }
 
     pub fn generation(&self) -> Generation {
@@ -272,6 +281,7 @@ impl CatchUp {
         self.review_at =
             (cx.now.instant + REVIEW).min(if waits { self.next_merge } else { Instant::MAX });
         self.probe(cx, memory);
+        self.follow_errand(cx, memory);
         self.stranded = self.candidates.iter().any(|id| is_gone(cx, id))
             && (self.awaited(cx, memory))
                 .is_some_and(|awaited| awaited.iter().all(|id| is_gone(cx, id)));
@@ -297,6 +307,21 @@ impl CatchUp {
             self.merge = Some((merge, cx.now.instant));
         }
         false
+    }
+
+    /// It begins only once no proof from the disk that we lost can count.
+    fn follow_errand(&mut self, cx: &Context, memory: &Memory) {
+        if has_lost_data(cx, memory)
+            && cx.now.instant >= cx.hold_until
+            && memory.keepers.iter().any(|id| is_gone(cx, id))
+        {
+            self.errand.get_or_insert_with(|| cx.lives.secret(self.since.0));
+        }
+        let Some(process) = self.errand else { return };
+        let own = (memory.epoch, cx.me, Stay { process, entered: memory.entered });
+        let has_run =
+            |id: &NodeId| cx.fellows.beat(id).is_some_and(|it| it.news.relieved.contains(&own));
+        self.runners = memory.keepers.iter().copied().filter(has_run).collect();
     }
 
     /// The keepers, those that they remember as earlier ones, and so on. Other sources have only their own word.
@@ -343,11 +368,16 @@ impl CatchUp {
         let counted = |(id, it): &(NodeId, &Standing)| {
             is_taken(it) && is_current(cx, id, it) && it.backs(self.generation)
         };
-        let all = Quorum { cx, memory, sources: self.standings().filter(counted).collect() };
+        let all = Quorum {
+            cx,
+            memory,
+            sources: self.standings().filter(counted).collect(),
+            runners: &self.runners,
+        };
         // A store that we do not list may have been replaced on its serial, or made up by a liar.
         // So we do without a source that names one, if we can.
         let sources = all.sources.iter().copied().filter(|(_, it)| names_only_listed(cx, it));
-        let plain = Quorum { cx, memory, sources: sources.collect() };
+        let plain = Quorum { sources: sources.collect(), ..all };
         match plain.sources.len() < all.sources.len() && plain.awaited(Access::Write).is_none() {
             true => plain,
             false => all,

@@ -58,6 +58,10 @@ impl Heart {
             given_up_here: cx.absent.here.clone(),
             relieved: shares.iter().flat_map(|it| it.relieved(cx)).take(MAX_RELIEVED).collect(),
         };
+        // That somebody has stopped waiting for our word is no news to anyone.
+        if self.news.relieved != news.relieved {
+            self.news.relieved.retain(|it| news.relieved.contains(it));
+        }
         if news != self.news {
             self.news = news;
             cx.fellows.tell_all();

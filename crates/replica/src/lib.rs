@@ -14,6 +14,7 @@ mod api;
 mod catch_up;
 mod clock;
 mod context;
+mod errand;
 mod fellows;
 mod formats;
 mod generation;

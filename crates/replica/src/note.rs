@@ -114,7 +114,7 @@ pub(crate) struct News {
     pub given_up: Vec<Absence>,
     /// Those that its own operator gave up. The others it has only heard of.
     pub given_up_here: Vec<NodeId>,
-    /// The keepers of earlier groups that it has merged from.
+    /// The keepers of earlier groups that it has merged from, and the errands that it has run.
     pub relieved: Vec<(Epoch, NodeId, Stay)>,
 }
 
@@ -147,6 +147,8 @@ pub(crate) struct Status {
     pub integrity: Integrity,
     /// See [`Memory::brings`](crate::memory::Memory::brings).
     pub brings: bool,
+    /// It has lost data, and asks for an [errand](crate::errand) of this number.
+    pub errand: Option<u64>,
     /// It is a home, and has compared everything since all the others fenced this keeper.
     pub without: Option<Absence>,
 }

@@ -29,6 +29,8 @@ pub(crate) struct Quorum<'a> {
     pub memory: &'a Memory,
     /// The other stores that have answered in this epoch.
     pub sources: Vec<(NodeId, &'a Standing)>,
+    /// Those that have run our [errand](crate::errand).
+    pub runners: &'a [NodeId],
 }
 
 /// What one store says of its time in the span.
@@ -127,7 +129,10 @@ impl<'a> Quorum<'a> {
                 group.len() == COPIES && newcomers.count() + 2 <= majority(current.0.len());
             // Of three copies we may have lost one, a liar may hide another, and the third may be
             // on any other keeper.
-            let has_lost = !replaced && has_lost_data(self.cx, self.memory);
+            let is_fetched = self.runners.iter().filter(|id| self.counts(id)).count() >= 2;
+            let has_lost = !replaced
+                && has_lost_data(self.cx, self.memory)
+                && !(is_fetched && covered && awaited.len() == 1);
             let enough = covered && !has_lost && (fenced || (frozen && access == Access::Read));
             // Once everyone has answered, there is nothing more to be had. A keeper that was cleared
             // writes again only when three fellows have saved its return, so one of them would say.

@@ -20,7 +20,7 @@ use crate::merge::{Contents, Memo, Merge, Source, Squeeze};
 use crate::note::{MAX_FETCH_BYTES, Role};
 
 /// The pause after a merge that failed. A spare also waits this long for the homes to go first.
-const RETRY: Duration = Duration::from_secs(3);
+pub(crate) const RETRY: Duration = Duration::from_secs(3);
 /// How long in a day the stores of one family can have reads refused, beyond what they pay for.
 const FREE_HOLD: Duration = Duration::from_secs(30);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -189,7 +189,7 @@ fn formers<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = (Nod
 }
 
 /// Our fellows take part, so that what three of them hold is not copied.
-fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merge {
+pub(crate) fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merge {
     let is_ready = |id: &&NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready);
     let ids = memory.keepers.iter().filter(is_ready).chain(formers.iter().map(|it| &it.0));
     let sources = ids.collect::<Set<_>>().into_iter().map(|&id| Source {

@@ -5,6 +5,7 @@ use base::{COPIES, GROUP, Instant, NodeId, Set};
 use crate::absent::{self, Absence};
 use crate::catch_up::CatchUp;
 use crate::context::Context;
+use crate::errand::Errands;
 use crate::generation::Generation;
 use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
 use crate::merge::Merge;
@@ -18,6 +19,7 @@ pub(crate) struct Share {
     pub state: State,
     /// Idle unless we are ready.
     pub relief: Relief,
+    errands: Errands,
     /// The keepers that have said that they take nothing from us. See [`Dismissal`](crate::note::Body::Dismissal).
     dismissed_by: Set<NodeId>,
 }
@@ -78,7 +80,13 @@ pub(crate) fn follow(
 
 impl Share {
     pub fn new(memory: Memory, state: State) -> Self {
-        Self { memory, state, relief: Relief::default(), dismissed_by: Set::default() }
+        Self {
+            memory,
+            state,
+            relief: Relief::default(),
+            errands: Errands::default(),
+            dismissed_by: Set::default(),
+        }
     }
 
     pub fn is_in(&self, epoch: &Epoch) -> bool {
@@ -99,12 +107,14 @@ impl Share {
             State::Ready(repair) => repair.merge(),
             State::Dormant | State::Former => None,
         };
-        own.into_iter().chain(self.relief.merge())
+        own.into_iter().chain(self.relief.merge()).chain(self.errands.merge())
     }
 
     /// See [`News::relieved`](crate::note::News::relieved).
     pub fn relieved<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Epoch, NodeId, Stay)> {
-        self.relief.relieved(cx, &self.memory).map(|(id, stay)| (self.memory.epoch, id, stay))
+        let done =
+            self.relief.relieved(cx, &self.memory).chain(self.errands.done(cx, &self.memory));
+        done.map(|(id, stay)| (self.memory.epoch, id, stay))
     }
 
     pub fn backlog(&self) -> u64 {
@@ -133,6 +143,7 @@ impl Share {
             role,
             integrity,
             brings: self.memory.brings,
+            errand: if let State::CatchingUp(it) = &self.state { it.errand() } else { None },
             without: self.without(),
         })
     }
@@ -222,6 +233,7 @@ impl Share {
 
     pub fn damaged(&mut self, cx: &Context) {
         (self.memory.disk, self.relief) = (Disk::Damaged, Relief::default());
+        self.errands = Errands::default();
         if self.is_kept() {
             self.state = State::CatchingUp(CatchUp::new(cx.now.instant, &self.memory));
         }
@@ -255,6 +267,7 @@ impl Share {
         let fenced = silent.and_then(|(id, term)| Some((id, term?)));
         repair.advance(cx, &self.memory, fenced);
         self.relief.advance(cx, &mut self.memory, repair.role());
+        self.errands.advance(cx, &self.memory, repair.role());
         if let Some(absence) = fenced
             && absent::is_made_good(cx, &self.memory, absence, repair.without().is_some())
             && cx.absent.clear(&cx.lives, self.memory.epoch.span, absence)

@@ -69,7 +69,7 @@ impl CatchUp {
         let all = self.quorum(cx, memory);
         // A store that has departed may be the only one that has merged from a group before its own.
         let sources = all.sources.iter().copied().filter(|it| memory.keepers.contains(&it.0));
-        let keepers = Quorum { cx, memory, sources: sources.collect() };
+        let keepers = Quorum { sources: sources.collect(), ..all };
         let is_lost = |id: &&NodeId| !memory.keepers.contains(id) || !keepers.counts(id);
         let mut earlier = all.earlier_groups().into_iter().chain(keepers.earlier_groups());
         earlier.all(|past| past.keepers.iter().filter(is_lost).count() < COPIES)

@@ -238,6 +238,23 @@ fn a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on() {
     }
 }
 
+/// The liar is the only other home that it can reach, and the third is alive to all but it.
+#[test]
+fn a_store_that_has_lost_its_disk_gets_everything_though_it_cannot_reach_one_fellow() {
+    for lies in [false, true] {
+        let mut world = if lies { beside_a_bare_liar() } else { five(1, None).0 };
+        let ([_, emptied, far, ..], relays) = (keepers(&world), world.relays());
+        let sent = publish(&mut world, relays[0], 30);
+        world.sever(&[emptied], &[far]);
+        world.kill(emptied);
+        world.swap_disk(emptied, Disk::default());
+        world.start(emptied);
+        assert_eq!(world.settle(60 * SECOND), Ok(()));
+        world.kill(far);
+        assert_eq!(ids(&world.history(relays[1], &topic(0)).unwrap()), sent);
+    }
+}
+
 /// All are honest, but the four that are up would say the same if one were hiding a message.
 #[test]
 #[should_panic(expected = "it needs an operator")]
