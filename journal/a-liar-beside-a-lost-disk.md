@@ -18,7 +18,18 @@ That it needs an operator at all is an open fault: `a_store_that_loses_its_disk_
 
 **Tests.** `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk`, and `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
 
+## A fellow that only the emptied store cannot reach
+
+**Found by** reading the fix. Nobody excuses a store that is alive, so the emptied one was never ready while that one link was down.
+
+It now asks for an *errand*. A home that reaches all the other keepers merges from them, and says so. After two have, one honest source holds whatever the missing fellow did, or has seen three others hold it.
+The test is `a_store_that_has_lost_its_disk_gets_everything_though…`, with and without a liar. It costs a comparison at each home, and a number in a beat.
+
 ## What is left
+
+Errands do nothing beside a fellow that is dead. Nor would digests that homes send to the spares: the hidden message can be the last one, acknowledged just before both faults.
+Only a fourth keeper's word before each acknowledgement would tell the two runs apart, and publishes would then stop with two keepers down. So `a_store_that_loses_its_disk_just_after…` and
+`one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk` cannot both pass for every last message.
 
 A store may go back to a copy of its disk from the same life, which nothing marks as old. Take two runs, each with one keeper down. In the first, a second keeper loses power, and all are honest.
 In the second, it goes back to before a message that only the liar and the absent keeper still have. The four that are up hold the same bytes and say the same things in both.

@@ -11,8 +11,18 @@
 | option, only reasoned about | why not |
 |---|---|
 | leave out the operators that the same voters are against | One operator with three stores could vote against all its neighbours at once. |
-| let a page do without a keeper that was given up | A keeper may have only a liar's word for that. The dead would also keep their serials. |
+| only let pages do without keepers that were given up | The dead would keep their serials. |
 
 **Tests.** `two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left`, and `one_operator_votes_a_store_out_only_if…` for the limit.
 
-**What is left.** If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
+## Survivors with no room never voted
+
+**Found by** the same tester. Two of five stores died at 70% full. The three could not each hold everything, which a vote waits for, so pages stayed refused after `give-up`.
+
+A page no longer depends on the vote. Each answer names the keepers that are given up, by the rule of a catch-up: on its own operator's word or two others', and one more on anybody's. A read is sure once a majority has answered,
+and each of them names all the rest. One keeper that is given up does not excuse a second that is only away, since that one may hold the last honest copy.
+A full keeper that is still catching up from an earlier group names none: it may have left a message to the dead one that a former keeper still has.
+
+**Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
+
+**What is left.** Dead stores stay listed until their fellows have room for three copies. If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.

@@ -123,6 +123,15 @@ impl Context {
                 || operators().min() != operators().max())
     }
 
+    /// Those of `stores` that stand for empty disks. A fellow that lies counts as one lost disk, so its
+    /// word may stand for no more than one.
+    pub fn written_off(&self, stores: &[NodeId]) -> Vec<NodeId> {
+        let mut hearsay = self.absent.given_up().iter().map(|it| it.0);
+        let taken =
+            hearsay.find(|id| stores.contains(id) && self.is_dead(id) && !self.is_surely_dead(id));
+        stores.iter().copied().filter(|id| self.is_surely_dead(id)).chain(taken).collect()
+    }
+
     /// Takes what somebody knows of another store. See [`Saves::pledges`].
     pub fn learn(&mut self, id: NodeId, known: Known) {
         if id != self.me && self.knows(&id) && self.lives.learn(id, known) {

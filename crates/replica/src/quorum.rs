@@ -193,11 +193,9 @@ impl<'a> Quorum<'a> {
         // One that has handed over would have nothing to say.
         let is_done = |id: &NodeId| !cx.is_in_reach(id) && cx.directory.has_handed_over(id);
         let mut absent = group.to_vec();
-        absent.retain(|id| self.integrity(id).is_none() && !is_done(id) && !cx.is_surely_dead(id));
-        // A fellow that lies counts as one lost disk, so its word may stand for no more than one.
-        let mut hearsay = cx.absent.given_up().iter().map(|it| it.0);
-        let taken = hearsay.find(|id| absent.contains(id) && cx.is_dead(id));
-        absent.retain(|id| Some(*id) != taken);
+        absent.retain(|id| self.integrity(id).is_none() && !is_done(id));
+        let dead = cx.written_off(&absent);
+        absent.retain(|id| !dead.contains(id));
         absent
     }
 

@@ -29,7 +29,20 @@ pub fn is_sure(group: &[NodeId], findings: &[(NodeId, Finding)]) -> bool {
     let unheard: u8 = unheard.map(|(rank, _)| 1 << rank).sum();
     let is_excused =
         group.len() == GROUP && whole().fold(unheard, |all, it| all & it.1.excused) != 0;
-    unheard.count_ones() <= 1 + u32::from(is_excused) || findings.len() == group.len()
+    unheard.count_ones() <= 1 + u32::from(is_excused) || is_everyone(group, findings)
+}
+
+/// Whether there is nothing more to be had: a majority has answered, and each says that the rest are given up.
+fn is_everyone(group: &[NodeId], findings: &[(NodeId, Finding)]) -> bool {
+    let gone = given_up(group.len(), findings);
+    let is_there =
+        |(rank, id): (u8, &NodeId)| gone >> rank & 1 == 1 || findings.iter().any(|it| it.0 == *id);
+    findings.len() >= read_quorum(group.len()) && (0..).zip(group).all(is_there)
+}
+
+/// Those of so many `keepers` that every finding calls given up, by rank.
+fn given_up(keepers: usize, findings: &[(NodeId, Finding)]) -> u8 {
+    findings.iter().fold((1 << keepers) - 1, |all, it| all & it.1.given_up)
 }
 
 /// Which keepers to ask.
@@ -279,7 +292,8 @@ impl Quorum {
         let (incomplete, all) =
             (self.findings.iter().filter(|it| it.1.incomplete).count(), self.keepers.len());
         if scan && incomplete > 0 {
-            self.need = self.need.max((read_quorum(all) + incomplete).min(all));
+            let left = all.saturating_sub(given_up(all, &self.findings).count_ones() as usize);
+            self.need = self.need.max((read_quorum(all) + incomplete).min(left));
         }
         Ok(())
     }
@@ -485,6 +499,20 @@ mod tests {
         assert!(!sure(5, &[excusing, excusing, plain]) && !sure(5, &[(0b1, false); 3]));
         assert!(!sure(5, &[excusing, excusing, (0b1000, false)]));
         assert!(!sure(5, &[plain, plain, plain, full]) && sure(5, &[full; 5]));
+    }
+
+    #[test]
+    fn or_with_all_that_are_not_given_up() {
+        let group = [0, 1, 2, 3, 4].map(|it| NodeId([it; 32]));
+        let sure = |words: &[u8]| {
+            let empty = || Finding::of(Found::Fetched(Vec::new()));
+            let finding = |&given_up| Finding { given_up, incomplete: true, ..empty() };
+            is_sure(&group, &group.into_iter().zip(words.iter().map(finding)).collect::<Vec<_>>())
+        };
+        assert!(sure(&[0b11000; 3]) && sure(&[0b10000; 4]));
+        assert!(
+            !sure(&[0b10000; 3]) && !sure(&[0b11000, 0b11000, 0b10000]) && !sure(&[0b11100; 2])
+        );
     }
 
     #[test]

@@ -29,6 +29,7 @@ pub struct Position {
     /// Marks up to this one may have been given from another disk, by a twin.
     pub foreign: Stamp,
     pub excused: u8,
+    pub given_up: u8,
     pub has_chapters: bool,
     /// Otherwise it may have left to others a message that it once acknowledged.
     pub holds_all: bool,
@@ -117,6 +118,7 @@ impl Answering {
             ready_for: u8::try_from(at.ready_for.as_millis() / 100).unwrap_or(u8::MAX),
             incomplete: duty.access == Access::Incomplete || (fetch && !at.holds_all),
             excused: at.excused,
+            given_up: at.given_up,
             has_chapters: at.has_chapters,
             renewed: until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),

@@ -159,6 +159,7 @@ impl Keeper {
             reach: self.retention.reach(clock),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
+            given_up: self.replica.given_up_at(read.topic.prefix()),
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),
             load: matches!(read.question, Question::Load)

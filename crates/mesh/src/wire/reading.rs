@@ -96,6 +96,8 @@ pub struct Finding {
     pub incomplete: bool,
     /// The fellows that it knows to hold nothing which three others do not: a bit for each, by rank.
     pub excused: u8,
+    /// Those that will never answer again, in the same form.
+    pub given_up: u8,
     /// The keeper has a pointer to a chapter of the topic.
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
@@ -129,6 +131,7 @@ impl Finding {
             lap_age: 0,
             incomplete: false,
             excused: 0,
+            given_up: 0,
             has_chapters: false,
             reach: None,
             pace: None,

@@ -53,7 +53,7 @@ impl CatchUp {
 
     /// Today's group, and all that we or a source remember. A keeper that is ready cannot stand for
     /// those here, since it may be the only one that has copied from them.
-    pub(super) fn groups<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = &'a [NodeId]> {
+    pub fn groups<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = &'a [NodeId]> {
         let earlier = self.standings().flat_map(|it| &it.1.history).chain(&memory.history);
         earlier.map(|past| &past.keepers[..]).chain([&memory.keepers[..]])
     }

@@ -65,6 +65,18 @@ impl Replica {
         (0..).zip(&share.memory.keepers).map(|(rank, id)| u8::from(is_cleared(id)) << rank).sum()
     }
 
+    /// The keepers of `position` that a read need never wait for, in the same form.
+    pub fn given_up_at(&self, position: u64) -> u8 {
+        let Some(Share { memory, state, .. }) = self.share_at(position) else { return 0 };
+        // We may have left it to one of them to hold what former keepers do.
+        if matches!(state, State::CatchingUp(it) if it.groups(memory).any(|it| it != memory.keepers))
+        {
+            return 0;
+        }
+        let dead = self.cx.written_off(&memory.keepers);
+        (0..).zip(&memory.keepers).map(|(rank, id)| u8::from(dead.contains(id)) << rank).sum()
+    }
+
     /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
     /// that a fellow saw before our start.
     pub fn arrival_floor(&self) -> Stamp {

@@ -128,3 +128,47 @@ fn a_store_that_answered_while_it_could_not_save_is_asked_again_once_it_can() {
         assert_eq!(world.settle(30 * SECOND), Ok(()), "seed {seed}");
     }
 }
+
+/// Five stores are filled to about so many percent. Returns what each topic was sent.
+fn filled_to(seed: u64, percent: usize) -> (World, Vec<Vec<MessageId>>) {
+    let mut settings = Settings { seed, relays: 0, ..Settings::default() };
+    (settings.log.max_bytes, settings.ledger.allowances) = (1_000_000, false);
+    let (mut world, mut sent) = (World::running(settings), vec![Vec::new(); TOPICS]);
+    for number in (0..TOPICS).cycle().take(percent * 75 / 10) {
+        let receipt = world.publish(Node(0), &topic(number), &[0; 2000]);
+        sent[number].extend(receipt.map(|it| it.0));
+    }
+    (world, sent)
+}
+
+/// The three have no room for a third copy of everything, so they never vote.
+#[test]
+fn three_full_stores_serve_pages_once_the_other_two_are_given_up() {
+    for seed in 0..4 {
+        let (mut world, sent) = filled_to(seed, 75);
+        let dead = [Node(3), Node(4)];
+        dead.into_iter().for_each(|store| world.kill(store));
+        world.run_for(30 * SECOND);
+        assert!(dead.into_iter().all(|store| world.give_up(Node(0), store)));
+        world.run_for(5 * SECOND);
+        assert!(!refusals(&mut world, &sent).is_empty(), "one store's word has done for two");
+        assert!(dead.into_iter().all(|store| world.give_up(Node(1), store)));
+        world.run_for(5 * SECOND);
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn four_do_once_the_fifth_is_given_up_though_some_have_no_room_to_catch_up() {
+    for seed in 0..4 {
+        let (mut world, sent) = filled_to(seed, 95);
+        world.kill(Node(4));
+        world.run_for(25 * SECOND);
+        world.power_cut(Node(3));
+        world.start(Node(3));
+        world.run_for(20 * SECOND);
+        assert!(world.give_up(Node(0), Node(4)));
+        world.run_for(10 * SECOND);
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
