@@ -15,7 +15,9 @@ The dawn now takes only dates that a store has given, or would give once it has 
 
 **A date before the keeper's own clock** (the trials, with only faults of clocks, disks and expiry). The counts were behind after an outage, and one store had last heard most clocks while they were wrong.
 It dated a slow sender's message by the count, and its fellows then made the outage up. That could cost the message up to a day.
-A date is now no earlier than the keeper's own clock, as far as a day beyond the sender's. The test is `a_message_from_a_slow_clock…` in `keeper/retention/tests.rs`.
+A date is now no earlier than the keeper's own clock, as far as most clocks have borne that out within a retention. The test is `a_message_from_a_slow_clock…` in `keeper/retention/tests.rs`.
+
+**Wrong guess: that the keeper's own clock alone would do.** A tester of the fixes found that one fast store then kept messages after its fellows, and streams took those for new (`a_minority_of_fast_clocks…`).
 
 **A restart some minutes behind** (seed 4004913 on f936226). Until it had heard its fellows, such a store dated its own publishes by its slow clock. The margin covers that only for a retention of over a week.
 It now dates them by the arrival clock, up to 15 minutes ahead of its own. The test is `a_store_that_restarts_minutes_behind…`.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use store::Expiry;
 
 use super::readings::{Calm, MAX_TOLD, Readings};
-use crate::api::{MAX_AHEAD, MAX_BEHIND, RETENTION};
+use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::chapter::{Pace, head_start, longest_span};
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
@@ -48,6 +48,8 @@ pub struct Retention {
     /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
+    /// The furthest ahead that the middle wall clock has been within a retention, and when.
+    peak: (Stamp, Instant),
     /// The latest count that two fellows have told of, and when that was worked out.
     vouched: Option<(Stamp, Instant)>,
     expiry: Expiry,
@@ -121,6 +123,7 @@ impl Retention {
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
+            peak: (Stamp(0), now.instant),
             vouched: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             long: None,
@@ -171,8 +174,8 @@ impl Retention {
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
     /// that a cursor can tell whether anything beyond it may have expired.
     pub fn stamp(&self, now: Now, clock: Stamp, sent_at: Stamp) -> Stamp {
-        // Our own clock counts as far as the sender's bears it out, since fellows' may have been behind.
-        let mut date = self.latest(now).max(now.wall.clamp(sent_at, sent_at + MAX_BEHIND));
+        // Our own clock counts as far as most have borne it out, since they may be behind just now.
+        let mut date = self.latest(now).max(sent_at).max(now.wall.min(self.peak(now.instant)));
         // Until they are heard, only the arrival `clock` can show that ours is.
         if self.group.is_none() && self.vouched.is_none() {
             date = date.max(clock.min(now.wall + MAX_AHEAD));
@@ -356,6 +359,10 @@ impl Retention {
         self.count.filter(|_| self.is_grounded)
     }
 
+    fn peak(&self, now: Instant) -> Stamp {
+        self.peak.0 + (now - self.peak.1)
+    }
+
     fn step(&self, now: Instant) -> Duration {
         (now - self.ran.1).min(MAX_STEP)
     }
@@ -402,6 +409,9 @@ impl Retention {
         }
 
         let retention = self.agree();
+        if wall >= self.peak(now.instant) || now.instant - self.peak.1 > retention {
+            self.peak = (wall, now.instant);
+        }
         self.lead = Some(wall - count).filter(|lead| *lead > TOLERANCE).map(|least| {
             // A long outage must not wait for a short one to be made up first.
             self.lead.filter(|lead| least < 2 * lead.least).map_or(

@@ -529,3 +529,13 @@ fn nor_do_new_disks_outvote_a_log_that_has_no_count_as_at_an_upgrade() {
         assert_eq!(group.expired(message), 0);
     }
 }
+
+#[test]
+fn a_minority_of_fast_clocks_keeps_no_message_longer() {
+    let mut group = Group::new(&[SHORT; 5]);
+    group.stores[..2].iter_mut().for_each(|store| store.skew = micros(6 * SHORT));
+    group.run(SHORT / 2);
+    let message = group.of(0).stamp(group.now(0), Stamp(0), group.now(4).wall);
+    group.run(SHORT + 2 * SECOND);
+    assert_eq!(group.expired(message), 5);
+}
