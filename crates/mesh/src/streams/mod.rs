@@ -104,6 +104,16 @@ impl Streams {
     }
 
     pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
+        // What a spare sends must not overtake what this keeper has held back for a batch.
+        if let Frame::Item { item: Item::Batch(batch), .. } = &frame
+            && link != LOCAL
+            && let (cx, feeds, ..) = &mut self.split(host)
+            && feeds.hurry(cx, batch.topic)
+        {
+            while let Some(own) = self.out.pop_local() {
+                self.handle_frame(host, LOCAL, own);
+            }
+        }
         let (cx, lookout) = &mut self.lookout(host);
         match frame {
             Frame::Watch(store) => return lookout.on_watch(cx, link, store),

@@ -309,6 +309,12 @@ impl Feeds {
         feed.tail.keys_after(since).take(most).map(Print::of).collect()
     }
 
+    /// Sends now what waits for its batch. Returns whether there was any.
+    pub fn hurry(&mut self, cx: &mut Cx, topic: TopicId) -> bool {
+        let feed = self.feeds.get_mut(&topic).filter(|feed| !feed.unsent.is_empty());
+        feed.map(|feed| feed.flush(cx, topic)).is_some()
+    }
+
     pub fn is_past_free_rate(&self, now: Instant, topic: TopicId) -> bool {
         self.feeds.get(&topic).is_some_and(|feed| feed.due - now > FREE_BURST)
     }

@@ -63,14 +63,17 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
 }
 
 /// A stream's parts do not keep step, so it can give a message ahead of one that was stored before it.
-fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64) {
+fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, listeners: usize) {
     let mut overtaken = 0;
     for seed in 0..seeds {
-        let mut settings = Settings { largest_chapter, ..lossy(seed, 12, 4) };
+        let mut settings = Settings { largest_chapter, ..lossy(seed, 12, listeners.max(4)) };
         settings.wires.rtt = rtt;
         let mut world = World::running(settings);
         let relays = world.relays();
         let stream = world.subscribe(relays[0], &topic(0), None).unwrap();
+        relays[1..listeners]
+            .iter()
+            .for_each(|&it| _ = world.subscribe(it, &topic(0), None).unwrap());
         for &writer in relays.iter().cycle().take(900) {
             world.send(writer, &topic(0), &[7; 300]);
             world.run_for(SECOND / 30);
@@ -98,20 +101,28 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64) {
 
 #[test]
 fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give() {
-    name_each_live_message(20_000, Duration::from_millis(40), 3);
+    name_each_live_message(20_000, Duration::from_millis(40), 3, 1);
 }
 
 /// Going further back would repeat much of each page.
 #[test]
 #[should_panic(expected = "it skips")]
 fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
-    name_each_live_message(20_000, Duration::from_millis(600), 3);
+    name_each_live_message(20_000, Duration::from_millis(600), 3, 1);
 }
 
 /// A message that the stream's source has missed comes round by a spare.
 #[test]
 fn it_does_so_though_lost_packets_reorder_a_topic_without_chapters() {
-    name_each_live_message(u64::MAX, Duration::from_millis(40), 40);
+    name_each_live_message(u64::MAX, Duration::from_millis(40), 40, 1);
+}
+
+/// The root of a crowd holds its own messages back for a batch, and a spare sends at once.
+#[test]
+fn it_does_so_in_a_crowd() {
+    for listeners in [4, 8, 30] {
+        name_each_live_message(u64::MAX, Duration::from_millis(40), 10, listeners);
+    }
 }
 
 #[test]
