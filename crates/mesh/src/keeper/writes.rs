@@ -272,7 +272,7 @@ impl Writes {
                     let ahead = retention.head_start(record.topic());
                     // Its source may have only an earlier try.
                     let retried = Some(age.saturating_sub(clock - latest))
-                        .filter(|it| Came::of(latest) == Came::Published && *it > ARRIVAL_SPREAD);
+                        .filter(|it| latest < Stamp::MAX && *it > ARRIVAL_SPREAD);
                     let stored_at = stored_at + retried.unwrap_or_default();
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =
