@@ -108,3 +108,26 @@ fn empty_chapters_hold_up_no_page_that_begins_in_their_midst() {
 fn one_keepers_open_chapters_leave_a_topic_readable() {
     assert_eq!(lacks_beside(130, 3600), Ok(0));
 }
+
+/// No fellow is asked to take them, so none can refuse.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn nor_do_those_that_it_writes_on_its_own_disk() {
+    let mut world = World::running(Settings { stores: 7, relays: 2, ..Settings::default() });
+    let (liar, reader) = (keepers(&world)[1], world.relays()[0]);
+    let sent = publish(&mut world, reader, 5);
+    let (origin, now) = (world.id(liar), world.wall(liar, world.now()));
+    world.power_cut(liar);
+    let log = store::Store::open(world.disk(liar).log.clone(), <_>::default(), now).unwrap();
+    for salt in 0..130 {
+        let end = now + 3600 * SECOND;
+        let payload = &codec::encode(&((now, end, end, salt), Stamp(0)));
+        let draft = Draft { origin, sent_at: now, salt, sender: "", payload };
+        let record = Topic::contents(topic(0).id()).seal_unsigned(draft).unwrap();
+        log.append(&[store::Append { record, arrived: now, stored_at: now, copy: true }]).unwrap();
+    }
+    drop(log);
+    world.start(liar);
+    world.run_for(30 * SECOND);
+    assert_eq!(world.history(reader, &topic(0)).map(|it| ids(&it)), Ok(sent));
+}
