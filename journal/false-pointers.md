@@ -13,8 +13,11 @@
 
 The tests are in `chapters/pointers.rs`.
 
-**Why keepers do not simply refuse them.** A liar writes to its own disk, and repair spreads what it finds there. A cap needs each pointer signed, a budget for each author in publishes and in repair, and
-readers that leave out a keeper whose own list is too long. Unsigned pointers that are stored must still count.
+**Tried: a budget.** Each keeper took at most 24 open pointers of a topic, from publishes and from repair. That test then passed. But a liar need ask nobody: with 130 on its own disk the topic was refused as before, since
+a reader takes one keeper's word for a pointer (`nor_do_those_that_it_writes_on_its_own_disk`). Each restart also let a fellow copy 24 more. And a keeper that declines a copy may decline the last honest one of a true pointer, which
+hides acknowledged messages. It was undone.
+
+A cap needs each pointer signed by three keepers, who count them on their disks. Readers would have to know who was a keeper a month ago, and the unsigned pointers of earlier releases must still count.
 
 ## Two more words that were taken as fact
 
