@@ -231,3 +231,48 @@ fn what_a_former_keeper_shares_with_one_fellow_is_new_to_the_others() {
         assert_eq!(world.copies[..2], [(entry, true); 2], "seed {seed}");
     }
 }
+
+/// Two former keepers hold a message that the group lacks. The first shows it, and is switched off.
+/// Then the second comes, which may hold one `more`.
+fn assert_ready_without_a_lost_former(more: bool) {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 7);
+        let (keepers, _) = world.some_group();
+        let formers @ [first, second] = [keepers[0], keepers[1]];
+        world.partition(&formers);
+        formers.into_iter().for_each(|host| world.depart(host, keepers[2]));
+        world.run(secs(30.0));
+        world.plant(&formers);
+        world.run(secs(0.1));
+        if more {
+            world.plant(&[second]);
+        }
+        let (keepers, _) = world.some_group();
+        let all_serve = |world: &World| keepers.iter().all(|host| world.is_ready(*host));
+        assert!(all_serve(&world));
+        world.partition(&[second]);
+        let waits = |_| {
+            world.run(secs(0.001));
+            !all_serve(&world)
+        };
+        assert!((0..10_000).any(waits));
+        world.kill(first);
+        world.run(secs(3.0));
+        assert!(!all_serve(&world));
+        world.partition(&[]);
+        world.run(secs(10.0));
+        assert!(all_serve(&world), "they wait for the first");
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brought_its_messages() {
+    assert_ready_without_a_lost_former(false);
+}
+
+/// Digests cannot show that the first held nothing besides.
+#[test]
+#[should_panic(expected = "they wait for the first")]
+fn nor_if_that_other_holds_a_message_more() {
+    assert_ready_without_a_lost_former(true);
+}

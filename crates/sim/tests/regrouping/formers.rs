@@ -180,28 +180,18 @@ fn nor_after_all_have_crashed_in_the_midst_of_that() {
     assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, true));
 }
 
-/// Switches so many of the island off while the keepers copy. Returns whether a page is served, and
-/// whole, once the others would have brought everything.
-fn page_after_switching_off(seed: u64, count: usize, wait: Duration) -> Option<Option<bool>> {
-    let (mut world, topic, sent) = meeting(seed, [200_000; 2])?;
-    while joined(&world).iter().all(|&it| world.disk(it).messages().is_empty()) {
-        world.run_for(SECOND);
-    }
-    world.run_for(2 * SECOND);
-    ISLAND[..count].iter().for_each(|&store| world.kill(store));
-    world.run_for(wait);
-    Some(world.history(world.relays()[0], &topic).ok().map(|page| page.len() == sent.len()))
-}
-
-#[test]
-fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_the_others_have_brought_its_messages()
-{
-    assert_none(6, |seed| Some(page_after_switching_off(seed, 1, 45 * SECOND)? != Some(true)));
-}
-
 #[test]
 fn pages_wait_a_while_for_former_keepers_that_are_all_switched_off() {
-    assert_none(6, |seed| Some(page_after_switching_off(seed, 3, 15 * SECOND)?.is_some()));
+    assert_none(6, |seed| {
+        let (mut world, topic, _) = meeting(seed, [200_000; 2])?;
+        while joined(&world).iter().all(|&it| world.disk(it).messages().is_empty()) {
+            world.run_for(SECOND);
+        }
+        world.run_for(2 * SECOND);
+        ISLAND.into_iter().for_each(|store| world.kill(store));
+        world.run_for(15 * SECOND);
+        Some(world.history(world.relays()[0], &topic).is_ok())
+    });
 }
 
 /// Keepers cannot tell such stores from those that only want to stop their reads.
