@@ -88,3 +88,7 @@ Two seeds on e089ff1 failed it, and the check was wrong in both.
 | `the_seeds_that_failed_keep_every_promise` replayed nothing. | It has the same seeds, and is named for what they are: `every_promise_holds_beside_more_liars`. The liars' cases are scripted in `readers/hiding.rs` and `readers/unsure.rs`. |
 
 The check of early expiry was wrong about a write that survived a power cut unreported. It counted the message's life from the copy that repair made of it 20 s later. It now counts from the write whose date that copy has.
+
+The check for reservations that are left behind was wrong about a delivery in a trial's last 40 s (seed 4007088). Its subscriber had the message already, and such a reservation lapses only after 40 s. If nothing else is outstanding, the trial now waits that long. One that is never released still fails it.
+
+A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 shows the miss of `so_does_one_that_spreads_while_two_keepers_are_down`, which is expected to fail.

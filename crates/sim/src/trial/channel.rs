@@ -13,6 +13,8 @@ pub(super) struct Channel {
     /// Until when each is owed to readers.
     pub sent: Map<MessageId, Instant>,
     pub acknowledged: Vec<(Key, Instant)>,
+    /// Those that were never acknowledged, and that the healed network's history has all the same.
+    pub appeared: Vec<(Key, Instant)>,
     /// Those of which their sender was told that no keeper has them, and so may send them anew.
     pub void: Set<MessageId>,
     pub readers: Vec<Reader>,
@@ -38,10 +40,10 @@ pub(super) struct Reader {
 impl Channel {
     /// `cursor` must lie before every message.
     pub fn new(topic: Topic, cursor: Cursor, streams: usize) -> Self {
-        let (sent, acknowledged, void) = Default::default();
+        let (sent, acknowledged, appeared, void) = Default::default();
         let mut readers = vec![Reader { cursor: Some(cursor), ..Reader::default() }; 1 + streams];
         readers[0].polls = true;
-        Self { topic, sent, acknowledged, void, readers, refusal: None }
+        Self { topic, sent, acknowledged, appeared, void, readers, refusal: None }
     }
 
     /// The acknowledged messages that cannot have expired by `at`.
@@ -49,10 +51,12 @@ impl Channel {
         self.acknowledged.iter().filter(move |(key, _)| self.sent[&key.id] > at)
     }
 
-    /// The first acknowledged message that `reader` has neither had, nor been warned of.
+    /// The first message of the history that `reader` has neither had, nor been warned of.
     pub fn missed(&self, reader: usize) -> Option<&(Key, Instant)> {
         let Reader { cursor, seen, warned, .. } = &self.readers[reader];
-        self.owed(*warned).find(|(key, _)| cursor.is_some() && !seen.contains(&key.id))
+        let appeared = self.appeared.iter().filter(|(key, _)| self.sent[&key.id] > *warned);
+        let mut all = self.owed(*warned).chain(appeared);
+        all.find(|(key, _)| cursor.is_some() && !seen.contains(&key.id))
     }
 
     /// Gives a reader its first cursor, which it `asked` for then. It is owed what is sent from now on.
@@ -109,7 +113,9 @@ impl Channel {
     }
 
     pub fn describe(&self, (key, at): &(Key, Instant)) -> String {
-        format!("{:?} in {}, acknowledged at {} s", key.id, self.topic.name(), seconds(*at))
+        let how =
+            if self.appeared.iter().any(|it| it.0 == *key) { "found" } else { "acknowledged" };
+        format!("{:?} in {}, {how} at {} s", key.id, self.topic.name(), seconds(*at))
     }
 
     fn may_exist(&self, id: MessageId) -> bool {

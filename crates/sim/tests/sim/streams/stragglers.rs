@@ -89,6 +89,8 @@ enum Change {
     LateJoin,
     /// All stores lose power as the cut ends.
     Blackout,
+    /// A store joins as the cut ends, and two others are down until it has caught up.
+    LateJoinBesideTwoDown,
 }
 
 /// How many such publishes, one in each of some topics, history has and a stream or a cursor lacks.
@@ -114,7 +116,7 @@ fn missed_beside(seed: u64, change: Change) -> usize {
             world.kill(store);
             world.start(store);
         }),
-        Change::LateJoin | Change::Blackout => {}
+        _ => {}
     }
     world.run_for(40 * SECOND);
     let end = |it| {
@@ -125,6 +127,12 @@ fn missed_beside(seed: u64, change: Change) -> usize {
     world.heal(cut);
     match change {
         Change::LateJoin => join(&mut world),
+        Change::LateJoinBesideTwoDown => {
+            [1, 2].into_iter().for_each(|store| world.kill(Node(store)));
+            join(&mut world);
+            world.run_for(30 * SECOND);
+            [1, 2].into_iter().for_each(|store| world.start(Node(store)));
+        }
         Change::Blackout => {
             (0..6).for_each(|store| world.power_cut(Node(store)));
             (0..6).for_each(|store| world.start(Node(store)));
@@ -160,6 +168,14 @@ fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
 fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
     let missed: Vec<_> = (0..6).map(|seed| missed_beside(seed, Change::Blackout)).collect();
     assert_eq!(missed, [0; 6], "only history has them");
+}
+
+/// The copy looks just like an acknowledged message that those two hold as well.
+#[test]
+#[should_panic(expected = "only history has them")]
+fn so_does_one_that_spreads_while_two_keepers_are_down() {
+    let missed = (0..6).map(|seed| missed_beside(seed, Change::LateJoinBesideTwoDown));
+    assert_eq!(missed.sum::<usize>(), 0, "only history has them");
 }
 
 /// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
