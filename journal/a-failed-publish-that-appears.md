@@ -60,6 +60,9 @@ Only the origin looked for it, and noted it only once it had failed. A note befo
 **Fix.** A keeper of a chapter that gets a fresh copy, or a publish over 2 s old, looks the chapter's terms up. If the record came too late, and fewer than two keepers had it in time, the keeper *carries* it to the home:
 a publish in its own name, at its own cost. Only a store may carry another's message. One that the home holds already does not arrive anew.
 
+A tester of this fix crashed the keepers a second after they had copied it, before they had noted it. The note now goes to the disk along with the record (`it_does_so_though_all_stores_crash_just_after_it_came`).
+The two are separate writes, so a crash of all its keepers between them still loses it.
+
 A full home refused such a message, as reading the code had shown. It now takes some in the room that it keeps for copies.
 
 **Wrong guess: that the jury's word would do as the sign.** It also finds any publish that is under way during a comparison, and misses one that reached three keepers too late.
@@ -67,7 +70,7 @@ At first a chapter that the contents did not list was taken for one that had clo
 
 **Tests.** `such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`, those in `chapters/outages/carriers.rs`, and `only_a_store_carries_anothers_message_and_nobody_a_pointer`.
 
-**Cost.** A request to store is a byte longer. A keeper reads a topic's contents once for each chapter in which it gets a copy or a slow publish.
+**Cost.** A request to store is a byte longer. A keeper reads a topic's contents once for each chapter in which it gets a copy or a slow publish, and notes those on its disk until then.
 Anybody can make a message late, so a store carries at most 1/4096 of its disk in a day, and a full one takes as much. A modified store can make a message of the last day appear at the home as well as in its chapter, and cursors then repeat it.
 
 ## After a power cut

@@ -22,3 +22,7 @@ Server-sent events get an `id:` alone, as at their start. A WebSocket must ask w
 **Tests.** `nor_does_one_whose_stream_was_open_and_quiet_for_a_retention`, `a_quiet_streams_new_cursor_goes_to_each_client_that_can_take_it`.
 
 **Cost.** One small frame to each quiet subscriber every 20 to 40 minutes. Its cursor is up to that old when its stream ends. Under a retention of less than 80 minutes, streams check more often.
+
+**Told once.** A tester of this fix found that a listener which had rightly heard `expired` heard it at each resume. An empty page that says so is now followed by a new cursor (`one_that_was_away_for_longer_hears_it_once`).
+
+**What is left.** A stream learns the retention at its first check. Under one of less than 20 minutes, that can be too late for its first cursor.

@@ -181,6 +181,12 @@ impl Page {
     pub(crate) fn finds_nothing_unread(&self) -> bool {
         self.messages.is_empty() && self.complete && !self.more && !self.expired
     }
+
+    /// What a stream says after a page that has only said `expired`, or each resume would say so again.
+    pub(crate) fn renewal(&self) -> Option<Reply> {
+        let is_spent = self.messages.is_empty() && self.complete && !self.more && self.expired;
+        is_spent.then(|| Reply::Subscribed(Ok(Box::new(self.newer.clone()))))
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

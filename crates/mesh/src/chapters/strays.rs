@@ -84,6 +84,12 @@ impl Stray {
         [self.target.chapter.0, self.record.id().0].concat()
     }
 
+    fn save(&mut self, calls: &mut Calls) {
+        self.note = Note::Saved;
+        let value = codec::encode(&(&self.record, &self.target));
+        calls.push(Action::SaveStray(self.key(), Some(value)));
+    }
+
     fn topic_to_look_up(&self) -> Option<TopicId> {
         matches!(self.target.closes, Closing::Unknown { .. }).then(|| self.record.topic())
     }
@@ -94,13 +100,13 @@ impl Chapters {
     pub fn with_strays(mut self, now: Instant, saved: impl Iterator<Item = Vec<u8>>) -> Self {
         let notes = saved.flat_map(|it| codec::decode::<(Record, Target)>(&it));
         notes.for_each(|(record, target)| {
-            self.writes.strays.adopt(&record, target, now, Note::Saved)
+            _ = self.writes.strays.adopt(&record, target, now, Note::Saved)
         });
         self
     }
 
-    /// This keeper has synced a record.
-    pub fn handle_stored(&mut self, now: Now, record: &Record, arrived: Stamp) {
+    /// This keeper is about to write a record. Its note must not come later, or a crash could part the two.
+    pub fn handle_append(&mut self, now: Now, record: &Record, arrived: Stamp) {
         let (chapter, came, strays) = (record.topic(), Came::of(arrived), &mut self.writes.strays);
         // A copy is dated back if it was acknowledged. And a chapter outlasts its range.
         let is_prompt = came == Came::Published && now.wall - record.sent_at() < GRACE - MARGIN;
@@ -110,14 +116,15 @@ impl Chapters {
         }
         let Some(record) = record.out_of_chapter() else { return };
         let known = self.books.get(&record.topic()).and_then(|book| book.closes(chapter));
-        let (closes, note) = match known {
+        let closes = match known {
             _ if !api::is_timely(record.sent_at(), now.wall) => return,
             Some(closes) if is_timely(arrived, closes) => return,
-            Some(closes) => (Closing::At(closes), Note::Due),
-            None => (Closing::Unknown { arrived }, Note::Deferred),
+            Some(closes) => Closing::At(closes),
+            None => Closing::Unknown { arrived },
         };
         let target = Target { chapter, closes, keepers: ArrayVec::new() };
-        strays.adopt(&record, target, now.instant, note);
+        let call = strays.adopt(&record, target, now.instant, Note::Due);
+        strays.all[&call].save(&mut self.calls);
     }
 
     pub(super) fn seek_strays(&mut self, now: Instant, me: NodeId) {
@@ -144,10 +151,11 @@ impl Strays {
         }
     }
 
-    fn adopt(&mut self, record: &Record, target: Target, now: Instant, note: Note) {
+    fn adopt(&mut self, record: &Record, target: Target, now: Instant, note: Note) -> Call {
         self.found += 1;
         let call = Call { number: Call::INNER + self.found, ..Call::NOBODY };
         self.add((call, record), target, now, note);
+        call
     }
 
     /// It is where readers find it, or nowhere.
@@ -173,11 +181,7 @@ impl Strays {
         for key in std::mem::take(&mut self.stale) {
             calls.push(Action::SaveStray(key, None));
         }
-        for stray in self.all.values_mut().filter(|it| it.note == Note::Due) {
-            stray.note = Note::Saved;
-            let value = codec::encode(&(&stray.record, &stray.target));
-            calls.push(Action::SaveStray(stray.key(), Some(value)));
-        }
+        self.all.values_mut().filter(|it| it.note == Note::Due).for_each(|it| it.save(calls));
         let first = self.all.values().filter(|it| it.due <= now).min_by_key(|it| it.due);
         let first = first.filter(|_| self.sought.is_empty())?;
         let sort = |it: &Stray| (it.target.chapter, it.topic_to_look_up());

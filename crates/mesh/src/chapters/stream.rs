@@ -190,6 +190,7 @@ impl Stream {
         let is_slow = self.headway.is_hampered(now, &page) || page.more && self.is_held_up(now);
         let trouble = is_stuck.then_some(Refusal::Overloaded);
         self.tell(calls, trouble.or(is_slow.then_some(Refusal::Unreachable)));
+        let renewal = page.renewal();
         if std::mem::take(&mut page.expired) {
             self.tell_of_expiry(now, calls);
         }
@@ -227,6 +228,7 @@ impl Stream {
             Ok(()) if is_owed => calls.reply(self.call, Reply::Page(Ok(Box::new(page)))),
             Ok(()) => {}
         }
+        renewal.into_iter().for_each(|reply| calls.reply(self.call, reply));
         outcome
     }
 

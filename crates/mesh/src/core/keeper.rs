@@ -59,7 +59,10 @@ impl Core {
             return false;
         };
         match action {
-            Action::Append(append) => self.out.push(Output::Append(append)),
+            Action::Append(append) => {
+                self.chapters.handle_append(self.now, &append.record, append.arrived);
+                self.out.push(Output::Append(append))
+            }
             Action::Query { ticket, query } => {
                 self.out.push(Output::Query { ticket, query: *query })
             }
@@ -75,7 +78,6 @@ impl Core {
             Action::Stored { record, arrived } => {
                 self.counters.copies_stored += 1;
                 self.streams.handle_stored(self.now.instant, &record, arrived);
-                self.chapters.handle_stored(self.now, &record, arrived);
             }
             Action::Alarm(alarm) => {
                 let (chapters, cx) = self.chapters();

@@ -46,8 +46,8 @@ pub enum Reader {
     },
     /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
     Sweep { call: Call, sweep: u64, large: bool },
-    /// One part of a wide page.
-    Stretch { wide: u64, place: usize, stream: Option<Call> },
+    /// One part of a wide page, which `is_sure` unless too few keepers answered its first.
+    Stretch { wide: u64, place: usize, stream: Option<Call>, is_sure: bool },
 }
 
 impl Reader {
@@ -145,7 +145,7 @@ impl History {
             (Start::After(from), cut.limit, usize::MAX),
             place.marks.clone(),
         );
-        (paging.at, paging.current) = (place, true);
+        (paging.at, paging.current, paging.complete) = (place, true, cut.is_sure);
         (paging.budget, paging.listing) = (cut.budget, cut.listing);
         paging.deadline = paging.deadline.min(cut.deadline);
         self.take_step(at, paging, Step::Scan);

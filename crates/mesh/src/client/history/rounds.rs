@@ -28,7 +28,8 @@ impl Paging {
     pub fn insists(&self) -> bool {
         matches!(
             self.reader,
-            Reader::User { partial: false, ticket: None, .. } | Reader::Stretch { .. }
+            Reader::User { partial: false, ticket: None, .. }
+                | Reader::Stretch { is_sure: true, .. }
         )
     }
 
@@ -58,8 +59,9 @@ impl Paging {
     /// How the rest of the lap could be read in stretches.
     pub(super) fn cut(&self) -> Option<Cut> {
         let usual = self.bytes.checked_div(self.messages.len()).unwrap_or(USUAL_RECORD);
-        let spacing = self.spacing.filter(|_| self.is_in_lap() && self.complete)?;
-        Some(Cut::new(spacing, usual, self.listing.is_some()))
+        let has_keepers = self.complete || self.at.marks.len() >= base::COPIES;
+        let spacing = self.spacing.filter(|_| self.is_in_lap() && has_keepers)?;
+        Some(Cut { is_sure: self.complete, ..Cut::new(spacing, usual, self.listing.is_some()) })
     }
 
     /// Whether the next round is to wait for the marked keepers, though others could answer. A new

@@ -34,7 +34,9 @@ pub type Answer = Result<(Page, Option<Cut>), Refusal>;
 /// How a topic is to be cut into stretches.
 #[derive(Clone, Copy)]
 pub struct Cut {
-    stride: Duration,
+    pub(super) stride: Duration,
+    /// Enough keepers have answered the page that it extends.
+    pub is_sure: bool,
     pub limit: usize,
     pub budget: usize,
     /// The reader has had most of it, so each stretch first lists this many keys.
@@ -53,7 +55,7 @@ impl Cut {
         let budget = if mostly_had { MAX_ANSWER } else { limit * usual * 5 / 4 };
         let budget = budget.clamp(MAX_RECORD, MAX_ANSWER);
         let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
-        Self { stride, limit, budget, listing, deadline: Instant::MAX }
+        Self { stride, is_sure: true, limit, budget, listing, deadline: Instant::MAX }
     }
 }
 
@@ -70,6 +72,9 @@ impl History {
     ) {
         let (had, Cut { stride, budget, .. }) = (page.newer.clone(), cut);
         let (at, marks) = had.front();
+        // An unsure page has held its marks back, as if its lap had broken. Each stretch does so again.
+        let goes_on = !cut.is_sure && had.lap.is_none();
+        let marks = if goes_on { marks.iter().collect() } else { marks.clone() };
         let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
         let starts = starts.take_while(|key| at < *key && key.sent_at < outlook.now.wall);
         let most = if outlook.strained { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
@@ -79,7 +84,8 @@ impl History {
         let wide = self.wides.push(Wide { reader, page, stretches, unanswered, current });
         for (place, through) in starts.into_iter().enumerate() {
             let from = (had.clone(), Place { through, marks: marks.clone() });
-            let stretch = Reader::Stretch { wide, place, stream: reader.stream() };
+            let stretch =
+                Reader::Stretch { wide, place, stream: reader.stream(), is_sure: cut.is_sure };
             self.read_stretch(outlook, stretch, topic.clone(), from, cut);
         }
     }
@@ -112,6 +118,7 @@ impl History {
             }
             page.more = stretch.more;
             page.expired |= stretch.expired;
+            page.complete &= stretch.complete;
             if stretch.newer.front().0 > reached {
                 (page.newer, last) = (stretch.newer, cut);
             }

@@ -339,21 +339,23 @@ impl Follower {
             self.tell_of_delay(cx);
         }
         let reach = page.signs.reach.filter(|_| page.complete);
+        let is_spent = page.renewal().is_some();
         self.take_page(cx, page, is_behind);
         if !is_last {
             return self.give(cx);
         }
         self.go_live(cx, queue)?;
-        reach.into_iter().for_each(|reach| self.renew_cursor(cx, reach.age));
+        reach.into_iter().for_each(|reach| self.renew_cursor(cx, reach.age, is_spent));
         Ok(())
     }
 
     /// It has just read history to its end. On a quiet topic, the user's last cursor would expire.
-    fn renew_cursor(&mut self, cx: &mut Cx, retention: Duration) {
+    /// One that `is_spent` has done so.
+    fn renew_cursor(&mut self, cx: &mut Cx, retention: Duration, is_spent: bool) {
         self.watch.hasten(cx.now, retention / 4);
         let is_quiet = cx.now - self.moved >= QUIET.min(retention / 16);
         if let (Stage::Live, None, Some(tally)) = (&self.stage, self.told, &mut self.tally)
-            && is_quiet
+            && (is_quiet || is_spent)
         {
             if cx.now - std::mem::replace(&mut self.moved, cx.now) >= QUIET {
                 tally.forget_recent();
@@ -385,6 +387,7 @@ impl Follower {
             cursor.unread_since = cursor.unread_since.max(page.newer.caught_up());
         }
         self.answer(cx, cursor);
+        let renewed = page.renewal();
         if is_hampered {
             self.tell_of_delay(cx);
         }
@@ -397,6 +400,7 @@ impl Follower {
         (page.more, page.expired) = (page.more && !is_outrun, false);
         let goes_on = page.more;
         cx.out.reply(self.call, Reply::Page(Ok(Box::new(page))));
+        renewed.into_iter().for_each(|reply| cx.out.reply(self.call, reply));
         outcome.map(|()| goes_on)
     }
 

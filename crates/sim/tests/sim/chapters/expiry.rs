@@ -190,7 +190,7 @@ fn a_stream_that_was_cut_off_is_told_of_such_a_chapter() {
 /// It finds a new source at once, so it never sees that it was without one.
 #[test]
 fn a_stream_is_told_of_what_has_expired_while_its_process_stood_still() {
-    let is_told = |&(largest_chapter, seed): &(u64, u64)| {
+    let is_told = |&(largest_chapter, seed, is_cut): &(u64, u64, bool)| {
         let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(seed) };
         let mut busy = Busy::new(settings);
         let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
@@ -200,16 +200,17 @@ fn a_stream_is_told_of_what_has_expired_while_its_process_stood_still() {
         busy.world.pause(reader);
         busy.world.run_for(30 * SECOND);
         // Or it may wait in the reader's socket, if the source has had no cause to try the link.
-        let cut = busy.world.partition(&[reader], sim::Blocks::Both);
+        let cut = is_cut.then(|| busy.world.partition(&[reader], sim::Blocks::Both));
         busy.world.publish(writer, &topic(0), b"unread").unwrap();
         busy.world.run_for(90 * SECOND);
-        busy.world.heal(cut);
+        cut.into_iter().for_each(|cut| busy.world.heal(cut));
         busy.world.resume(reader);
         busy.world.run_for(120 * SECOND);
-        assert!(busy.world.events(stream).is_empty(), "nothing has expired");
+        assert!(busy.world.events(stream).is_empty() || !is_cut, "nothing has expired");
         busy.world.notices(stream).contains(&Notice::Expired)
     };
-    let cases = [u64::MAX, 40_000].into_iter().flat_map(|it| (0..3).map(move |seed| (it, seed)));
+    let cases =
+        [u64::MAX, 40_000].into_iter().flat_map(|it| (0..6).map(move |n| (it, n / 2, n % 2 == 1)));
     assert_eq!(cases.filter(|it| !is_told(it)).collect::<Vec<_>>(), []);
 }
 
@@ -258,6 +259,11 @@ fn a_cursor_that_has_passed_an_unreachable_chapter_is_told_once_that_has_expired
 /// A listener of a quiet topic resumes after each of these spans, with the last cursor that it was
 /// given. Says whether it hears `expired`.
 fn is_told_in_silence(largest_chapter: u64, spans: &[u32]) -> bool {
+    times_told(largest_chapter, 0, spans) > 0
+}
+
+/// How often it does, if it is `away` for so many seconds first.
+fn times_told(largest_chapter: u64, away: u32, spans: &[u32]) -> usize {
     let settings = Settings { retention: 60 * SECOND, largest_chapter, ..small_chapters(26) };
     let mut busy = Busy::new(settings);
     let reader = busy.world.relays()[0];
@@ -265,7 +271,8 @@ fn is_told_in_silence(largest_chapter: u64, spans: &[u32]) -> bool {
     busy.run_for(SECOND);
     let mut world = busy.world;
     let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
-    let mut is_told = false;
+    let mut told = 0;
+    world.run_for(away * SECOND);
     for &span in spans {
         let after = Cursor::decode(&cursor.encode(), topic(0).id()).unwrap();
         let call = world.command(reader, Command::Resume { topic: topic(0), after });
@@ -275,13 +282,18 @@ fn is_told_in_silence(largest_chapter: u64, spans: &[u32]) -> bool {
         for heard in world.replies() {
             match heard.reply {
                 Reply::Subscribed(given) => cursor = *given.unwrap(),
-                Reply::Notice(notice) => is_told |= notice == Notice::Expired,
+                Reply::Notice(notice) => told += usize::from(notice == Notice::Expired),
                 Reply::Page(page) => assert!(page.unwrap().messages.is_empty()),
                 other => panic!("{other:?}"),
             }
         }
     }
-    is_told
+    told
+}
+
+#[test]
+fn one_that_was_away_for_longer_hears_it_once() {
+    assert_eq!([u64::MAX, 40_000].map(|it| times_told(it, 150, &[3; 5])), [1; 2]);
 }
 
 #[test]

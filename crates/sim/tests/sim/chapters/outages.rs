@@ -211,7 +211,6 @@ fn a_stream_that_is_long_behind_while_two_keepers_are_down_says_so() {
 
 /// At 2,000 messages a second, it is to be at most one second behind after fifteen.
 #[test]
-#[should_panic(expected = "with 2 down it is behind")]
 fn a_resumed_stream_of_a_busy_topic_catches_up_while_two_keepers_are_down() {
     for down in [1, 2] {
         let mut settings = lossy(44, 12, 4);

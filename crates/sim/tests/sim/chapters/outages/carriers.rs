@@ -51,12 +51,12 @@ impl Closed {
         };
         let late = (0..count).map(write).collect();
         world.kill(writer);
-        self.busy.run_for(20 * SECOND);
         late
     }
 
     /// How many of these the stream, the cursor and history have.
     fn count(&mut self, late: &[MessageId]) -> [usize; 3] {
+        self.busy.run_for(30 * SECOND);
         let reader = self.busy.world.relays()[0];
         let paged = read_on(&mut self.busy.world, reader, &mut self.cursor).0;
         let all = [self.busy.streamed(self.stream), paged, self.busy.history(reader)];
@@ -69,6 +69,16 @@ fn a_publish_that_was_too_late_for_its_chapter_reaches_readers_though_its_node_i
     let mut closed = Closed::new(small_chapters(45));
     let late = closed.write_late(closed.busy.world.relays()[1], 3, 100);
     assert_eq!(closed.count(&late), [3; 3]);
+}
+
+#[test]
+fn it_does_so_though_all_stores_crash_just_after_it_came() {
+    let mut closed = Closed::new(small_chapters(45));
+    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
+    let world = &mut closed.busy.world;
+    world.stores().into_iter().for_each(|store| world.kill(store));
+    world.stores().into_iter().for_each(|store| world.start(store));
+    assert_eq!(closed.count(&late), [1; 3]);
 }
 
 #[test]
