@@ -121,13 +121,13 @@ fn nor_do_relays_that_call_all_keepers_overloaded_for_a_moment() {
 }
 
 /// The only keeper that a partial page reaches says that it has got nowhere, and the cursor keeps that mark.
-fn read_on_from_a_liars_page(retention: Duration, age: Duration) {
+fn read_on_from_a_liars_page(retention: Duration, age: Duration, writer: usize) {
     let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
     world.set_build(Node(0), sim::Lie::Behind.build());
     start_all(&mut world);
     world.run_for(age);
-    let reader = world.relays()[0];
-    publish(&mut world, reader, 5);
+    let (reader, writer) = (world.relays()[0], world.relays()[writer]);
+    publish(&mut world, writer, 5);
     let cut = world.partition(&[Node(1), Node(2)], sim::Blocks::Both);
     let cursor = partial_page(&mut world, reader, Start::Latest, 2).unwrap().newer;
     world.heal(cut);
@@ -138,14 +138,14 @@ fn read_on_from_a_liars_page(retention: Duration, age: Duration) {
 
 #[test]
 fn one_liar_among_three_makes_no_new_cursor_expire() {
-    read_on_from_a_liars_page(Settings::default().retention, Duration::ZERO);
+    read_on_from_a_liars_page(Settings::default().retention, Duration::ZERO, 0);
 }
 
 /// An honest keeper could have given that mark a retention ago, when the reader's clock was wrong.
 #[test]
 #[should_panic(expected = "pages that say expired")]
 fn nor_does_that_liar_once_the_network_is_older_than_its_retention() {
-    read_on_from_a_liars_page(300 * SECOND, 600 * SECOND);
+    read_on_from_a_liars_page(300 * SECOND, 600 * SECOND, 1);
 }
 
 /// They could say whether the reader has had a late message, which would only spare a repeat.
