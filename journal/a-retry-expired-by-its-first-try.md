@@ -13,3 +13,6 @@
 **Tests.** `a_retry_is_kept_for_a_short_retention_after_it_is_acknowledged`, `a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try`, and the log's model.
 
 **Cost.** Such a retry takes the room and the allowance of a new message. Digests count it twice until the first frame expires, so fellows that hold it once list its bucket.
+
+**A gap,** found by a tester of this fix: keepers that missed the retry kept the old date, and refilled disks took it from them. A home now [learns of a retry](a-retry-dated-by-its-first-try.md#the-first-trys-keeper),
+and a copy's date moves up by as much as any source's arrival is later than its sender's (`a_retry_is_kept_its_time_though_all_its_keepers_get_new_disks`, which fails in 4 cases of 30 without the latter).

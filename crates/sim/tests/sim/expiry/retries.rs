@@ -9,8 +9,8 @@ use crate::{SECOND, topic};
 
 /// Eight publishes leave copies on the keeper of rank `lone`, from where repair spreads them. Their
 /// retries come while the keepers in `away` are down, and the others then get new disks in turn.
-fn is_kept(lone: usize, away: [usize; 2]) -> bool {
-    let mut world = with_retention(lone as u64, 5, 300 * SECOND);
+fn is_kept(seed: u64, lone: usize, away: [usize; 2]) -> bool {
+    let mut world = with_retention(seed, 5, 300 * SECOND);
     let group = world.setup(sim::Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
     let keepers: Vec<_> = group.iter().map(|id| world.node(*id).unwrap()).collect();
     let (writer, began) = (world.relays()[0], world.now());
@@ -41,6 +41,7 @@ fn is_kept(lone: usize, away: [usize; 2]) -> bool {
 #[test]
 fn a_retry_is_kept_its_time_though_all_its_keepers_get_new_disks() {
     let cases = [(4, [0, 1]), (4, [0, 4]), (4, [3, 4]), (0, [0, 1]), (0, [2, 3]), (3, [2, 3])];
-    let lost = cases.into_iter().filter(|&(lone, away)| !is_kept(lone, away));
+    let cases = (0..5).flat_map(|seed| cases.map(|(lone, away)| (seed, lone, away)));
+    let lost = cases.filter(|&(seed, lone, away)| !is_kept(seed, lone, away));
     assert_eq!(lost.collect::<Vec<_>>(), []);
 }
