@@ -30,6 +30,9 @@ The tests are `no_page_is_served_though_that_copying_takes_minutes` and `former_
 **What is left.** Pages lack what is yet to be copied if the former keepers are over 16 times slower than that, or past their allowance: `…far_slower_than_the_rest` is expected to fail.
 An unbounded wait would let any member stop any topic for good. Pages also lack it until the first comparison. Three restored disks are more losses than a group can see.
 
+No rule mends that. Up to any moment, three slow stores have sent just what a member's three would that never mean to send the rest. Keepers that serve a page by then give a hole in the first case, and those that never do can be stopped by the second.
+Waiting without end for claimants of three families was only reasoned about. Three members can already take a topic, but this would let them stop all topics at once.
+
 ## Anybody could claim to have kept a span
 
 A member filled three stores of its own, and had them hand over. The keepers took all 6 MB, against an allowance of 1 MB.

@@ -10,6 +10,8 @@ The two invitees still share node serials, so their stores need different `--ind
 
 **Records after the revocation.** They were refused only from their signer, so a stranger could hand them on, and each changed groups. They are now taken only from a listed store, which had them before it knew.
 A store that colludes can still bring them in, until it is revoked itself, as the failing test `no_listed_store_can_bring_in…` shows. Test: `what_a_revoked_operator_signs_changes_nothing`.
+A node cannot refuse them. The same bytes come from an honest store that took the listing a moment before it heard of the revocation, and that may have acknowledged messages together with it.
+Refusing would leave those two with different directories for good. A revocation that named the records it had seen would not help, since its signer may be offline, or behind a partition.
 Revocations were at first exempt. So a revoked operator could revoke four made-up invitees, or one in the earlier form, and with that the invitees of the innocent one on its serials. Test: `a_revoked_operator_cannot_revoke…`.
 Until it is revoked it still can, as it can displace that one's stores.
 

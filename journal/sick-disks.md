@@ -37,3 +37,7 @@ A trial then showed a store that kept such an answer for good, and waited, thoug
 **Tests.** `four_stores_serve_after_a_power_cut…`, `they_copy_from_it_first_what_only_it_holds` and `two_stores_do_not_go_on_beside_a_third…`.
 
 **Cost.** One flag in the answer. The four wait the 10 s in which the fifth finds that its disk has failed. Two such stores in a group, or one of three, still stop it.
+
+**What is left.** A tester of this fix started the fifth on a disk that refuses overwrites too. It exits, so the four wait as for a dead store (`a_store_starts_on_a_disk_that_takes_no_write…`, expected to fail).
+Reading `state.redb` from a copy in memory was tried, and worked. The log then failed to open: it writes its unsynced tail again, or a later sync would promise bytes that the kernel has dropped.
+A log that puts that off until its first append was not built, and the first half was undone.

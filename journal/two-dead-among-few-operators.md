@@ -26,3 +26,4 @@ A full keeper that is still catching up from an earlier group names none: it may
 **Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
 
 **What is left.** Dead stores stay listed until their fellows have room for three copies. If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
+A tester of the fix met that with six stores. The health check now names the remedy, and `so_are_three` is expected to fail.

@@ -404,3 +404,24 @@ fn a_store_with_only_ipv6_is_refused_by_an_ipv4_network_and_uses_up_nothing() {
     network.refused(&at(1, &format!("join founder.json --address {address} --store 50MB")), "IPv6");
     assert!(network.read("founder.json") == before && !network.path("n1").exists());
 }
+
+/// After a power cut its fellows wait for it. The limit refuses overwrites too, as a full disk that
+/// copies on write does.
+#[test]
+#[should_panic(expected = "it has exited")]
+fn a_store_starts_on_a_disk_that_takes_no_write_at_all() {
+    let mut network = Network::running();
+    network.ok(&at(1, "publish t first"));
+    network.running.remove(&0);
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$@""#, "sh"]);
+    command.args([env!("CARGO_BIN_EXE_ledgerpost"), "node", "--config", &config(0)]);
+    let mut node =
+        Process(command.current_dir(&network.folder).stderr(Stdio::null()).spawn().unwrap());
+    let started = Instant::now();
+    while !network.command(&at(0, "status --json")).output().unwrap().status.success() {
+        assert!(node.0.try_wait().unwrap().is_none(), "it has exited");
+        assert!(started.elapsed() < PATIENCE);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -117,7 +117,7 @@ impl Health<'_> {
         (stopped > 0 && stopped == directory.groups().len()).then(|| {
             let stores = directory.len();
             format!(
-                "only {} of the {stores} stores can be reached, and a publish needs {COPIES}; start the others",
+                "only {} of the {stores} stores can be reached, and a publish needs {COPIES}; start the others. To vote out any that are given up, stores of {COPIES} operators must run",
                 stores - down
             )
         })

@@ -551,28 +551,59 @@ fn replacements_take_the_serials_of_stores_that_are_given_up_however_many_died()
     });
 }
 
-/// Each letter is a store's operator. The last two stores die, and are given up.
+/// Each letter is a store's operator. The last `count` stores die, and the first `words` give them up.
+fn with_given_up(seed: u64, operators: &str, count: usize, words: usize) -> (World, MessageId) {
+    let (mut world, mut all) = (World::new(lossy(seed, operators.len())), invitations(seed).1);
+    let stores = world.stores();
+    for (&store, operator) in stores.iter().zip(operators.bytes()) {
+        let credential = all[usize::from(operator - b'a') + 40].admit(&world.id(store));
+        world.setup_mut(store).credential = credential.ok();
+    }
+    let directory = provision(&world, &stores);
+    world.nodes().for_each(|node| world.setup_mut(node).directory = directory.clone());
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let (id, _) = world.publish(Node(0), &topic(0), b"m").unwrap();
+
+    let dead = &stores[stores.len() - count..];
+    dead.iter().for_each(|&store| world.kill(store));
+    world.run_for(13 * SECOND);
+    for (&store, &gone) in
+        stores[..words].iter().flat_map(|it| dead.iter().map(move |gone| (it, gone)))
+    {
+        world.give_up(store, gone);
+    }
+    world.run_for(30 * SECOND);
+    (world, id)
+}
+
 #[test]
 fn two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left() {
     for (seed, operators) in (0..).zip(["aabcd", "aaabc", "aabbcd"]) {
-        let (mut world, mut all) = (World::new(lossy(seed, operators.len())), invitations(seed).1);
-        let stores = world.stores();
-        for (&store, operator) in stores.iter().zip(operators.bytes()) {
-            let credential = all[usize::from(operator - b'a') + 40].admit(&world.id(store));
-            world.setup_mut(store).credential = credential.ok();
-        }
-        let directory = provision(&world, &stores);
-        world.nodes().for_each(|node| world.setup_mut(node).directory = directory.clone());
-        world.nodes().for_each(|node| world.start(node));
-        world.settle(60 * SECOND).unwrap();
-        let (id, _) = world.publish(Node(0), &topic(0), b"m").unwrap();
-
-        let dead = &stores[stores.len() - 2..];
-        dead.iter().for_each(|&store| world.kill(store));
-        world.run_for(13 * SECOND);
-        dead.iter().for_each(|&store| assert!(world.give_up(Node(0), store)));
-        world.run_for(30 * SECOND);
-        assert_eq!(world.status(Node(0)).stores, stores.len() - 2, "{operators}");
+        let (mut world, id) = with_given_up(seed, operators, 2, 1);
+        assert_eq!(world.status(Node(0)).stores, operators.len() - 2, "{operators}");
         assert!(refused(&mut world) == 0 && !has_hole(&mut world, &topic(0), &[id]), "{operators}");
     }
+}
+
+/// Two operators that vote three out look like two that take the network over.
+#[test]
+#[should_panic(expected = "they are still listed")]
+fn so_are_three() {
+    let (mut world, _) = with_given_up(0, "aabcde", 3, 3);
+    assert!(world.status(Node(0)).stores == 3, "they are still listed");
+}
+
+#[test]
+fn a_store_of_a_third_operator_ends_that_as_the_health_check_says() {
+    let (mut world, _) = with_given_up(0, "aabcde", 3, 3);
+    let reason = world.status(Node(0)).not_ready.unwrap();
+    assert!(reason.contains("stores of 3 operators must run"), "{reason}");
+    let newcomer = world.add(Role::Store);
+    world.setup_mut(newcomer).bootstrap = vec![Node(0).address()];
+    world.start(newcomer);
+    world.run_for(20 * SECOND);
+    (3..6).for_each(|gone| _ = world.give_up(newcomer, Node(gone)));
+    world.run_for(120 * SECOND);
+    assert_eq!((world.status(Node(0)).stores, refused(&mut world)), (4, 0));
 }
