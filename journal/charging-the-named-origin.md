@@ -26,8 +26,16 @@ names the operator with every request once two have been named. And a keeper for
 | What was replayed after a crash was charged twice. | A meter could be saved while the numbers of its requests were not. | Those are saved before any meter, and include the last 15 s. | `what_a_relay_replays_after_a_crash_is_charged…` |
 
 **Left.** The last 15 s before a restart can be served once more, which costs the origin nothing (`a_relay_cannot_replay_the_last_requests…`). A keeper that has saved nothing of a request cannot tell it from a new one.
-Three ways were weighed and not built. A sync before each answer makes reads depend on a writable disk. A time in each request refuses nodes with wrong clocks.
-A lease of numbers costs each origin a refusal after every restart, and a sync at each first meeting.
+A sync before each relayed answer was built, and passed that test. It was undone, since it did more harm than the replay, which its relay pays for:
+
+| what | without | with |
+|---|---|---|
+| requests served in 8 s at 20 times the capacity, where `a_saturated_network_keeps_working…` asks for 5,760 | 6,608 | 5,322 |
+| CPU of 16 real nodes with 400 publishes and 400 pages a second, in two pairs of runs | 36 and 31 s | 38 and 37 s |
+| bytes that they wrote | 115 and 117 MB | 153 and 169 MB |
+
+With it, a stream also missed five messages in one seed of `cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out`. That was not traced, and may only have needed other timing.
+Two more ways were weighed and not built. A time in each request refuses nodes with wrong clocks. A lease of numbers costs each origin a refusal after every restart, and a sync at each first meeting.
 A store and an asker that collude can still move debt through a relay, which is owed as much as it owes.
 
 **Cost.** A second relay on a path charges the first for what it passes on, and not the origin. A store makes one more sync every 15 s while it serves relayed work.

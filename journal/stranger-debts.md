@@ -11,6 +11,7 @@
 **Test.** `a_strangers_debt_outlasts_any_number_of_strangers_that_owe_less`.
 
 **Left.** `a_strangers_debt_outlasts_any_number_of_greater_ones`. It has no fix: keys are free and a disk is finite, so a node must either forget, or one day refuse every new stranger for good.
+The second is worse: 4,096 keys would close a node to strangers for ever.
 A debtor gains nothing by it that a new key would not give.
 
 **Cost.** Up to 4,096 more accounts in memory, on disk and in `/v1/peers`.
