@@ -21,3 +21,6 @@ A date is now no earlier than the keeper's own clock, as far as most clocks have
 
 **A restart some minutes behind** (seed 4004913 on f936226). Until it had heard its fellows, such a store dated its own publishes by its slow clock. The margin covers that only for a retention of over a week.
 It now dates them by the arrival clock, up to 15 minutes ahead of its own. The test is `a_store_that_restarts_minutes_behind…`.
+
+**A pause beside a slow clock** (the trials). A store counts at most 5 s of a pause, and carried its fellows' last counts forward by as little once the first of them had answered. For dates they now go on by all the time that has passed.
+The test is `a_store_with_a_slow_clock_dates_by_its_fellows_after_a_pause…`.

@@ -16,4 +16,4 @@
 **Test.** `a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes`, in which 20 of 480 cases failed.
 
 **Cost.** While a majority needs a keeper that is catching up for long, a partial page takes 6 s, not 4.
-A page over chapters still waits only 4 s for each part, since it has further reads to make. So it can be incomplete in such a moment, and says so.
+A page over chapters still waits only 4 s for each part, since it has further reads to make. So it can be incomplete in such a moment, and says so. `so_is_one_over_chapters` is expected to fail.

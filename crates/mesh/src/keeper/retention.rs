@@ -301,7 +301,8 @@ impl Retention {
         });
         fellow.next_ask = now + if it.count.is_some() { period } else { MIN_PERIOD };
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
-        let counts = heard.filter_map(|it| Some(it.count? + (ran - it.ran)));
+        // They have gone on counting through any pause of ours.
+        let counts = heard.filter_map(|it| Some(it.count? + (now - it.at)));
         (self.vouched, self.has_news) = (second(counts).map(|count| (count, now)), true);
     }
 

@@ -539,3 +539,16 @@ fn a_minority_of_fast_clocks_keeps_no_message_longer() {
     group.run(SHORT + 2 * SECOND);
     assert_eq!(group.expired(message), 5);
 }
+
+#[test]
+fn a_store_with_a_slow_clock_dates_by_its_fellows_after_a_pause_though_only_one_has_answered() {
+    let mut group = Group::new(&[SHORT; 5]);
+    let mut paused = group.stores[0].running.take().unwrap();
+    group.run(SHORT / 2);
+    group.stores[0].skew = -micros(SHORT);
+    let now = group.now(0);
+    paused.tick(now, (1..5).map(|at| NodeId([at; 32])));
+    let answer = group.of(1).reckoning(group.now(1));
+    paused.on_reckoning(now.instant, NodeId([1; 32]), now.instant, answer);
+    assert!(paused.stamp(now, Stamp(0), now.wall) + SECOND >= group.now(1).wall);
+}

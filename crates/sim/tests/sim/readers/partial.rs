@@ -123,12 +123,16 @@ fn a_partial_page_asks_again_those_whose_answers_a_newly_ready_keeper_has_outdat
 
 /// How many of the partial pages that are asked for around a join lack a message. So many keepers are
 /// cut off, so many milliseconds after the newcomer's start.
-fn short_pages(seed: u64, silent: usize, cut_ms: i32) -> usize {
+fn short_pages(has_chapters: bool, (seed, silent, cut_ms): (u64, usize, i32)) -> usize {
     let mut settings = Settings { seed, stores: 5, relays: 1, ..Settings::default() };
+    if has_chapters {
+        (settings.stores, settings.largest_chapter) = (6, 500);
+    }
     (settings.wires.rtt, settings.wires.loss) = (120 * SECOND / 1000, 0.05);
     let mut world = World::running(settings);
     let (keepers, reader) = (keepers(&world), world.relays()[0]);
-    let (sent, newcomer) = (publish(&mut world, reader, 5), world.add(Role::Store));
+    let (sent, newcomer) =
+        (publish(&mut world, reader, if has_chapters { 15 } else { 5 }), world.add(Role::Store));
     for ms in (-2000..3000).step_by(20) {
         if ms == 0 {
             world.start(newcomer);
@@ -151,9 +155,19 @@ fn short_pages(seed: u64, silent: usize, cut_ms: i32) -> usize {
 /// those who have the messages are about to give theirs.
 #[test]
 fn a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes() {
+    let short: Vec<_> = cuts().filter(|case| short_pages(false, *case) > 0).collect();
+    assert_eq!(short, []);
+}
+
+/// Each part waits only 4 s for keepers that are not ready.
+#[test]
+#[should_panic(expected = "a page is incomplete")]
+fn so_is_one_over_chapters() {
+    assert!(cuts().all(|case| short_pages(true, case) == 0), "a page is incomplete");
+}
+
+fn cuts() -> impl ParallelIterator<Item = (u64, usize, i32)> {
     let times = || (-1000..3000).step_by(200);
     let cases = (0..12).flat_map(|seed| times().flat_map(move |ms| [(seed, 1, ms), (seed, 2, ms)]));
-    let is_short = |&(seed, silent, ms): &_| short_pages(seed, silent, ms) > 0;
-    let short: Vec<_> = Vec::from_iter(cases).into_par_iter().filter(is_short).collect();
-    assert_eq!(short, []);
+    Vec::from_iter(cases).into_par_iter()
 }
