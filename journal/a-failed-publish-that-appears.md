@@ -84,4 +84,5 @@ When all keepers had lost power, none could speak, since each disk might be an o
 ## What is left
 
 In a chapter, the miss remains if the outage lasts a day, or past the limits above and 16,384 failed publishes or 16 MiB of them.
-Anywhere, it remains if lost disks leave fewer than three keepers that can speak, when the copy spreads: they lack acknowledged messages just so, and every cursor would get a whole retention again. A reader that had read the lone copy may get it again.
+Anywhere, it remains if fewer than three keepers can speak when the copy spreads, since others have lost their disks or are down in a catch-up (`so_does_one_that_spreads_while_two_keepers_are_down`, about one trial in 800).
+An acknowledged message that those others hold looks just so, and every cursor would get a whole retention again. Asking whether a home that holds everything lacks it might narrow that, and has not been tried. A reader that had read the lone copy may get it again.

@@ -11,6 +11,16 @@ nearly the two-thousandth. The node's users have a million more, which no neighb
 
 **Cost.** Neighbours can make the table a fifth larger than before, and the node's users twice as large.
 
-**Not fixed.** If the members' topics all have the same keepers, those run out of [feeds](feeds-without-end.md) at the same time, and no new stream of that group starts
-(`two_members_whose_topics_have_the_same_keepers_leave_those_room_for_others`). The reserve does not help there: a witness sees only the root, and all three roots are heavy.
-A root could stop early for its heavy neighbours, but a million honest subscriptions on two roots look the same. It would have to end a heavy neighbour's stream to make room for a light one's. That was not built.
+## Topics that all have the same keepers
+
+Those ran out of [feeds](feeds-without-end.md) at the same time, and no new stream of that group started. The reserve did not help there: a witness sees only the root, and a root only the relay, and both are heavy.
+
+**Fix.** The one node that knows who is light says so. After a refusal for room, it asks again with a *plea*, which each hop passes on for up to 1,024 streams of a neighbour. A witness keeps a reserve for pleas.
+
+**Rejected: having a root stop early for heavy neighbours.** A million honest subscriptions on two roots look the same.
+
+**Test.** `two_members_whose_topics_have_the_same_keepers_leave_those_room_for_others`, in which they plead too.
+
+**Cost.** A byte in each `Subscribe`, and a keeper's table of feeds can be a fifth larger.
+
+**What is left.** Some 64 members that each plead for all they may use up one root's reserve. A few more that share a relay, and each take under 1,024 streams, can use up that relay's pleas. Its other neighbours must then find another way.

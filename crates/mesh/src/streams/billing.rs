@@ -30,6 +30,8 @@ pub struct Billing {
 #[derive(Default)]
 struct Account {
     streams: usize,
+    /// How many of them it has pleaded for.
+    pleas: usize,
     unconfirmed: Slots<Unconfirmed>,
     /// The sum of their units.
     reserved: u64,
@@ -69,22 +71,27 @@ impl Billing {
     pub fn open_stream(
         &mut self,
         host: &mut dyn Host,
-        &Sink { link, relayed, .. }: &Sink,
+        &Sink { link, relayed, pleads, .. }: &Sink,
     ) -> Result<(), Refusal> {
         host.meter(link, 0, relayed)?;
         host.admit_stream(link, self.streams(link))?;
-        self.accounts.entry(link).or_default().streams += 1;
+        let account = self.accounts.entry(link).or_default();
+        account.streams += 1;
+        account.pleas += usize::from(pleads);
         Ok(())
     }
 
-    pub fn close_stream(&mut self, link: LinkId) {
-        self.accounts.get_mut(&link).into_iter().for_each(|account| account.streams -= 1);
+    pub fn close_stream(&mut self, sink: &Sink) {
+        if let Some(account) = self.accounts.get_mut(&sink.link) {
+            account.streams -= 1;
+            account.pleas -= usize::from(sink.pleads);
+        }
     }
 
     /// The same, where the neighbour has not asked for it.
-    pub fn end_stream(&mut self, link: LinkId) {
-        self.close_stream(link);
-        self.ended.insert(link);
+    pub fn end_stream(&mut self, sink: &Sink) {
+        self.close_stream(sink);
+        self.ended.insert(sink.link);
     }
 
     /// Whether the neighbour may believe that it takes a stream from us.
@@ -98,6 +105,10 @@ impl Billing {
 
     pub fn streams(&self, link: LinkId) -> usize {
         self.accounts.get(&link).map_or(0, |account| account.streams)
+    }
+
+    pub fn pleas(&self, link: LinkId) -> usize {
+        self.accounts.get(&link).map_or(0, |account| account.pleas)
     }
 
     /// Reserves the price of the new `parcels`, and returns the number of each for its receipt.

@@ -142,15 +142,16 @@ impl Streams {
                 stream,
                 from: Upstream::Witness { view, eager },
                 relayed,
+                pleads,
             } => {
                 if let Err(reason) =
-                    feeds.open(cx, topic, Sink::new(link, stream, relayed), (view, eager))
+                    feeds.open(cx, topic, Sink::new(link, stream, (relayed, pleads)), (view, eager))
                 {
                     cx.out.send(link, Frame::Ended { topic, stream, reason });
                 }
             }
-            Frame::Subscribe { topic, stream, from, relayed } => {
-                channels.on_subscribe(cx, topic, Sink::new(link, stream, relayed), from)
+            Frame::Subscribe { topic, stream, from, relayed, pleads } => {
+                channels.on_subscribe(cx, topic, Sink::new(link, stream, (relayed, pleads)), from)
             }
             Frame::Unsubscribe { topic, stream } => {
                 feeds.close(link, topic, stream);

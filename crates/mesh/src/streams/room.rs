@@ -32,8 +32,18 @@ impl Room {
         channels < 2 * self.full()
     }
 
-    /// The feeds that one fellow may take of a keeper that has `feeds` in all.
-    pub fn feeds_of_fellow(self, feeds: usize) -> usize {
-        if feeds < self.full() { 2 * self.0 } else { self.0 / 16 }
+    /// Whether so many streams of one neighbour are few enough for it to plead for one more.
+    pub fn are_few(self, streams: usize) -> bool {
+        streams < self.0 / 256
+    }
+
+    /// The feeds that one fellow may take of a keeper that has `feeds` in all. A witness cannot see for
+    /// whom a root asks, so it keeps a reserve for those that the root `pleads` for.
+    pub fn feeds_of_fellow(self, feeds: usize, pleads: bool) -> usize {
+        match pleads {
+            true if feeds < self.full() + self.0 => 2 * self.0 + self.0 / 4,
+            false if feeds < self.full() => 2 * self.0,
+            _ => self.0 / 16,
+        }
     }
 }

@@ -14,14 +14,16 @@ pub struct Sink {
     pub stream: u64,
     /// The neighbour takes it for others.
     pub relayed: bool,
+    /// It may have the room that is kept for those who take few streams.
+    pub pleads: bool,
     /// It has been told to go elsewhere.
     pub is_leaving: bool,
     next_seq: u64,
 }
 
 impl Sink {
-    pub fn new(link: LinkId, stream: u64, relayed: bool) -> Self {
-        Self { link, stream, relayed, is_leaving: false, next_seq: 0 }
+    pub fn new(link: LinkId, stream: u64, (relayed, pleads): (bool, bool)) -> Self {
+        Self { link, stream, relayed, pleads, is_leaving: false, next_seq: 0 }
     }
 
     pub fn send(&mut self, cx: &mut Cx, item: Item) {

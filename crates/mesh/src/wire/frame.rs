@@ -50,6 +50,8 @@ pub enum Frame {
         from: Upstream,
         /// It is for others, and not for the sender's own users.
         relayed: bool,
+        /// It has been refused for room, and is for somebody who takes few streams.
+        pleads: bool,
     },
     /// Item number `seq` of a stream, counted from zero.
     Item {

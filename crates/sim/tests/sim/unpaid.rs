@@ -145,7 +145,13 @@ impl Filter for Subscriber {
                 for _ in 0..plan.burst.swap(0, Relaxed) {
                     plan.sent.fetch_add(1, Relaxed);
                     let (topic, stream) = (plan.topic, OWN_STREAMS);
-                    let frame = Frame::Subscribe { topic, stream, from: plan.from, relayed: false };
+                    let frame = Frame::Subscribe {
+                        topic,
+                        stream,
+                        from: plan.from,
+                        relayed: false,
+                        pleads: false,
+                    };
                     pass.outward(Output::Send { link, frame });
                 }
             }

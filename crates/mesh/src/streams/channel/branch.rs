@@ -72,6 +72,14 @@ impl Branch {
         !self.waiting.is_empty()
     }
 
+    /// Whether to ask a source for its reserve. Unless a sink does, it must have been refused.
+    pub fn pleads(&self, cx: &Cx, was_refused: bool) -> bool {
+        let takes_few =
+            |sink: &Sink| cx.host.room().are_few(cx.billing.streams(sink.link).saturating_sub(1));
+        let mut sinks = self.sinks.iter().chain(&self.waiting);
+        was_refused && self.is_followed || sinks.any(|it| it.pleads || was_refused && takes_few(it))
+    }
+
     pub fn forget_reports(&mut self) {
         self.standing.clear();
     }
@@ -117,7 +125,7 @@ impl Branch {
     pub fn retire(&mut self, cx: &mut Cx, link: LinkId, stream: u64) -> bool {
         for sinks in [&mut self.sinks, &mut self.waiting] {
             let old = sinks.extract_if(.., |sink| sink.link == link && sink.stream <= stream);
-            old.for_each(|_| cx.billing.close_stream(link));
+            old.for_each(|sink| cx.billing.close_stream(&sink));
         }
         self.links().all(|other| other != link)
     }
@@ -128,7 +136,7 @@ impl Branch {
         let reason =
             if reason.is_for_allowance() { Refusal::RelayBusy } else { reason.passed_on() };
         for sink in self.waiting.drain(..).chain(self.sinks.extract_if(.., |_| all)) {
-            cx.billing.end_stream(sink.link);
+            cx.billing.end_stream(&sink);
             sink.end(cx, topic, reason);
         }
     }
@@ -210,7 +218,7 @@ impl Branch {
                 true
             }
             Err(reason) => {
-                cx.billing.end_stream(sink.link);
+                cx.billing.end_stream(sink);
                 sink.end(cx, topic, reason);
                 false
             }

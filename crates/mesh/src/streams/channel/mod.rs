@@ -109,7 +109,7 @@ impl Channels {
         &mut self,
         cx: &mut Cx,
         topic: TopicId,
-        sink: Sink,
+        mut sink: Sink,
         from: Upstream,
     ) -> Result<(), Refusal> {
         let (reach, insist) = match from {
@@ -118,7 +118,12 @@ impl Channels {
             Upstream::Relay(relays) => (relays.clamp(1, MAX_RELAYS), true),
             Upstream::Witness { .. } => unreachable!("a feed takes those"),
         };
-        let taken = cx.billing.streams(sink.link);
+        // A relay has few pleas of its own to spend, so there all of a neighbour's streams count.
+        let is_relay = matches!(from, Upstream::Relay(_));
+        let pleas =
+            if is_relay { cx.billing.streams(sink.link) } else { cx.billing.pleas(sink.link) };
+        sink.pleads &= cx.host.room().are_few(pleas);
+        let taken = if sink.pleads { pleas } else { cx.billing.streams(sink.link) };
         let has_room = cx.host.room().has_channel_for_neighbour(self.channels.len(), taken);
         let (channel, agenda) = self.open(cx.now, topic, reach, has_room)?;
         if channel.root.is_none() && channel.sources.iter().any(|it| it.link == sink.link) {

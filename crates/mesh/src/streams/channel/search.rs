@@ -123,6 +123,8 @@ struct Outage {
     avoid: ArrayVec<LinkId, { GROUP + 1 }>,
     /// A neighbour has refused us at our hard limit, which explains whatever else fails.
     over_quota: Option<Refusal>,
+    /// One may have refused us for want of room.
+    lacks_room: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -149,6 +151,10 @@ impl Search {
 
     pub fn is_queued(&self) -> bool {
         self.outage.as_ref().is_some_and(|outage| outage.phase == Phase::Queued)
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.outage.as_ref().is_some_and(|outage| outage.lacks_room)
     }
 
     /// Whether it has asked for all the sources that it lacks.
@@ -178,7 +184,7 @@ impl Search {
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
         let (phase, avoid) = (Phase::Begun, ArrayVec::new());
-        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None })
+        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None, lacks_room: false })
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -260,6 +266,9 @@ impl Channel {
                 outage.avoid.clear();
                 outage.tries = outage.tries.max(QUICK_TRIES);
                 let reason = cx.host.log(self.topic, view).err().filter(|_| self.search.reach == 0);
+                // A root's sinks must hear that its witnesses had no room, in order to plead.
+                let is_crowded_out = self.search.lacks_room() && self.root.is_some();
+                let reason = reason.or(is_crowded_out.then_some(Refusal::Overloaded));
                 return self.try_again(cx, agenda, reason.unwrap_or(Refusal::Unreachable));
             }
         }
@@ -373,6 +382,7 @@ impl Channel {
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
         outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
+        outage.lacks_room |= !was_live && reason.is_for_load();
         if pauses {
             // A debtor's pause is shorter, as it hears of its hard limit only when it asks.
             outage.tries = if reason.is_for_debt() { QUICK_TRIES } else { 2 * QUICK_TRIES - 1 };

@@ -67,10 +67,9 @@ impl Channel {
             inbox: Inbox::default(),
         });
         cx.out.add_source(cx.now, link);
-        cx.out.send(
-            link,
-            Frame::Subscribe { topic, stream, from: role, relayed: !self.branch.is_followed() },
-        );
+        let (relayed, pleads) =
+            (!self.branch.is_followed(), self.branch.pleads(cx, self.search.lacks_room()));
+        cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads });
     }
 
     pub(super) fn drop_sources(

@@ -190,7 +190,7 @@ impl Feeds {
         if sink.link != LOCAL && !cx.host.peer(sink.link).is_some_and(is_fellow) {
             return Err(Refusal::StaleView);
         }
-        let most = cx.host.room().feeds_of_fellow(self.feeds.len());
+        let most = cx.host.room().feeds_of_fellow(self.feeds.len(), sink.pleads);
         // This node's own channels have their limit.
         if sink.link != LOCAL && self.taken.get(&sink.link).is_some_and(|it| *it >= most) {
             self.close(sink.link, topic, sink.stream);

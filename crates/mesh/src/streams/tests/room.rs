@@ -12,11 +12,16 @@ const OUTSIDER: usize = READER + 1;
 
 /// Has `member` ask the relay for `count` topics of its own. Returns how many of them start.
 fn take(rig: &mut Rig, member: usize, count: usize) -> usize {
+    ask(rig, member, 0..count as u32, false)
+}
+
+fn ask(rig: &mut Rig, member: usize, numbers: std::ops::Range<u32>, pleads: bool) -> usize {
     let mut topic = rig.topic.id();
-    for number in 0..count as u32 {
+    for number in numbers {
         topic.0[8..12].copy_from_slice(&(member as u32).to_be_bytes());
         topic.0[12..].copy_from_slice(&number.to_be_bytes());
-        let frame = Frame::Subscribe { topic, stream: 1, from: Upstream::Relay(1), relayed: false };
+        let frame =
+            Frame::Subscribe { topic, stream: 1, from: Upstream::Relay(1), relayed: false, pleads };
         let (streams, node) = &mut rig.nodes[RELAY];
         streams.handle_frame(node, link(member), frame);
         rig.run(0);
@@ -56,11 +61,10 @@ fn any_number_of_members_fill_only_the_reserve_and_leave_a_relays_users_their_st
     assert_eq!(rig.heard(), [key]);
 }
 
-/// A witness sees only the root, and cannot tell for whom that asks.
 #[test]
-#[should_panic(expected = "the keepers have no feed left")]
 fn two_members_whose_topics_have_the_same_keepers_leave_those_room_for_others() {
     let mut rig = filled(RELAY + 1);
+    assert!((0..2).all(|it| ask(&mut rig, OUTSIDER + it, 10_000..12_000, true) <= 4));
     rig.subscribe();
     rig.run(20);
     let (key, _) = rig.publish(&HOMES);

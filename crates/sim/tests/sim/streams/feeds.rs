@@ -50,8 +50,13 @@ impl Filter for Greedy {
                 for _ in 0..plan.burst.swap(0, Relaxed) {
                     topic.0[8..].copy_from_slice(&plan.sent.fetch_add(1, Relaxed).to_le_bytes());
                     let from = Upstream::Witness { view: self.view, eager: true };
-                    let frame =
-                        Frame::Subscribe { topic, stream: OWN_STREAM, from, relayed: false };
+                    let frame = Frame::Subscribe {
+                        topic,
+                        stream: OWN_STREAM,
+                        from,
+                        relayed: false,
+                        pleads: false,
+                    };
                     pass.outward(Output::Send { link, frame });
                 }
             }
