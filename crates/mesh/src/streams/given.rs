@@ -295,6 +295,18 @@ pub(super) mod tests {
         assert!((1..9000).all(|it| [0, 1].map(|late| judge(it, late)) == [Novelty::Unsure; 2]));
     }
 
+    /// No memory of a bounded size can tell.
+    #[test]
+    #[should_panic(expected = "the stream must end")]
+    fn a_message_that_is_later_than_the_archive_reaches_ends_no_stream() {
+        let mut given = Given::default();
+        for second in 1..=2000 {
+            given.admit(Instant(second * SECOND), &message(1, second * SECOND));
+            given.tidy(Instant(second * SECOND), 100);
+        }
+        assert_eq!(given.judge(&message(1, 1)), Novelty::New, "the stream must end");
+    }
+
     #[test]
     fn old_messages_can_be_given_beside_new_ones_and_neither_twice() {
         let (mut given, far) = (Given::default(), 1 << 40);

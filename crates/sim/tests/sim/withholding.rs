@@ -258,3 +258,23 @@ fn nor_from_a_far_subscriber_or_a_crowd_though_the_next_home_has_restarted() {
         assert_eq!(lacking, 0, "of {readers}, with home {mute} mute");
     }
 }
+
+/// An idle link sends nothing, so the subscriber does not see that its tips have stopped.
+#[test]
+#[should_panic(expected = "is withheld")]
+fn nor_while_the_home_that_gives_tips_is_dead() {
+    let (mut world, id) = (World::new(lossy(6, 5, 2)), topic(0).id());
+    let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
+    let [root, last] = [0, 2].map(|turn| group.keepers[(usize::from(id.0[15]) + turn) % 3]);
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);
+    world.set_build(world.node(root).unwrap(), Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let [reader, writer] = world.relays().try_into().unwrap();
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    world.run_for(5 * SECOND);
+    world.kill(world.node(last).unwrap());
+    world.publish(writer, &topic(0), b"live").unwrap();
+    world.run_for(5 * SECOND);
+    assert_eq!(world.events(stream).len(), 1, "the message is withheld");
+}

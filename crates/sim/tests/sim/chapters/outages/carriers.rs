@@ -101,6 +101,17 @@ fn it_does_so_though_the_home_is_full() {
     assert_eq!(closed.count(&late), [1; 3]);
 }
 
+/// Only its origin can vouch for a time that has passed.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn it_does_so_though_it_is_a_day_old_by_then() {
+    let mut closed = Closed::new(small_chapters(45));
+    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
+    let world = &mut closed.busy.world;
+    world.nodes().for_each(|node| world.set_clock(node, 25 * 3600 * 1000));
+    assert_eq!(closed.count(&late), [1; 3], "only history has it");
+}
+
 /// It goes on their operators' allowances. Each of three may carry two of these in a day.
 #[test]
 fn a_member_cannot_have_keepers_carry_much() {
