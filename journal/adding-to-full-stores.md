@@ -61,4 +61,4 @@ An acknowledged message then shows three holders, or two if a liar hides its cop
 
 **Tests.** `five_full_stores_are_ready_beside_one_new_one`, and `every_acknowledged_message_has_three_copies_or…`. The test of pointers above now has a dead store too, since its keepers would otherwise be ready.
 
-**What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then. Pages are served while all keepers are up.
+**What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then (`they_are_ready_after_a_power_cut_too`, which is expected to fail). Pages are served while all keepers are up.

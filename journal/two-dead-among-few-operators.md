@@ -21,7 +21,8 @@
 
 A page no longer depends on the vote. Each answer names the keepers that are given up, by the rule of a catch-up: on its own operator's word or two others', and one more on anybody's. A read is sure once a majority has answered,
 and each of them names all the rest. One keeper that is given up does not excuse a second that is only away, since that one may hold the last honest copy.
-A full keeper that is still catching up from an earlier group names none: it may have left a message to the dead one that a former keeper still has.
+A full keeper that is still catching up from an earlier group names none that it had heard there: it may have left a message to that one which a former keeper still has.
+At first it named none at all, and a tester showed that a join then stopped pages again (`pages_go_on_when_a_store_joins_after_that`).
 
 **Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
 

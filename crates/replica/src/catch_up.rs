@@ -47,6 +47,8 @@ pub(crate) struct CatchUp {
     /// We have merged from enough sources, and wait only to fence an earlier group.
     readable: bool,
     room: Room,
+    /// The sources on whose word we became [`Room::Cramped`].
+    holders: Vec<NodeId>,
     /// Only room keeps us from being ready. So we take the writes that still fit, as a pointer to a chapter does.
     writable: bool,
     /// What names our [errand](crate::errand), and the fellows that had run it before the last merge began.
@@ -87,6 +89,7 @@ impl CatchUp {
             trouble: None,
             readable: false,
             room: Room::Untried,
+            holders: Vec::new(),
             writable: false,
             errand: None,
             runners: Vec::new(),
@@ -445,8 +448,7 @@ impl CatchUp {
             Ok(_) if aim == Aim::Acknowledged && !self.is_unharmed(cx, memory) => false,
             Ok(_) if aim == Aim::WholeReads => {
                 if self.quorum(cx, memory).awaited(Access::Write).is_none() {
-                    self.room = Room::Cramped;
-                    cx.port.actions.push_back(Action::Changed);
+                    self.leave_to_keepers(cx);
                 }
                 false
             }

@@ -37,8 +37,7 @@ impl CatchUp {
         if self.room != Room::Cramped {
             self.room = Room::Lacking;
             if self.keepers_hold_all(cx, memory) {
-                self.room = Room::Cramped;
-                cx.port.actions.push_back(Action::Changed);
+                self.leave_to_keepers(cx);
             }
         }
         // A disk that is new to the span passes for whole only while it has taken no writes.
@@ -51,9 +50,20 @@ impl CatchUp {
         };
     }
 
+    pub(super) fn leave_to_keepers(&mut self, cx: &mut Context) {
+        self.holders = self.standings().map(|it| it.0).collect();
+        self.room = Room::Cramped;
+        cx.port.actions.push_back(Action::Changed);
+    }
+
+    /// Whether we may have left it to `keeper` to hold what former keepers do.
+    pub fn relies_on(&self, memory: &Memory, keeper: &NodeId) -> bool {
+        self.holders.contains(keeper) && self.groups(memory).any(|it| it != memory.keepers)
+    }
+
     /// Today's group, and all that we or a source remember. A keeper that is ready cannot stand for
     /// those here, since it may be the only one that has copied from them.
-    pub fn groups<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = &'a [NodeId]> {
+    pub(super) fn groups<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = &'a [NodeId]> {
         let earlier = self.standings().flat_map(|it| &it.1.history).chain(&memory.history);
         earlier.map(|past| &past.keepers[..]).chain([&memory.keepers[..]])
     }

@@ -68,12 +68,8 @@ impl Replica {
     /// The keepers of `position` that a read need never wait for, in the same form.
     pub fn given_up_at(&self, position: u64) -> u8 {
         let Some(Share { memory, state, .. }) = self.share_at(position) else { return 0 };
-        // We may have left it to one of them to hold what former keepers do.
-        if matches!(state, State::CatchingUp(it) if it.groups(memory).any(|it| it != memory.keepers))
-        {
-            return 0;
-        }
-        let dead = self.cx.written_off(&memory.keepers);
+        let mut dead = self.cx.written_off(&memory.keepers);
+        dead.retain(|id| !matches!(state, State::CatchingUp(it) if it.relies_on(memory, id)));
         (0..).zip(&memory.keepers).map(|(rank, id)| u8::from(dead.contains(id)) << rank).sum()
     }
 

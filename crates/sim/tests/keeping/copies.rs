@@ -227,6 +227,22 @@ fn five_full_stores_are_ready_beside_one_new_one() {
     assert_ready_after_adding(1);
 }
 
+/// After a power cut, what was refused looks like what an old disk has lost.
+#[test]
+#[should_panic(expected = "cannot catch up: the store is full")]
+fn they_are_ready_after_a_power_cut_too() {
+    for seed in 0..6 {
+        let mut settings = Settings { seed, stores: 5, relays: 0, ..Settings::default() };
+        settings.log.max_bytes = 5_000_000;
+        let mut world = World::running(settings);
+        assert!(refused(&mut world, 1000, 16_000) > 0);
+        world.stores().into_iter().for_each(|store| world.power_cut(store));
+        world.stores().into_iter().for_each(|store| world.start(store));
+        add_stores(&mut world, 1, 10_000_000);
+        assert_eq!(world.settle(120 * SECOND), Ok(()));
+    }
+}
+
 /// What they pass over is only what was refused, even if a store has lost its disk, or is away.
 #[test]
 fn every_acknowledged_message_has_three_copies_or_the_full_stores_are_not_ready() {
@@ -262,15 +278,14 @@ fn every_acknowledged_message_has_three_copies_or_the_full_stores_are_not_ready(
     }
 }
 
-/// A topic whose home is full can go on only in a chapter.
-#[test]
-fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
+/// A topic whose home is full can go on only in a chapter. After the `fault`, its keepers cannot tell
+/// what was never acknowledged.
+fn assert_pointers_are_taken(fault: fn(&mut World)) {
     let mut settings = Settings { seed: 2, stores: 5, relays: 0, ..Settings::default() };
     settings.log.max_bytes = 5_000_000;
     let mut world = World::running(settings);
     assert!(refused(&mut world, 1000, 16_000) > 0);
-    // With a keeper missing, the others cannot tell what was never acknowledged.
-    world.kill(Node(4));
+    fault(&mut world);
     add_stores(&mut world, 1, 10_000_000);
     let stores: Vec<_> = world.stores().into_iter().filter(|&it| world.is_running(it)).collect();
     let stuck = world.statuses(&stores).into_iter().filter(|it| it.not_ready.is_some());
@@ -280,4 +295,17 @@ fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
         let mut answers = stores.iter().map(|&keeper| world.publish(keeper, &contents, b"p"));
         assert!(answers.any(|it| it.is_ok()), "topic {number}");
     }
+}
+
+#[test]
+fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
+    assert_pointers_are_taken(|world| world.kill(Node(4)));
+}
+
+#[test]
+fn they_do_while_all_keepers_are_up_too() {
+    assert_pointers_are_taken(|world| {
+        world.power_cut(Node(4));
+        world.start(Node(4));
+    });
 }

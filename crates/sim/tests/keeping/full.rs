@@ -1,7 +1,7 @@
 //! Groups whose stores have no room: for a revoked fellow's share, or to start again.
 
 use base::{MessageId, Refusal};
-use sim::{Node, Settings, World};
+use sim::{Node, Role, Settings, World};
 
 use crate::arrival_clock::{add_stores, invite, revoke};
 use crate::{SECOND, topic};
@@ -170,5 +170,29 @@ fn four_do_once_the_fifth_is_given_up_though_some_have_no_room_to_catch_up() {
         assert!(world.give_up(Node(0), Node(4)));
         world.run_for(10 * SECOND);
         assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
+
+/// The full ones cannot catch up in the new groups, but have left nothing to the dead.
+#[test]
+fn pages_go_on_when_a_store_joins_after_that() {
+    for seed in 0..4 {
+        let (mut world, sent) = filled_to(seed, 75);
+        let dead = [Node(3), Node(4)];
+        dead.into_iter().for_each(|store| world.kill(store));
+        world.run_for(30 * SECOND);
+        let newcomer = world.add(Role::Store);
+        world.log_mut(newcomer).max_bytes = 4_000_000;
+        world.setup_mut(newcomer).bootstrap = vec![Node(0).address()];
+        for joins in [false, true] {
+            for (store, gone) in (0..3).flat_map(|store| dead.map(|gone| (Node(store), gone))) {
+                world.give_up(store, gone);
+            }
+            if joins {
+                world.start(newcomer);
+            }
+            world.run_for(60 * SECOND);
+            assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+        }
     }
 }

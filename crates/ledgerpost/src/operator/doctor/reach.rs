@@ -34,7 +34,7 @@ pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: O
     let finding = match is_lost {
         true => (
             Verdict::Fail,
-            "none, and this node has not met the network; add a running node".into(),
+            "none, and this node has not met the network; add a running node, or if it is the first, see its log".into(),
         ),
         false => bootstrap(&config.bootstrap, &answers, linked),
     };
