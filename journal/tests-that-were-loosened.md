@@ -92,3 +92,12 @@ The check of early expiry was wrong about a write that survived a power cut unre
 The check for reservations that are left behind was wrong about a delivery in a trial's last 40 s (seed 4007088). Its subscriber had the message already, and such a reservation lapses only after 40 s. If nothing else is outstanding, the trial now waits that long. One that is never released still fails it.
 
 A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 shows the miss of `so_does_one_that_spreads_while_two_keepers_are_down`, which is expected to fail.
+
+## Changes that testers of the fixes have checked
+
+| test | change | verdict |
+|---|---|---|
+| `it_does_so_though_one_part…`, which is expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test takes that path. |
+| `a_clients_publish_that_was_refused_for_the_clock…` | Like its neighbours, it now returns if libfaketime is missing. | CI installs that. |
+| `a_node_expects_no_more…` | The expected value is divided by the weight that the node reports. | Looser: it takes that weight on trust. |
+| `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix, and no longer covers a group that is all up. |

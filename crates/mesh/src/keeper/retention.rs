@@ -271,7 +271,7 @@ impl Retention {
         Reckoning {
             setting: self.setting,
             count,
-            logged: self.logged,
+            logged: self.logged.filter(|_| !self.is_grounded),
             wall: now.wall,
             dawn,
             gone,

@@ -528,6 +528,8 @@ fn nor_do_new_disks_outvote_a_log_that_has_no_count_as_at_an_upgrade() {
         group.run(TICK);
         assert_eq!(group.expired(message), 0);
     }
+    // A store that joins later has the count to go by.
+    assert_eq!(group.of(2).reckoning(group.now(2)).logged, None);
 }
 
 #[test]
