@@ -83,7 +83,7 @@ Two seeds on e089ff1 failed it, and the check was wrong in both.
 |---|---|
 | The readers of one topic dropped their cursors, and their holes were forgiven. | No reader drops one. Four more come at any time of the faults, and are held to all that is sent after. |
 | A store that had ever lost data could wait beside any other fault. | Only until it has been sound and ready again. |
-| `expired` was checked only within a retention of the founding. | Also within one of when its reader was last at the end. |
+| `expired` was checked only within a retention of the founding. | Also within one of when its reader was last at the end. A first cursor from too few keepers to be sure does not count as that: it leads further back (seed 4013360). |
 | Only one store's clock stayed wrong beside a short retention. | Two do, where five stores or more stay. |
 | `the_seeds_that_failed_keep_every_promise` replayed nothing. | It has the same seeds, and is named for what they are: `every_promise_holds_beside_more_liars`. The liars' cases are scripted in `readers/hiding.rs` and `readers/unsure.rs`. |
 
