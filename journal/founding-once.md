@@ -36,15 +36,11 @@ Two stores on old directories that met each other never found a new key at their
 
 ## A disk that is rolled back whole
 
-**Found by** reasoning, and shown with hard links. No byte tells such a disk from the first start, but two things are not on the disk.
+**Found by** reasoning, and shown with hard links. No byte tells such a disk from the first start, but the machine's memory has moved on.
 
-| what has moved on | rule | test |
-|---|---|---|
-| the machine's memory | At three stores the node leaves an empty file in `/dev/shm`, named after its founding. That one never counts again. | `nor_does_a_disk_that_is_rolled_back…` |
-| the time | The node touches its founding every ten minutes. One that is a day old does not count. | `nor_does_a_snapshot_of_two_days_ago…` |
+**Fix.** At three stores the node leaves an empty file in `/dev/shm`, named after its founding. That one never counts again (`nor_does_a_disk_that_is_rolled_back…`).
 
-**Cost.** A first node that is off for a day before there are three stores, or that starts a day after `join`, waits until its operator touches the file. Its log says so.
+**Undone.** A founding that was a day old did not count either. The outside check then failed `a_founders_clock_is_two_days_ahead`, and a node that was set up on Friday did not found on Monday.
+Both are far likelier than the rollback, and look just like it. Binding the founding to one boot was only reasoned about: every power cut before the third store would need an operator.
 
-Binding the founding to one boot was only reasoned about. Every power cut before the third store would need an operator, and the service's unit hides the boot's id.
-
-**What is left.** A snapshot of under a day ago, on a machine that has restarted since: `nor_does_a_snapshot_of_an_hour_ago…` is expected to fail. That is a first start after a reboot, in all that the node can see.
+**What is left.** A snapshot on a machine that has restarted since: `nor_does_a_snapshot_after…` is expected to fail. That is a first start after a reboot, in all that the node can see.

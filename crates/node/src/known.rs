@@ -67,9 +67,8 @@ pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Sc
         remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
     let known: Directory = read(&file, network).unwrap_or_default();
-    let first = read_founding(&founding, network);
-    let scribe = Scribe::start(file, (founding, first.is_some()), network, known.version())?;
-    Ok((known.and(&first.unwrap_or_default()), scribe))
+    let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
+    Ok((directory, Scribe::start(file, founding, network, known.version())?))
 }
 
 /// Only the file that [`begin`] wrote counts. The network may have run since a copy was made.
@@ -83,9 +82,14 @@ fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
             path.display()
         );
     }
-    let doubt = rollback::doubt(path).filter(|_| is_original);
-    doubt.iter().for_each(|doubt| tracing::warn!("{doubt}"));
-    (is_original && doubt.is_none()).then_some(first)
+    let is_spent = is_original && rollback::is_spent(path);
+    if is_spent {
+        tracing::warn!(
+            "{} has begun the network once, so this node waits for that",
+            path.display()
+        );
+    }
+    (is_original && !is_spent).then_some(first)
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
@@ -124,10 +128,10 @@ struct Desk {
 }
 
 impl Scribe {
-    /// `file` holds the directory whose version is `written`. The founding is kept fresh if it counts.
+    /// `file` holds the directory whose version is `written`.
     fn start(
         file: PathBuf,
-        (founding, counts): (PathBuf, bool),
+        founding: PathBuf,
         network: NetworkId,
         mut written: u64,
     ) -> Result<Self> {
@@ -136,14 +140,7 @@ impl Scribe {
         let work = move || {
             let (mut desk, bell, mut warned) = (shared.0.lock(), &shared.1, false);
             loop {
-                while desk.unwritten.is_none() && !desk.closed {
-                    if counts {
-                        // It is gone once there are three stores.
-                        _ = MutexGuard::unlocked(&mut desk, || rollback::renew(&founding));
-                    }
-                    let is_idle = |it: &mut Desk| it.unwritten.is_none() && !it.closed;
-                    bell.wait_while_for(&mut desk, is_idle, rollback::RENEWAL);
-                }
+                bell.wait_while(&mut desk, |it| it.unwritten.is_none() && !it.closed);
                 let Some(directory) = desk.unwritten.take() else { return };
                 if directory.version() == written {
                     continue;
@@ -192,8 +189,6 @@ impl Drop for Scribe {
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
     use membership::mint::{self, Mint};
 
     use super::*;
@@ -249,27 +244,6 @@ mod tests {
         std::fs::create_dir(&file).unwrap();
         run(&config, &three);
         assert!(!is_founded(&config));
-    }
-
-    #[test]
-    fn a_founding_lapses_while_its_node_is_off_until_it_is_touched() {
-        let home = tempfile::tempdir().unwrap();
-        let (config, _) = first_node(home.path());
-        let file = File::open(&foundings(&config)[0]).unwrap();
-        let age = || file.metadata().unwrap().modified().unwrap().elapsed().unwrap_or_default();
-        let set_age = |hours: u64| {
-            file.set_modified(SystemTime::now() - Duration::from_secs(hours * 3600)).unwrap()
-        };
-        set_age(25);
-        assert!(!is_founded(&config) && !is_founded(&config));
-        set_age(23);
-        let running = open(&config, NETWORK).unwrap();
-        assert!(running.0.is_founded());
-        let is_renewed = |_| {
-            std::thread::sleep(PAUSE);
-            age() < rollback::RENEWAL
-        };
-        assert!((0..200).any(is_renewed));
     }
 
     #[test]

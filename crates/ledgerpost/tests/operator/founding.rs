@@ -3,7 +3,6 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
 
 use super::{Network, at, config, succeed};
 
@@ -47,8 +46,8 @@ fn an_emptied_first_store_and_two_newcomers_are_no_network() {
 }
 
 /// The first node is lost, and restored from what `copy` made of it once `early` stores had run.
-/// With `after_reboot`, that copy is so old, and the machine has restarted.
-fn restore_the_first_node(early: usize, copy: &str, after_reboot: Option<Duration>) {
+/// With `after_reboot`, the machine has restarted too.
+fn restore_the_first_node(early: usize, copy: &str, after_reboot: bool) {
     let mut network = Network::found();
     network.join(0, &format!("founder.json --address {} --store 50MB", network.address(0)));
     if early > 0 {
@@ -66,9 +65,8 @@ fn restore_the_first_node(early: usize, copy: &str, after_reboot: Option<Duratio
     network.running.clear();
     fs::remove_dir_all(network.path("n0")).unwrap();
     fs::rename(network.path("backup"), network.path("n0")).unwrap();
-    if let Some(age) = after_reboot {
+    if after_reboot {
         let founding = fs::File::open(network.path("n0/data/founding")).unwrap();
-        founding.set_modified(SystemTime::now() - age).unwrap();
         let own = format!("ledgerpost-founded-{}-", founding.metadata().unwrap().ino());
         let memory = fs::read_dir("/dev/shm").unwrap().flatten();
         let notes = memory.filter(|it| it.file_name().to_string_lossy().starts_with(&own));
@@ -88,30 +86,25 @@ fn restore_the_first_node(early: usize, copy: &str, after_reboot: Option<Duratio
 
 #[test]
 fn a_backup_from_before_the_first_node_ran_begins_no_second_network() {
-    restore_the_first_node(0, "-a", None);
+    restore_the_first_node(0, "-a", false);
 }
 
 #[test]
 fn nor_does_one_from_when_there_were_two_stores() {
-    restore_the_first_node(2, "-a", None);
+    restore_the_first_node(2, "-a", false);
 }
 
 /// Links stand for a snapshot of the disk: the files are the very ones that `join` wrote.
 #[test]
 fn nor_does_a_disk_that_is_rolled_back_to_before_the_first_start() {
-    restore_the_first_node(0, "-al", None);
+    restore_the_first_node(0, "-al", false);
 }
 
-#[test]
-fn nor_does_a_snapshot_of_two_days_ago_after_a_reboot() {
-    restore_the_first_node(0, "-al", Some(Duration::from_secs(2 * 24 * 3600)));
-}
-
-/// Its disk, its memory and its clock are those of a first start.
+/// Its disk and its memory are those of a first start.
 #[test]
 #[should_panic(expected = "it has begun a second network")]
-fn nor_does_a_snapshot_of_an_hour_ago_after_a_reboot() {
-    restore_the_first_node(0, "-al", Some(Duration::from_secs(3600)));
+fn nor_does_a_snapshot_after_a_reboot() {
+    restore_the_first_node(0, "-al", true);
 }
 
 #[test]
