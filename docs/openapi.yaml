@@ -137,6 +137,10 @@ paths:
           in: query
           description: Subscriptions also get `notice` answers.
           schema: { type: boolean, default: false }
+        - name: cursors
+          in: query
+          description: A quiet subscription gets `subscribed` again now and then, with a later cursor.
+          schema: { type: boolean, default: false }
       responses:
         "101": { description: The WebSocket is open. }
         "400": { $ref: "#/components/responses/Error" }

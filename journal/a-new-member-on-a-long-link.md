@@ -11,6 +11,6 @@ And a neighbour whose probe was still on its way said that it did not serve, whi
 
 **Test.** `a_new_member_on_a_long_link_earns_its_standing…`.
 
-**Cost.** A cheat that only hands probes back ends its probation some seconds sooner. At 600 ms a few publishes from the first moments can still run out of time, and get `503`.
+**Cost.** A cheat that only hands probes back ends its probation some seconds sooner. At 600 ms a few publishes from the first moments can still run out of time, and get `503`. A tester of the fix also saw a false `429` there for under a second, in two runs of three. Neither has a test.
 
 **A wrong guess.** The links to some keepers came late, and looked like the cause. Probes failed just the same once they were there.

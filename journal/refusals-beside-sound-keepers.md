@@ -21,4 +21,7 @@ The trials now owe it an answer only while all are sound and honest.
 
 A relay's word that all five keepers are overloaded also ended a request after one try. While nothing bears that word out, it now counts as the relay's own busyness does (`nor_do_relays_that_call_all_keepers_overloaded_for_a_moment`).
 
-**What is left.** A retry under a wrong time is refused as `StaleView` if its group changes just then (`a_retry_with_a_wild_time_is_answered_though…`). Each showed once in 3,000 seeds.
+That showed once in 3,000 seeds, as did [a retry under a wrong time in a changing group](a-wild-retry-in-a-changing-group.md).
+
+**What is left.** About one trial in 2,000 still refuses a request, and none of these has a test: beside one slow node (seeds 4004259, 4007552, 4007916, 4011228), after two changes of group at 5% loss (4010455),
+and with a liar beside a dead store among four (4007531).

@@ -7,4 +7,4 @@
 | The fifth relay from copies of one invitation was cut off, and told to check its disk and links. | A serial admits four keys, so it was a stranger. It cannot know that its neighbours think so. | The remedy names `--index`, and so do the steps of the upgrade. |
 | At the upgrade from 0.1.0, four stores waited for a fifth "which cannot be reached". It was linked, on a full file system. | That release leaves no note of a clean stop, so a group waits for all its stores as after a power cut, and the fifth could not save its life. | The cause names the disk too, and the steps ask for room first. |
 
-Both are texts, and have no test of their own. The refusal stays, and so does the wait (`four_stores_serve_after_a_power_cut…`, expected to fail).
+Both are texts, and have no test of their own. The refusal stays. The wait was [mended later](sick-disks.md#after-a-power-cut-four-waited-for-a-fifth-that-could-not-write).

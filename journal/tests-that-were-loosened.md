@@ -100,4 +100,27 @@ A new check holds readers to the failed publishes that history has. It is left o
 | `it_does_so_though_one_part…`, which is expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test takes that path. |
 | `a_clients_publish_that_was_refused_for_the_clock…` | Like its neighbours, it now returns if libfaketime is missing. | CI installs that. |
 | `a_node_expects_no_more…` | The expected value is divided by the weight that the node reports. | Looser: it takes that weight on trust. |
-| `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix, and no longer covers a group that is all up. |
+| `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix. `they_do_while_all_keepers_are_up_too` covers a group that is all up. |
+
+## A fourth review
+
+It covers d9fea89 to 0db368a, and was made by a model that wrote none of those changes, by reading alone. `tools/check` did not change.
+Most tests that were expected to fail lost only that mark, or gained cases. These are the rest, and the other tests that changed.
+
+| test | what had happened | outcome |
+|---|---|---|
+| `streams_that_have_long_been_idle…` | clears the streams itself | It no longer shows the bug or the fix. The fix is real, and is tested in halves: the gateway's by `a_resumed_stream_that_has_long_been_quiet…`, the core's by `nor_does_one_whose_stream_was_open…` and `idle_streams_keep_only…`. No run has waited the 20 to 40 minutes with real processes. |
+| `nobody_waits_for_a_former_keeper_that_is_switched_off…` | failed in 3 of 40 seeds, and moved from the simulator to the replica's tests | Looser. The wait that failed it is `nor_if_that_other_holds_a_message_more`. But it asks only that keepers are ready, where it had asked for a whole page. |
+| the five tests of failing seeds | deleted | The trials' draws changed, so they replay nothing. Each has a scripted test. One case stays open as `so_is_one_over_chapters`, and one was answered by changing the check, in the next row. |
+| the trials' check that no operator is needed | allows a wait after a second death, and where stores take places | Looser, for true reasons, and wider than those: it does not ask whether the two dead shared a group, or whether the places changed this one. |
+| the trials' check of reservations | waits 42 s more | Right: a delivery's reservation lasts 40 s, and nothing else gets that time. Seed 8199, with only some kinds of fault, left one behind and was not traced. |
+| the trials' check of early expiry | counts from the first write with a copy's date | Right: some disk must still have synced that date. |
+| the trials' new checks of `expired` and of failed publishes | leave out unsure first cursors, and trials with two stores out | Stricter than before. Both excuses are real faults, which the README lists. |
+| `a_node_expects_no_more…` | divides by the reported weight | Right: `small_keepers_lower_it_only…` fixes the weights, and `one_user_gets_half_of_what_three_small…` shows that the gateway applies them. |
+| `publishes_that_fail_in_an_outage…` | its fake core says that a keeper may hold each | Right: the limit is the same, and `a_failed_publish_is_reported_as_kept…` shows that the real core says so. |
+| `a_first_greeting_that_waited…` | its greeting was asked for, and waited 30 s | Right: the clients now ask, and `a_publish_keeps_its_order_with_others…` shows the whole. |
+| the clients' tests of drift | only a greeting that was asked for sets the clock back | They followed [the fix](a-greeting-that-waited.md). |
+| `a_stream_is_told_of_what_has_expired_while_its_process…` | the message may come, unless the reader is also cut off | Right: it may wait in the socket. Every case must still say `expired`. |
+| `nor_does_a_snapshot_of_two_days_ago…` | deleted with [its fix](founding-once.md#a-disk-that-is-rolled-back-whole) | Right: that fix failed the outside check, and `nor_does_a_snapshot_after…` covers any age. |
+| the simulator's readers | take a second `Subscribed` | Right. The trials resume from that cursor, so they check it. |
+| the bench, the store's model, `however_late_a_message_comes…`, `catching_up_by_time…`, `two_members_whose_topics…`, the tests of relays, bursts and bundles | followed their code | As strict, or stricter. |

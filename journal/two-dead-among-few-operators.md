@@ -26,5 +26,6 @@ At first it named none at all, and a tester showed that a join then stopped page
 
 **Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
 
-**What is left.** Dead stores stay listed until their fellows have room for three copies. If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
+**What is left.** Dead stores stay listed until their fellows have room for three copies, and one that dies after a full keeper has heard it in the new group still stops pages. Neither has a test.
+If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
 A tester of the fix met that with six stores. The health check now names the remedy, and `so_are_three` is expected to fail.
