@@ -34,7 +34,7 @@ A sync before each relayed answer was built, and passed that test. It was undone
 | CPU of 16 real nodes with 400 publishes and 400 pages a second, in two pairs of runs | 36 and 31 s | 38 and 37 s |
 | bytes that they wrote | 115 and 117 MB | 153 and 169 MB |
 
-With it, a stream also missed five messages in one seed of `cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out`. That was not traced, and may only have needed other timing.
+With it, a stream also missed five messages in one seed of `cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out`. That is [a bug of its own](a-stream-at-a-meeting.md).
 Two more ways were weighed and not built. A time in each request refuses nodes with wrong clocks. A lease of numbers costs each origin a refusal after every restart, and a sync at each first meeting.
 A store and an asker that collude can still move debt through a relay, which is owed as much as it owes.
 

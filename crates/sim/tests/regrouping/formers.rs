@@ -81,6 +81,19 @@ fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out()
     assert_none(4, |seed| readers_miss_what_was_apart(seed, 20 * SECOND));
 }
 
+/// About one seed in 70 shows it, and these do so only until the core changes.
+#[test]
+#[should_panic(expected = "a stream lacks it")]
+fn streams_do_so_however_the_meeting_falls() {
+    for seed in [201, 357, 395, 506, 514, 529, 579, 619] {
+        assert_eq!(
+            readers_miss_what_was_apart(seed, 20 * SECOND),
+            Some(false),
+            "a stream lacks it"
+        );
+    }
+}
+
 /// The island meets the rest with 2 MB of a topic that it no longer keeps. The rates are its
 /// `repair_rate`, and that of the rest.
 fn meeting(seed: u64, [own, others]: [u64; 2]) -> Option<(World, Topic, Vec<MessageId>)> {
