@@ -196,3 +196,27 @@ fn pages_go_on_when_a_store_joins_after_that() {
         }
     }
 }
+
+/// A full store names the keepers that it has left messages to once, and never looks again.
+#[test]
+#[should_panic(expected = "pages are still refused")]
+fn so_they_do_if_it_joined_after_a_power_cut_and_before_the_deaths() {
+    for seed in 0..4 {
+        let (mut world, sent) = filled_to(seed, 110);
+        world.stores().into_iter().for_each(|store| world.power_cut(store));
+        world.stores().into_iter().for_each(|store| world.start(store));
+        let newcomer = world.add(Role::Store);
+        world.log_mut(newcomer).max_bytes = 4_000_000;
+        world.start(newcomer);
+        world.run_for(60 * SECOND);
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}, before any death");
+        let dead = [Node(3), Node(4)];
+        dead.into_iter().for_each(|store| world.kill(store));
+        world.run_for(30 * SECOND);
+        for store in [0, 1, 2, 5].map(Node) {
+            dead.into_iter().for_each(|gone| _ = world.give_up(store, gone));
+        }
+        world.run_for(60 * SECOND);
+        assert_eq!(refusals(&mut world, &sent), [], "pages are still refused");
+    }
+}
