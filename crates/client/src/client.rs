@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use crate::backoff::{Backoff, FIRST_PAUSE};
 use crate::clock::{Clock, STAMP_LIFE};
 use crate::link::{Exchange, Link, Reply};
-use crate::outbox::{Outbox, Turn};
+use crate::outbox::{Outbox, Turn, clock_jumped};
 use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Notice, Receipt, Request, Start};
 use crate::{Code, Endpoint, Error, Page, Refusal, Subscription, updates};
 
@@ -35,7 +35,8 @@ impl Client {
         let clock = Arc::<Clock>::default();
         let link = Arc::new(Link::open(&endpoint, clock.clone()).await?);
         let link = Mutex::new((Ok(link), Instant::now()));
-        let shared = Arc::new(Shared { endpoint, link, clock, outbox: Outbox::default() });
+        let outbox = Outbox::new(clock.clone());
+        let shared = Arc::new(Shared { endpoint, link, clock, outbox });
         Ok(Self { shared, retry_for: USUAL_RETRY })
     }
 
@@ -58,43 +59,45 @@ impl Client {
         }
         let Shared { clock, outbox, .. } = &*self.shared;
         let deadline = Instant::now() + self.retry_for;
-        // History is in the order of stamps, so a message takes its own before it can be held up.
-        let (mut stamp, mut place) = (Some(clock.stamp()), outbox.join(topic));
-        let (mut backoff, mut may_be_stored) = (Backoff::default(), false);
+        let (mut place, mut backoff) = (outbox.join(topic), Backoff::default());
         let error = loop {
             match tokio::time::timeout_at(deadline.into(), place.turn()).await {
                 Ok(Turn::Now) => {}
                 Ok(Turn::AfterPause) => backoff.pause().await,
                 Err(_) => break place.trouble().expect("only a failure makes it wait"),
             }
-            let (mut was_sent, own) = (false, *stamp.get_or_insert_with(|| clock.stamp()));
+            let mut sent = None;
             let attempt = async {
-                clock.approach(own).await;
-                let link = self.link().await?;
-                was_sent = true;
-                link.call(&Request::Publish { topic, stamp: Some(own), payload }).await
+                clock.approach(place.stamp()?).await;
+                // A new connection may show that the clock has jumped.
+                let (link, stamp) = (self.link().await?, place.stamp()?);
+                sent = Some(stamp);
+                let publish = Request::Publish { topic, stamp: sent, payload };
+                Ok((link.call(&publish).await?.0, stamp))
             };
             let error = match attempt.await {
-                Ok((Reply::Published(receipt), _)) => {
+                Ok((Reply::Published(receipt), stamp)) => {
                     place.succeeded();
-                    clock.pass(own).await;
+                    clock.pass(stamp).await;
                     return Ok(receipt);
                 }
                 Ok(_) => Error::protocol("expected a receipt"),
                 Err(error) => error,
             };
             let refusal = if let Error::Refused(it) = &error { Some(it) } else { None };
-            may_be_stored |= was_sent && refusal.is_none_or(Refusal::may_have_stored);
-            // The node's clock has been set. A new stamp would make a stored message a second one.
+            if sent.is_some() && refusal.is_none_or(Refusal::may_have_stored) {
+                place.fix_stamp();
+            }
             let is_invalid = refusal.is_some_and(|it| it.code == Code::Invalid);
-            if is_invalid && clock.disowns(own) && !may_be_stored {
-                stamp = None;
+            let is_disowned = is_invalid && sent.is_some_and(|stamp| clock.disowns(stamp));
+            if error == clock_jumped() || (is_disowned && !place.may_be_stored()) {
+                place.renew_stamps();
             } else if !error.is_temporary() || Instant::now() >= deadline {
                 break error;
             }
             place.failed(error);
         };
-        if may_be_stored && !error.is_temporary() {
+        if place.may_be_stored() && !error.is_temporary() {
             let message = format!("it may have been stored; the last try got {error}");
             return Err(Refusal::new(Code::Unavailable, message).into());
         }

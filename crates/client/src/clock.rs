@@ -25,7 +25,7 @@ pub struct Clock {
     state: Mutex<State>,
 }
 
-/// All but the last two are readings of the node's clock, less the time since the origin.
+/// The first three are readings of the node's clock, less the time since the origin.
 #[derive(Default)]
 struct State {
     earliest: Micros,
@@ -34,6 +34,7 @@ struct State {
     /// When the bounds were last widened for drift.
     widened: Micros,
     last_stamp: Micros,
+    jumps: u64,
 }
 
 impl Default for Clock {
@@ -62,10 +63,18 @@ impl Clock {
             }
             // An older node gives no other kind, so these must not widen the bounds.
             None if earliest <= high => (low.max(earliest), high.min(low.max(earliest) + width)),
-            // The node's clock has been set.
-            latest => (earliest, latest.unwrap_or(earliest + width)),
+            // The node's clock has been set, or this machine has slept.
+            latest => {
+                state.jumps += 1;
+                (earliest, latest.unwrap_or(earliest + width))
+            }
         };
         (state.last_greeting, state.widened) = (earliest, steady);
+    }
+
+    /// How often the node's clock has turned out to be elsewhere than it was thought to be.
+    pub fn jumps(&self) -> u64 {
+        self.state().0.jumps
     }
 
     /// A greeting is old when it arrives, so without this a reply could precede what it answers.

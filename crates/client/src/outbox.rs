@@ -2,19 +2,33 @@
 //!
 //! All are sent at once, until one fails. Then the oldest is retried alone, and each success lets
 //! one more go at a time.
+//!
+//! History is in the order of stamps, so each takes its own as it joins. When the node's clock jumps, all
+//! wait until none is in flight. Those that cannot have been stored then get new stamps, in their order.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Mutex, MutexGuard};
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::oneshot;
 
 use crate::Error;
+use crate::clock::Clock;
+use crate::wire::Stamp;
 
 /// Has a queue for each topic with a publish under way.
-#[derive(Default)]
-pub struct Outbox(Mutex<HashMap<String, Queue>>);
+pub struct Outbox {
+    queues: Mutex<HashMap<String, Queue>>,
+    clock: Arc<Clock>,
+}
 
 struct Queue {
+    clock: Arc<Clock>,
+    /// The clock's jumps that have been heeded.
+    jumps: u64,
+    /// Of the members that cannot have been stored, by their numbers.
+    loose_stamps: BTreeMap<u64, Stamp>,
+    needs_stamps: bool,
     joined: u64,
     /// By their numbers. Every other member is in flight.
     waiting: BTreeMap<u64, oneshot::Sender<Turn>>,
@@ -37,29 +51,56 @@ pub struct Place<'a> {
     outbox: &'a Outbox,
     topic: &'a str,
     number: u64,
+    /// Its stamp, once the message may have been stored. A new one would then make a second message.
+    fixed_stamp: Option<Stamp>,
     turn: Option<oneshot::Receiver<Turn>>,
 }
 
 impl Outbox {
+    pub fn new(clock: Arc<Clock>) -> Self {
+        Self { queues: Mutex::default(), clock }
+    }
+
     pub fn join<'a>(&'a self, topic: &'a str) -> Place<'a> {
         let mut queues = self.queues();
-        let queue = queues.entry(topic.to_owned()).or_insert_with(Queue::new);
+        let queue = queues.entry(topic.to_owned()).or_insert_with(|| Queue::new(&self.clock));
         queue.joined += 1;
         let number = queue.joined;
+        queue.loose_stamps.insert(number, self.clock.stamp());
+        if queue.in_flight > 0 {
+            queue.heed_jumps();
+        }
         let has_room = queue.in_flight < queue.window;
         queue.in_flight += usize::from(has_room);
-        Place { outbox: self, topic, number, turn: (!has_room).then(|| queue.wait(number)) }
+        let turn = (!has_room).then(|| queue.wait(number));
+        Place { outbox: self, topic, number, fixed_stamp: None, turn }
     }
 
     fn queues(&self) -> MutexGuard<'_, HashMap<String, Queue>> {
-        self.0.lock().expect("nothing panics while it holds the lock")
+        self.queues.lock().expect("nothing panics while it holds the lock")
     }
 }
 
 impl Queue {
-    fn new() -> Self {
-        let waiting = BTreeMap::new();
-        Self { joined: 0, waiting, in_flight: 0, window: usize::MAX, trouble: None }
+    fn new(clock: &Arc<Clock>) -> Self {
+        Self {
+            clock: clock.clone(),
+            jumps: clock.jumps(),
+            loose_stamps: BTreeMap::new(),
+            needs_stamps: false,
+            joined: 0,
+            waiting: BTreeMap::new(),
+            in_flight: 0,
+            window: usize::MAX,
+            trouble: None,
+        }
+    }
+
+    fn heed_jumps(&mut self) {
+        if mem::replace(&mut self.jumps, self.clock.jumps()) != self.jumps {
+            (self.needs_stamps, self.window) = (true, 0);
+            self.trouble.get_or_insert_with(clock_jumped);
+        }
     }
 
     fn wait(&mut self, number: u64) -> oneshot::Receiver<Turn> {
@@ -72,6 +113,9 @@ impl Queue {
         let mut turn = Turn::Now;
         if self.window == 0 && self.in_flight == 0 {
             (self.window, turn) = (1, Turn::AfterPause);
+            if mem::take(&mut self.needs_stamps) {
+                self.loose_stamps.values_mut().for_each(|stamp| *stamp = self.clock.stamp());
+            }
         }
         while self.in_flight < self.window
             && let Some((_, next)) = self.waiting.pop_first()
@@ -83,7 +127,35 @@ impl Queue {
     }
 }
 
+pub fn clock_jumped() -> Error {
+    Error::connection("the node's clock has jumped")
+}
+
 impl Place<'_> {
+    /// The stamp to send it with, unless it must first wait for a new one.
+    pub fn stamp(&self) -> Result<Stamp, Error> {
+        self.with_queue(|queue| {
+            queue.heed_jumps();
+            let loose = queue.loose_stamps.get(&self.number).filter(|_| !queue.needs_stamps);
+            self.fixed_stamp.or(loose.copied()).ok_or_else(clock_jumped)
+        })
+    }
+
+    /// Notes that a try may have stored it.
+    pub fn fix_stamp(&mut self) {
+        let loose = self.with_queue(|queue| queue.loose_stamps.remove(&self.number));
+        self.fixed_stamp = self.fixed_stamp.or(loose);
+    }
+
+    pub fn may_be_stored(&self) -> bool {
+        self.fixed_stamp.is_some()
+    }
+
+    /// Notes that its stamp will not do.
+    pub fn renew_stamps(&self) {
+        self.with_queue(|queue| (queue.needs_stamps, queue.window) = (true, 0));
+    }
+
     /// Waits for leave to send.
     pub async fn turn(&mut self) -> Turn {
         let Some(turn) = self.turn.take() else { return Turn::Now };
@@ -118,6 +190,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut queues = self.outbox.queues();
         let Some(queue) = queues.get_mut(self.topic) else { return };
+        queue.loose_stamps.remove(&self.number);
         if queue.waiting.remove(&self.number).is_none() {
             queue.in_flight -= 1;
         }
@@ -138,7 +211,7 @@ mod tests {
 
     #[test]
     fn after_a_failure_the_oldest_goes_alone_and_then_the_rest_pipeline_again() {
-        let (outbox, error) = (Outbox::default(), Error::connection("lost"));
+        let (outbox, error) = (Outbox::new(Arc::default()), Error::connection("lost"));
         let mut places: Vec<_> = (0..4).map(|_| outbox.join("t")).collect();
         assert!(places.iter().all(|it| it.turn.is_none()));
         for index in [2, 0, 3] {

@@ -26,7 +26,7 @@ pub struct Core {
     pub repetitive: bool,
     /// The next publish is delivered, and then every stream gets this.
     pub notice: Option<mesh::Notice>,
-    /// At the next publish, every stream gets a cursor of later, with no message.
+    /// At the next publish, every stream gets a cursor of later, with no message. Until then, each that resumes.
     pub renews_cursors: bool,
     /// Too few keepers answer for a whole page.
     pub is_thin: bool,
@@ -79,7 +79,7 @@ impl Core {
                 }
                 self.store(record);
                 if std::mem::take(&mut self.renews_cursors) {
-                    let later = |topic| Reply::Subscribed(Ok(cursor(topic, 1 << 20).into()));
+                    let later = |topic| Reply::Subscribed(Ok(later(topic).into()));
                     self.replies
                         .extend(self.subscribed.iter().map(|(&call, &it)| (call, later(it))));
                 }
@@ -128,7 +128,8 @@ impl Core {
                 if self.black_hole == Some(topic.id()) {
                     return;
                 }
-                let subscribed = (call, Reply::Subscribed(Ok(after.clone().into())));
+                let first = if self.renews_cursors { later(topic.id()) } else { after.clone() };
+                let subscribed = (call, Reply::Subscribed(Ok(first.into())));
                 self.replies.extend(is_first.then_some(subscribed));
                 let page = self.log(topic.id()).page(&topic, Start::After(after), limit);
                 match page.more {
@@ -265,6 +266,10 @@ fn cursor(topic: TopicId, place: usize) -> Cursor {
     let check = blake3::Hasher::new().update(&topic.0).update(&bytes).finalize();
     bytes.extend(&check.as_bytes()[..6]);
     Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes), topic).unwrap()
+}
+
+fn later(topic: TopicId) -> Cursor {
+    cursor(topic, 1 << 20)
 }
 
 pub struct Node {

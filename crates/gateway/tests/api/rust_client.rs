@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use base::Refusal;
+use client::wire::{self, Answer};
 use client::{Client, Code, Endpoint, Error, Event, Notice, Start};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fake::{Node, TOKEN};
 use crate::support::{eventually, send};
@@ -123,6 +124,18 @@ async fn a_subscription_survives_restarts_and_a_slow_reader_with_no_gap_or_repea
     eventually(async || node.core().subscriptions() == 0).await;
 }
 
+/// Else one that resumes again and again on a quiet topic would keep a cursor until it expires.
+#[tokio::test]
+async fn a_subscription_takes_the_cursor_with_which_it_is_resumed() {
+    let mut node = Node::start();
+    let mut subscription = node.client().await.subscribe("a", None).await.unwrap();
+    let first = subscription.cursor().to_owned();
+    node.core().renews_cursors = true;
+    node.restart();
+    while subscription.next_event().await.unwrap() != Event::Notice(Notice::Live) {}
+    assert_ne!(subscription.cursor(), first);
+}
+
 #[tokio::test]
 async fn a_message_that_the_node_repeats_is_returned_once() {
     let node = Node::start();
@@ -234,7 +247,7 @@ async fn a_message_whose_answer_makes_no_sense_is_not_called_refused() {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let proxy = async {
         let mut near = listener.accept().await.unwrap().0;
-        let mut far = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
+        let mut far = TcpStream::connect(node.config.listen).await.unwrap();
         tokio::select! {
             end = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("{end:?}"),
             () = eventually(async || node.core().publishes == 1) => {}
@@ -273,7 +286,7 @@ async fn a_subscription_says_that_its_node_is_silent_before_the_connection_is_gi
     // It carries one connection, and only while it is polled.
     let mut proxy = std::pin::pin!(async {
         let mut near = listener.accept().await.unwrap().0;
-        let mut far = tokio::net::TcpStream::connect(address).await.unwrap();
+        let mut far = TcpStream::connect(address).await.unwrap();
         tokio::io::copy_bidirectional(&mut near, &mut far).await
     });
     let subscribe = async { Client::connect(endpoint).await?.subscribe("a", None).await };
@@ -296,7 +309,7 @@ async fn a_publish_keeps_its_order_with_others_though_every_greeting_is_slow() {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let proxy = async {
         let (mut asks, mut answers) = listener.accept().await.unwrap().0.into_split();
-        let far = tokio::net::TcpStream::connect(node.config.listen).await.unwrap();
+        let far = TcpStream::connect(node.config.listen).await.unwrap();
         let (far_answers, mut far_asks) = far.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut asks, &mut far_asks).await });
         let mut far_answers = BufReader::new(far_answers);
@@ -330,4 +343,60 @@ async fn resumes_that_wait_their_turn_do_not_end_the_connection() {
         let error = result.err().unwrap();
         assert!(matches!(error, Error::Refused(_)), "{error}");
     }
+}
+
+/// The first connection's greeting is made older, which is how it looks after a sleep of that length.
+async fn publish_after_sleeping(node: &Node, sleep: Duration) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let proxy = async {
+        let (mut asks, mut answers) = listener.accept().await.unwrap().0.into_split();
+        let (far_answers, mut far_asks) =
+            TcpStream::connect(node.config.listen).await.unwrap().into_split();
+        let asking = tokio::spawn(async move { tokio::io::copy(&mut asks, &mut far_asks).await });
+        let (mut far_answers, mut head) = (BufReader::new(far_answers), String::new());
+        while far_answers.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+        let [kind, length] = far_answers.read_u16().await.unwrap().to_be_bytes();
+        let mut frame = vec![0; length.into()];
+        far_answers.read_exact(&mut frame).await.unwrap();
+        let Some(Ok((tag, Answer::Hello(mut hello)))) = wire::items(&frame).next() else {
+            panic!("no greeting")
+        };
+        hello.now -= sleep.as_micros() as u64;
+        let mut bytes = [head.as_bytes(), &[kind, length]].concat();
+        wire::put(&mut bytes, &(tag, Answer::Hello(hello)));
+        answers.write_all(&bytes).await.unwrap();
+        asking.abort();
+        drop(answers);
+        loop {
+            let mut near = listener.accept().await.unwrap().0;
+            let mut far = TcpStream::connect(node.config.listen).await.unwrap();
+            _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+        }
+    };
+    let publishes = async {
+        let client = Client::connect(Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+        // Until the client has seen that the connection is gone.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        send(node.post("/v1/topics/a/messages", "0")).await;
+        let publish = async |n: u32| {
+            tokio::time::sleep(n * Duration::from_millis(5)).await;
+            client.publish("a", n.to_string()).await
+        };
+        futures_util::future::try_join_all((1..30).map(publish)).await.unwrap();
+    };
+    tokio::select! {
+        () = publishes => assert_in_order(&node.client().await, 30).await,
+        () = proxy => {}
+    }
+}
+
+#[tokio::test]
+async fn publishes_keep_their_order_after_the_client_has_slept_too_long_for_its_stamps() {
+    publish_after_sleeping(&Node::start(), Duration::from_secs(3600)).await;
+}
+
+#[tokio::test]
+async fn a_publish_is_not_dated_back_by_a_shorter_sleep() {
+    publish_after_sleeping(&Node::start(), Duration::from_secs(300)).await;
 }
