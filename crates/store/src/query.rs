@@ -151,14 +151,15 @@ fn late(
         let earliest = Key::first_at(window.first - segment.facts.lag);
         let first = selection.first.key.max(earliest);
         let within = Selection::keys(selection.first.topic, first, selection.last.key, reader.live);
-        // A row without a record counts for nothing, since its record may have been lost.
-        let (mut rows, mut records) = (Vec::<Row>::new(), 0);
+        // A retry can give a message two rows with a record. One without counts for nothing, since
+        // its record may have been lost.
+        let (mut rows, mut held) = (Vec::<Row>::new(), Set::default());
         segment.walk(&mut reader.blocks, &within, Direction::Newer, |row| {
-            if records >= count && rows.last().is_some_and(|last| last.key() != row.key()) {
+            if held.len() >= count && rows.last().is_some_and(|last| last.key() != row.key()) {
                 return ControlFlow::Break(());
             }
             if row.arrived() <= until && !had.covers(row.arrived()) {
-                records += usize::from(row.has_record());
+                held.extend(row.has_record().then(|| row.key()));
                 rows.push(*row);
             }
             ControlFlow::Continue(())

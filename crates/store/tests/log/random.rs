@@ -242,6 +242,22 @@ impl Run {
         let (span, since) = (Span::ALL, self.now - 3 * self.pace);
         let after = self.sent.last().map(entry).filter(|_| self.sent.len().is_multiple_of(2));
         self.check(&Query::Published { span, sent: ALWAYS, since, after, limit: 5 });
+        // Random bounds seldom cut a page among late messages.
+        let (topic, had) =
+            (self.topics[0].id(), Had { through: Key::MAX, by: since, backdated_by: since });
+        let (from, direction, until, max_bytes) =
+            (Key::MIN, Direction::Newer, Stamp::MAX, usize::MAX);
+        for limit in 1..4 {
+            self.check(&Query::Keys(Scan {
+                topic,
+                from,
+                direction,
+                until,
+                had: Some(had),
+                limit,
+                max_bytes,
+            }));
+        }
         assert_eq!(
             self.store.condition().last_arrival,
             self.model.last_arrival,
