@@ -1,8 +1,14 @@
-# IRC's `AFTER` is slowed by repeats on a fast topic with chapters
+# IRC's `AFTER` was slowed by repeats on a fast topic with chapters
 
-**Found by** the outside check of 0db368a. The case held at e089ff1, so a fix since has caused it.
+**Found by** the outside check of 0db368a. The case had held at e089ff1.
 
-**How it shows.** 5,000 messages of 20 kB are published on 14 stores, two of which lose power three times. In 240 s, paging with `AFTER` gave 7,755 repeats and 12 `LATE_MESSAGES` warnings, and had 400 messages still to go. `BEFORE` took 56 s.
+**How it showed.** 5,000 messages of 20 kB were published on 14 stores, two of which lost power three times. In 240 s, paging with `AFTER` gave 7,755 repeats and 12 `LATE_MESSAGES` warnings, and had 400 messages still to go.
 
-**Not traced,** and it has no test. The lead is [the fix for messages that come round by a spare](a-message-that-came-round-by-a-spare.md). Since then only homes count in judging whether the named message's keepers are intact,
-so copies count as late more often. That fix stays meanwhile, since it ended silent holes, and these are repeats with a warning.
+**Cause.** A store that returns copies what it has missed, and those copies arrive after the named message. They were [dismissed](copies-are-not-late.md) only if two homes had that message from its publisher, and
+otherwise taken for late publishes whose keepers had been replaced. But that also fails in every part that lacks the message. And since [a later fix](a-message-that-came-round-by-a-spare.md) it failed wherever two spares had stood in.
+
+**Fix.** Nothing is guessed from the named message. Of one that is listed only as a copy, the other keepers are asked when they had it, as for any cursor. It is left out if two had it before.
+
+**Test.** `what_keepers_have_copied_since_the_named_message…`. Its 140 answers had 11,907 repeats, and now have 1,644: the second or two that are given on purpose.
+
+**Cost.** One more round trip, where a keeper has copied older messages since the named one.

@@ -7,6 +7,6 @@
 **Cause.** A reader that names a message has that message's arrivals as marks, and nobody vouches for what it has had. Whatever reached any keeper later was late, and so was every copy.
 
 **Fix.** A message that really came later is late where it was published, and a read meets two of those three keepers. So one that is listed only as a copy is left out.
-If fewer than two keepers had the named message from its publisher, the group has changed since, and copies go by the dates that they were given.
+If fewer than two keepers had the named message from its publisher, the group was taken to have changed, and copies went by their dates. [That guess has gone](after-through-a-fast-topic.md).
 
 **Test.** `copies_that_a_home_has_made_since_the_named_message_are_not_late`. It costs nothing.

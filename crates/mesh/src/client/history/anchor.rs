@@ -46,26 +46,28 @@ pub fn marks(
     (group.iter().enumerate().map(mark).collect(), Some(earliest).filter(|it| *it < Stamp::MAX))
 }
 
-/// The messages that only seem late for such `marks`: repair has copied them since, or a spare took
-/// them just before the named one.
-///
-/// One that did come later is late where it was published, too. If those keepers have been replaced,
-/// the dates of its copies must do. One that went to a spare counts if a home, which may have fed the
+/// What a round has listed for such `marks`, but for the messages that are surely late.
+#[derive(Default)]
+pub struct Sifted {
+    /// They came before the named message.
+    pub early: Set<Key>,
+    /// Only copies of them came after it. That is mere repair if two keepers had them before, and
+    /// otherwise all that is left of a late publish.
+    pub copied: Set<Key>,
+}
+
+/// One that went to a spare just before the named message is late if a home, which may have fed the
 /// reader's stream, took the named message without it, or if it is too early to tell.
-pub fn copies(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Set<Key> {
+pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Sifted {
     let is_published = |arrival: Stamp| Came::of(arrival) == Came::Published;
-    let homes: Vec<_> = group.iter().take(COPIES).filter_map(|it| cursor.marks.get(*it)).collect();
-    let named = homes.iter().copied().min().unwrap_or_default();
-    let is_intact = homes.into_iter().filter(|it| is_published(*it)).count() > 1;
+    let homes = group.iter().take(COPIES).filter_map(|it| cursor.marks.get(*it));
+    let named = homes.min().unwrap_or_default();
     let is_young = findings.iter().any(|it| it.1.position - named < ARRIVAL_SPREAD);
     let keys_where = |holds: &dyn Fn(NodeId, Key, Stamp) -> bool| -> Set<Key> {
         let listed = findings.iter().flat_map(|(id, it)| it.late.iter().map(move |it| (*id, it)));
         listed.filter(|(id, it)| holds(*id, it.0, it.1)).map(|(_, it)| it.0).collect()
     };
-    let late = keys_where(&|_, _, arrived| match is_published(arrived) {
-        true => is_young || arrived > named,
-        false => !is_intact && original(arrived) > named,
-    });
+    let late = keys_where(&|_, _, arrived| is_published(arrived) && (is_young || arrived > named));
     let missed = keys_where(&|keeper, _, arrived| {
         !is_published(arrived) && cursor.marks.get(keeper).is_some_and(is_published)
     });
@@ -73,5 +75,7 @@ pub fn copies(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)])
     let near = keys_where(&|_, key, arrived| {
         is_published(arrived) || cursor.through.sent_at - key.sent_at < DETOUR
     });
-    keys_where(&|_, key, _| !(late.contains(&key) || missed.contains(&key) && near.contains(&key)))
+    let is_late = |key| late.contains(&key) || missed.contains(&key) && near.contains(&key);
+    let copied = keys_where(&|_, key, arrived| !is_late(key) && original(arrived) > named);
+    Sifted { early: keys_where(&|_, key, _| !is_late(key) && !copied.contains(&key)), copied }
 }

@@ -81,11 +81,15 @@ impl Late {
 
     /// Returns the messages that the answers show to have been read. A doubted keeper that gave
     /// none loses its mark, so that the next page does not wait for it again.
-    pub fn take_answers(&mut self, marks: &mut Marks, findings: &[(NodeId, Finding)]) -> Set<Key> {
+    pub fn take_answers(
+        &mut self,
+        cursor: &mut Cursor,
+        findings: &[(NodeId, Finding)],
+    ) -> Set<Key> {
         let mut had = Set::default();
         for (keeper, finding) in findings {
             for &(key, arrived) in &finding.late {
-                if self.was_read(marks, keeper, (key, arrived))
+                if self.was_read(cursor, keeper, (key, arrived))
                     && self.vouched.entry(key).or_insert(*keeper) != keeper
                 {
                     had.insert(key);
@@ -95,7 +99,7 @@ impl Late {
         self.listed.retain(|key, _| !had.contains(key));
         self.vouched.retain(|key, _| !had.contains(key));
         let silent = self.awaited.drain(..).filter(|id| findings.iter().all(|it| it.0 != *id));
-        silent.for_each(|keeper| marks.forget(keeper));
+        silent.for_each(|keeper| cursor.marks.forget(keeper));
         had
     }
 
@@ -125,13 +129,17 @@ impl Late {
         !self.vouched.is_empty()
     }
 
-    /// Whether a reader with `marks` has had `key`, given that `keeper` has held it since `arrived`.
+    /// Whether a reader at `cursor` has had `key`, given that `keeper` has held it since `arrived`.
     ///
     /// No reader needed to see what a mark skipped, but it may be from a publish that failed, and has
-    /// now been tried again.
-    fn was_read(&self, marks: &Marks, keeper: &NodeId, (key, arrived): (Key, Stamp)) -> bool {
+    /// now been tried again. A wary cursor has skipped nothing, and asks of no such publish.
+    fn was_read(&self, cursor: &Cursor, keeper: &NodeId, (key, arrived): (Key, Stamp)) -> bool {
+        let marks = &cursor.marks;
         let Some(listed) = self.listed.get(&key) else { return false };
         let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
+        if cursor.is_wary {
+            return behind;
+        }
         Came::of(arrived) != Came::Backdated
             && (marks.have_read(keeper, arrived) || behind && is_within(MARGIN, arrived, listed))
     }
@@ -168,7 +176,8 @@ mod tests {
             let mut late = Late::new(&[], Default::default(), |_| true);
             late.listed.insert(key, vec![(NodeId([2; 32]), after(listed))]);
             let marks = [(keeper, after(mark))].into_iter().collect();
-            assert_eq!(late.was_read(&marks, &keeper, (key, arrived)), read);
+            let cursor = Cursor::new(base::TopicId([1; 16]), key, marks);
+            assert_eq!(late.was_read(&cursor, &keeper, (key, arrived)), read);
         }
     }
 }

@@ -15,6 +15,7 @@ use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic
 use membership::Directory;
 use store::Direction;
 
+use self::anchor::Sifted;
 use self::cache::Cache;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
@@ -304,11 +305,9 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let copies = paging.from.is_wary.then(|| anchor::copies(&paging.from, group, &findings));
-        let given = |key| {
-            stream.is_some_and(|call| given(call, key))
-                || copies.as_ref().is_some_and(|copies| copies.contains(&key))
-        };
+        let sifted = paging.from.is_wary.then(|| anchor::sift(&paging.from, group, &findings));
+        let Sifted { early, copied } = sifted.unwrap_or_default();
+        let given = |key| stream.is_some_and(|call| given(call, key)) || early.contains(&key);
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let keepers = || group.iter().copied().partition(sound);
         let has_page =
@@ -366,7 +365,7 @@ impl History {
             }
             (None, Ok(())) => {
                 paging.complete &= is_sure;
-                paging.take_scanned(keepers(), &findings, merged, given)
+                paging.take_scanned(keepers(), &findings, merged, given, &copied)
             }
             (None, Err(_)) if paging.outcast.take().is_some() => Step::Scan,
             (None, Err(reason))
@@ -387,7 +386,7 @@ impl History {
             }
             (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
-                paging.take_scanned(keepers(), &findings, merged, given)
+                paging.take_scanned(keepers(), &findings, merged, given, &copied)
             }
             // It has had no answer in the time that it gives a quorum, as while the keepers change.
             (_, Err(reason))

@@ -157,13 +157,15 @@ impl Paging {
         (self.outcast, self.failed) = (Some(keeper), true);
     }
 
-    /// `group` has the keepers that seem sound, and the others.
+    /// `group` has the keepers that seem sound, and the others. For a wary cursor they are asked only
+    /// about the [`copied`](super::anchor::Sifted::copied).
     pub(super) fn take_scanned(
         &mut self,
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
         given: impl Fn(Key) -> bool,
+        copied: &Set<Key>,
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
@@ -217,7 +219,8 @@ impl Paging {
         let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
         let had = |key| key == passed || (key < passed && (given(key) || stale.contains(&key)));
         round.merged.entries.retain(|entry| !had(entry.0));
-        let is_late = |key| key <= through.min(passed) && !had(key) && !self.from.is_wary;
+        let may_vouch = |key| !self.from.is_wary || copied.contains(&key);
+        let is_late = |key| key <= through.min(passed) && !had(key) && may_vouch(key);
         let late = Late::new(findings, group, is_late);
         self.take_located(round, late, &[])
     }
@@ -229,7 +232,7 @@ impl Paging {
         mut late: Late,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let had = late.take_answers(&mut self.from.marks, findings);
+        let had = late.take_answers(&mut self.from, findings);
         if round.recalled.is_empty() {
             round.recalled = late.take_recalled(self.from.lone, self.from.through).into();
         }
