@@ -4,8 +4,10 @@
 
 **How it shows.** Five full stores lose power, a sixth joins, and two die. After `give-up`, up to 17 of 24 topics are still refused. Restarting the survivors ends it. Nothing is lost.
 
-**Cause,** by reading. A store with no room notes once which keepers it has left messages to, and does not look again when one of them is given up.
+**Cause.** A store with no room noted once which keepers it had left messages to, and did not look again when one of them was given up.
 
-**Not mended,** and no fix has been tried. The lead is to catch up anew whenever such a keeper is written off.
+**Fix.** It then merges again what no keeper holds, from the former keepers too, and notes its sources anew. Until that succeeds it goes on counting on the dead one.
 
-**Test.** `so_they_do_if_it_joined_after_a_power_cut…` is expected to fail.
+**Test.** `so_they_do_if_it_joined_after_a_power_cut…`.
+
+**Cost.** One more comparison. If what only a former keeper now holds does not fit, pages stay refused, as they must.

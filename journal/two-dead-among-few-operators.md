@@ -26,6 +26,22 @@ At first it named none at all, and a tester showed that a join then stopped page
 
 **Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
 
-**What is left.** Dead stores stay listed until their fellows have room for three copies, and one that dies after a full keeper has heard it in the new group still stops pages. Neither has a test.
+## A replacement waited for a vote that waited for it
+
+**Found by** a tester's remark and by reading, and then shown in the simulator. A replacement with the dead store's serial stayed unlisted for good, though its health check said that `give-up` would do.
+
+| why no vote came | fix | test |
+|---|---|---|
+| One of three survivors was retiring, so there were never three homes. It could not go before the replacement came. | A retiring keeper no longer counts among those that repair could fill. | `a_survivor_that_is_leaving_does_not_block_the_vote` |
+| The survivors were full, and the room that they needed was the replacement's. | One vote of a live store now frees a serial, and one fellow casts it at `give-up`. | `replacements_take_the_serials_of_dead_stores_among_full_ones` |
+
+**Cost.** A second store that was given a used serial by mistake displaces the first after one vote, where it took three. The first then hands over as any former keeper does.
+Voting out a store that is given up takes two votes that wait for safety, not three.
+
+## What is left
+
+With no replacement, a dead store stays listed among full ones (`a_dead_store_is_voted_out_though_nobody_has_room…`, expected to fail). That is the better of two states. While it is listed, the rest are ready and serve
+pages and streams. The next group could be ready only with three copies of what the dead one held, for which there is no room, so the vote would stop its streams.
+
 If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
 A tester of the fix met that with six stores. The health check now names the remedy, and `so_are_three` is expected to fail.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use arrayvec::ArrayVec;
-use base::{COPIES, Disk, Identity, Map, NodeId, OperatorId, Set, Span, Stakes, Straits};
+use base::{Disk, Identity, Map, NodeId, OperatorId, Span, Stakes, Straits};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
@@ -345,14 +345,12 @@ impl Directory {
         self.live_store(&listing.id)
     }
 
-    /// Whether a successor may take the serial of `holder`, which one of its fellows has given up in a
-    /// network with too few stores left to vote it out.
-    pub(crate) fn may_succeed(&self, holder: &Store) -> bool {
-        let ballots = self.0.table.records().filter_map(Record::as_ballot);
-        let ballots = ballots.filter(|it| self.live_store(&it.voter).is_some());
-        let votes: Set<_> = ballots.flat_map(|it| &it.against).collect();
-        let has_vote = |it: &Store| votes.contains(&(it.id, it.incarnation));
-        has_vote(holder) && self.stores().filter(|it| !has_vote(it)).count() < COPIES
+    /// Whether a successor may take the serial of `holder`, since a live store has voted against it. There
+    /// may be too few stores left to vote it out, or too little room.
+    pub fn may_succeed(&self, holder: &Store) -> bool {
+        let mut ballots = self.0.table.records().filter_map(Record::as_ballot);
+        let vote = (holder.id, holder.incarnation);
+        ballots.any(|it| it.against.contains(&vote) && self.live_store(&it.voter).is_some())
     }
 
     /// Like [`Credential::verify`], but skips the signatures that it has checked before.

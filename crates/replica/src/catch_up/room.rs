@@ -36,18 +36,24 @@ impl CatchUp {
     pub(super) fn on_full(&mut self, cx: &mut Context, memory: &Memory, aim: Aim) {
         if self.room != Room::Cramped {
             self.room = Room::Lacking;
-            if self.keepers_hold_all(cx, memory) {
-                self.leave_to_keepers(cx);
-            }
+        }
+        if self.must_look(cx, memory) && self.keepers_hold_all(cx, memory) {
+            self.leave_to_keepers(cx);
         }
         // A disk that is new to the span passes for whole only while it has taken no writes.
         self.writable |=
             memory.disk == Disk::Sound && self.quorum(cx, memory).awaited(Access::Write).is_none();
         self.aim = match aim {
             Aim::All if self.is_unharmed(cx, memory) => Aim::Acknowledged,
-            Aim::All | Aim::Acknowledged if self.room == Room::Lacking => Aim::WholeReads,
+            Aim::All | Aim::Acknowledged if self.must_look(cx, memory) => Aim::WholeReads,
             _ => Aim::All,
         };
+    }
+
+    /// Whether some of what we lack may be on none of today's keepers, or only on one that is given up.
+    fn must_look(&self, cx: &Context, memory: &Memory) -> bool {
+        self.room == Room::Lacking
+            || cx.written_off(&memory.keepers).iter().any(|id| self.relies_on(memory, id))
     }
 
     pub(super) fn leave_to_keepers(&mut self, cx: &mut Context) {

@@ -1,6 +1,8 @@
 //! Groups whose stores have no room: for a revoked fellow's share, or to start again.
 
 use base::{MessageId, Refusal};
+use membership::Allowance;
+use membership::mint::Mint;
 use sim::{Node, Role, Settings, World};
 
 use crate::arrival_clock::{add_stores, invite, revoke};
@@ -197,9 +199,8 @@ fn pages_go_on_when_a_store_joins_after_that() {
     }
 }
 
-/// A full store names the keepers that it has left messages to once, and never looks again.
+/// The full ones have left messages to the dead, and must look at the former keepers again.
 #[test]
-#[should_panic(expected = "pages are still refused")]
 fn so_they_do_if_it_joined_after_a_power_cut_and_before_the_deaths() {
     for seed in 0..4 {
         let (mut world, sent) = filled_to(seed, 110);
@@ -219,4 +220,50 @@ fn so_they_do_if_it_joined_after_a_power_cut_and_before_the_deaths() {
         world.run_for(60 * SECOND);
         assert_eq!(refusals(&mut world, &sent), [], "pages are still refused");
     }
+}
+
+/// The last so many of five full stores die, and all others give them up.
+fn with_dead_among_full(seed: u64, count: u32) -> (World, Vec<Vec<MessageId>>, Vec<Node>) {
+    let (mut world, sent) = filled_to(seed, 110);
+    let dead: Vec<_> = (5 - count..5).map(Node).collect();
+    dead.iter().for_each(|&store| world.kill(store));
+    world.run_for(30 * SECOND);
+    for store in (0..5 - count).map(Node) {
+        assert!(dead.iter().all(|&gone| world.give_up(store, gone)));
+    }
+    world.run_for(30 * SECOND);
+    (world, sent, dead)
+}
+
+/// No vote carries, since the group that followed would have no room to catch up.
+#[test]
+fn replacements_take_the_serials_of_dead_stores_among_full_ones() {
+    for (seed, count) in (0..4).zip([1, 2].into_iter().cycle()) {
+        let (mut world, sent, dead) = with_dead_among_full(seed, count);
+        assert_eq!(world.status(Node(0)).not_ready, None);
+        let mut mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
+        let mut invitations =
+            [(); 5].map(|()| mint.operator_with(Allowance { operators: 1, nodes: 8 }));
+        for store in dead {
+            let successor = world.add(Role::Store);
+            let credential = invitations[store.index()].admit_nth(&world.id(successor), 0);
+            world.setup_mut(successor).credential = credential.ok();
+            world.log_mut(successor).max_bytes = 4_000_000;
+            world.start(successor);
+            world.run_for(60 * SECOND);
+            let status = world.status(successor);
+            assert!(status.store.unwrap().replica.spans > 0, "{:?}", status.not_ready);
+            assert_eq!(status.stores, 5);
+        }
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
+
+/// Those four are ready, and would not be after the vote.
+#[test]
+#[should_panic(expected = "it is still listed")]
+fn a_dead_store_is_voted_out_though_nobody_has_room_for_its_share() {
+    let (mut world, ..) = with_dead_among_full(0, 1);
+    assert!(world.status(Node(0)).stores == 4, "it is still listed");
+    assert_eq!(world.settle(120 * SECOND), Ok(()));
 }
