@@ -38,6 +38,14 @@ A trial then showed a store that kept such an answer for good, and waited, thoug
 
 **Cost.** One flag in the answer. The four wait the 10 s in which the fifth finds that its disk has failed. Two such stores in a group, or one of three, still stop it.
 
-**What is left.** A tester of this fix started the fifth on a disk that refuses overwrites too. It exits, so the four wait as for a dead store (`a_store_starts_on_a_disk_that_takes_no_write…`, expected to fail).
-Reading `state.redb` from a copy in memory was tried, and worked. The log then failed to open: it writes its unsynced tail again, or a later sync would promise bytes that the kernel has dropped.
-A log that puts that off until its first append was not built, and the first half was undone.
+## It could not even start
+
+**Found by** a tester of that fix, who started the fifth on a disk that refuses overwrites too. It exited, so the four waited as for a dead store.
+
+**Cause.** The state file and the log both write their unsynced parts again as they open, or a later sync would promise bytes that the kernel has dropped.
+
+**Fix.** If the disk refuses that for want of room or as read-only, the state is read from a copy in memory, and the start counts as one after a power cut. The log notes what it owes, and writes or promises nothing else before that is done.
+
+**Tests.** `a_store_starts_on_a_disk_that_takes_no_write_at_all` and `a_log_opens_on_a_disk_that_takes_no_writes…`. No test mounts a real file system read-only.
+
+**Cost.** The log's last batch stays in memory meanwhile. Other errors, such as wrong permissions, still stop the start.

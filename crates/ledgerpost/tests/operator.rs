@@ -405,10 +405,9 @@ fn a_store_with_only_ipv6_is_refused_by_an_ipv4_network_and_uses_up_nothing() {
     assert!(network.read("founder.json") == before && !network.path("n1").exists());
 }
 
-/// After a power cut its fellows wait for it. The limit refuses overwrites too, as a full disk that
+/// After a power cut its fellows need its messages. The limit refuses overwrites too, as a full disk that
 /// copies on write does.
 #[test]
-#[should_panic(expected = "it has exited")]
 fn a_store_starts_on_a_disk_that_takes_no_write_at_all() {
     let mut network = Network::running();
     network.ok(&at(1, "publish t first"));

@@ -46,6 +46,8 @@ impl Store {
     /// Stores `batch` with one write and one sync, and returns once it is durable. After an
     /// [`StoreError::Io`], part of it may turn up at the next start.
     pub fn take(&self, batch: &[Append]) -> Result<Synced, StoreError> {
+        // Even a repeat, which writes nothing, promises that its record is on the disk.
+        self.disk.settle().inspect_err(|error| self.note_fault(Some(error)))?;
         if self.segments().iter().filter(|it| !it.is_sealed()).count() > MAX_UNSEALED {
             self.seal().inspect_err(|error| self.note_fault(Some(error)))?;
         }

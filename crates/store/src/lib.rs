@@ -24,6 +24,6 @@ mod tally;
 mod upkeep;
 
 pub use config::{Config, SECRET_NUMBERS};
-pub use disk::{Disk, FileDisk, FileName, MemoryDisk};
+pub use disk::{Disk, FileDisk, FileName, MemoryDisk, is_refusal};
 pub use ops::*;
 pub use store::{Store, list_ids};

@@ -10,7 +10,7 @@ use std::io;
 use base::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::salvage;
+use crate::disk::{Chore, Owing, salvage};
 use crate::envelope::{self, Unreadable};
 use crate::{Disk, FileName};
 
@@ -65,7 +65,7 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub fn load(disk: &dyn Disk, files: &BTreeMap<FileName, u64>) -> io::Result<Self> {
+    pub fn load(disk: &Owing, files: &BTreeMap<FileName, u64>) -> io::Result<Self> {
         let mut saved = Self::default();
         for copy in 0..COPIES {
             let name = FileName::Manifest(copy);
@@ -89,7 +89,7 @@ impl Saved {
         }
         // It may be a draft, and the other copy is about to be overwritten.
         if !saved.is_absent() {
-            disk.sync(FileName::Manifest(saved.generation % COPIES))?;
+            disk.owe(Chore::Sync(FileName::Manifest(saved.generation % COPIES)))?;
         }
         Ok(saved)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use base::Stamp;
 
-use crate::disk::{salvage, unless_gone};
+use crate::disk::{Chore, Owing, salvage};
 use crate::index::FileIndex;
 use crate::manifest::{History, Saved};
 use crate::row::Row;
@@ -67,24 +67,23 @@ impl Survey {
     }
 
     /// Cuts the file at the first hole past what is known to have been synced, and syncs the rest.
-    fn settle_tail(&mut self, disk: &dyn Disk, promised: u32) -> io::Result<()> {
+    fn settle_tail(&mut self, disk: &Owing, promised: u32) -> io::Result<()> {
         let name = FileName::Segment(self.number);
         let synced = promised.max(self.last_batch).min(self.len);
         if let Some(torn) = self.holes.iter().position(|hole| hole.start >= synced) {
             self.len = self.holes[torn].start;
             self.holes.truncate(torn);
             self.rows.retain(|row| row.offset() < self.len);
-            disk.truncate(name, self.len.into())?;
+            disk.owe(Chore::Truncate(name, self.len.into()))?;
         }
         // After a failed sync the kernel still serves the bytes, but will never write them.
         // Only writing them again makes the next sync mean something.
         let doubtful = salvage(disk, name, synced.into(), (self.len - synced) as usize)?;
-        disk.write(name, synced.into(), &doubtful)?;
-        disk.sync(name)
+        disk.owe(Chore::Rewrite(name, synced.into(), doubtful))
     }
 }
 
-pub fn recover(disk: &dyn Disk, config: &Config, now: Stamp) -> io::Result<Recovered> {
+pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovered> {
     let files: BTreeMap<_, _> = disk.list()?.into_iter().collect();
     let saved = Saved::load(disk, &files)?;
     let mut history = saved.manifest.history;
@@ -108,7 +107,7 @@ pub fn recover(disk: &dyn Disk, config: &Config, now: Stamp) -> io::Result<Recov
         let (segment, lost) = match open_sealed(disk, &files, number, len)? {
             Some(segment) => (segment, 0),
             None => {
-                unless_gone(disk.remove(FileName::Index(number)))?;
+                disk.owe(Chore::Remove(FileName::Index(number)))?;
                 let mut survey = Survey::take(disk, number, len)?;
                 if is_last {
                     let promised = saved.manifest.segments.get(&number).map_or(0, |it| it.len);
@@ -134,11 +133,11 @@ pub fn recover(disk: &dyn Disk, config: &Config, now: Stamp) -> io::Result<Recov
 
     for &name in files.keys() {
         if matches!(name, FileName::Index(number) if !lengths.contains_key(&number)) {
-            disk.remove(name)?;
+            disk.owe(Chore::Remove(name))?;
         }
     }
     if !files.is_empty() {
-        disk.sync_folder()?;
+        disk.owe(Chore::SyncFolder)?;
     }
     Ok(Recovered { segments, history, saved, resumes })
 }

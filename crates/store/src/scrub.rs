@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::index::Blocks;
 use crate::segment::{Fault, Index, Segment};
-use crate::{FileName, Store, StoreError, frame};
+use crate::{Disk, FileName, Store, StoreError, frame};
 
 /// After the first pass, steps are at least this many rounds of upkeep apart, and a whole one twice
 /// as many. At the usual settings that reads 18 GB a day.

@@ -14,7 +14,7 @@ use crate::disk::unless_gone;
 use crate::index::Blocks;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
-use crate::{Entry, FileName, Store, StoreError, frame};
+use crate::{Disk, Entry, FileName, Store, StoreError, frame};
 
 /// A segment is written again only if that frees one part in this many of it.
 const WORTHWHILE: u64 = 32;

@@ -10,6 +10,7 @@ use base::{Map, MessageId, Stamp, TopicId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::append::Writer;
+use crate::disk::Owing;
 use crate::manifest::{Extent, History, Manifest, Saved};
 use crate::reader::Reader;
 use crate::recover::{Survey, recover, segment_lengths};
@@ -36,7 +37,7 @@ const MAX_MENDS: usize = 3;
 //
 // Locks are taken in the order of the fields. No disk is waited for under `state`.
 pub struct Store {
-    pub(crate) disk: Box<dyn Disk>,
+    pub(crate) disk: Box<Owing>,
     pub(crate) config: Config,
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) writer: Mutex<Writer>,
@@ -65,9 +66,10 @@ pub(crate) struct State {
 }
 
 impl Store {
-    /// Recovers whatever `disk` holds. Damage does not stop it: see [`Condition::damage`]. `now`
-    /// serves only to date a loss.
+    /// Recovers whatever `disk` holds. Damage does not stop it, nor does a disk that takes no writes:
+    /// see [`Condition`]. `now` serves only to date a loss.
     pub fn open(disk: impl Disk, config: Config, now: Stamp) -> Result<Self, StoreError> {
+        let disk = Owing::new(disk);
         let found = recover(&disk, &config, now)?;
         let last = found.segments.last().filter(|_| found.resumes);
         let active = last.map(|it| (it.facts.number, it.facts.stored.first.min(now)));
@@ -77,7 +79,7 @@ impl Store {
             active,
             history: found.history,
             expiry,
-            fault: None,
+            fault: disk.settle().err().as_ref().map(DiskFault::of),
             doomed: BTreeSet::new(),
             duty: None,
         };

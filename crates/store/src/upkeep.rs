@@ -9,7 +9,7 @@ use crate::config::MIN_SEGMENTS;
 use crate::disk::unless_gone;
 use crate::recover::Survey;
 use crate::segment::{Index, Segment};
-use crate::{Condition, Expiry, FileName, Store, StoreError};
+use crate::{Condition, Disk, Expiry, FileName, Store, StoreError};
 
 /// How many of the newest sealed segments keep a filter of their messages in memory.
 const FILTERED_SEGMENTS: usize = 16;

@@ -57,6 +57,8 @@ pub struct Disk {
     versions: Option<[Version; 2]>,
     /// The data folder had this node's label before this start.
     was_labelled: bool,
+    /// See [`State::is_unsynced`].
+    is_unsynced: bool,
     pub intact: replica::Intact,
 }
 
@@ -123,6 +125,7 @@ impl Disk {
             versions: None,
             lock: None,
             was_labelled: false,
+            is_unsynced: false,
             intact: replica::Intact::Unknown,
         }
     }
@@ -132,7 +135,7 @@ impl Disk {
         self.lock = Some(lock(data)?);
         let (state, saved) = State::open(data.join(STATE_FILE))?;
         self.was_labelled = label::claim(data, charter, me, &saved)?;
-        self.versions = Some([state.found, state.version]);
+        (self.versions, self.is_unsynced) = (Some([state.found, state.version]), state.is_unsynced);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
         self.saver = Some(saver);
@@ -162,7 +165,7 @@ impl Disk {
             let (marker, intact) = Marker::open(data, found, own);
             self.marker.get_or_init(|| marker);
             // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
-            if log_was_labelled || !self.was_labelled {
+            if (log_was_labelled || !self.was_labelled) && !self.is_unsynced {
                 self.intact = intact;
             }
         }

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use redb::backends::InMemoryBackend;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
 use rustix::io::Errno;
@@ -42,6 +43,8 @@ pub struct State {
     /// Nothing has been read from the file or saved in it. Whatever is there was left by a try at
     /// making it, which redb cannot go on from.
     unmade: bool,
+    /// The file took no write, so what was read from it may never have been synced.
+    pub is_unsynced: bool,
 }
 
 impl State {
@@ -50,7 +53,8 @@ impl State {
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
         let unmade = !path.exists() || path.metadata()?.len() == 0;
-        let mut state = Self { path, found: Version::default(), version, database: None, unmade };
+        let found = Version::default();
+        let mut state = Self { path, found, version, database: None, unmade, is_unsynced: false };
         if unmade {
             return Ok((state, Saved::new()));
         }
@@ -97,7 +101,17 @@ impl State {
     }
 
     fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
-        let database = self.take_database()?;
+        let database = match self.take_database() {
+            // redb writes as it opens a file.
+            Err(redb::Error::Io(error)) if store::is_refusal(&error) => {
+                self.is_unsynced = true;
+                let (bytes, copy) = (std::fs::read(&self.path)?, InMemoryBackend::new());
+                copy.set_len(bytes.len() as u64)?;
+                copy.write(0, &bytes)?;
+                open_database(copy)?
+            }
+            database => database?,
+        };
         let transaction = database.begin_read()?;
         let meta = |name| match transaction.open_table(META) {
             Err(TableError::TableDoesNotExist(_)) => Ok::<_, redb::Error>(0),
@@ -112,7 +126,7 @@ impl State {
                 saved.push((key.value().to_vec(), value.value().to_vec()));
             }
         }
-        (self.database, self.found) = (Some(database), found);
+        (self.database, self.found) = ((!self.is_unsynced).then_some(database), found);
         Ok((format, saved))
     }
 
@@ -231,6 +245,7 @@ mod tests {
 
     fn open_cached(file: &Cached) -> Result<State, redb::Error> {
         Ok(State {
+            is_unsynced: false,
             path: PathBuf::new(),
             found: Version::default(),
             version: Version::default(),

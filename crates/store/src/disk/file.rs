@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
-use super::{Disk, FileName};
+use super::{Disk, FileName, is_refusal};
 
 /// Leaves most of the usual limit of 1,024 descriptors to sockets.
 const MAX_OPEN_FILES: usize = 256;
@@ -86,7 +86,12 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file(name)?.read_exact_at(buffer, at)
+        let file = match self.file(name) {
+            // It is not kept open, since the file system may take writes again.
+            Err(error) if is_refusal(&error) => Arc::new(File::open(self.path_of(name))?),
+            file => file?,
+        };
+        file.read_exact_at(buffer, at)
     }
 
     #[cfg(target_os = "linux")]

@@ -2,11 +2,13 @@
 
 mod file;
 mod memory;
+mod owing;
 
 use std::{fmt, io};
 
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub(crate) use owing::{Chore, Owing};
 
 /// A flat folder of files. A change may be lost in a power cut until it is synced: a file's
 /// bytes by [`Disk::sync`], its creation or removal by [`Disk::sync_folder`].
@@ -70,6 +72,12 @@ pub(crate) fn is_loss(error: &io::Error) -> bool {
     const EIO: i32 = 5;
     matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
         || error.raw_os_error() == Some(EIO)
+}
+
+/// Whether a disk has refused a write that it may take later, and can be read meanwhile.
+pub fn is_refusal(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem)
 }
 
 /// Counts a change to a file that no longer exists as done.

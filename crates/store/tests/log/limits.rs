@@ -203,3 +203,37 @@ fn a_disk_that_takes_no_writes_is_named_until_it_does_again() {
     let store = capped(&disk);
     assert_eq!((store.upkeep().damage, listed(&store).len()), (0, taken));
 }
+
+/// The last batch was never synced, and has a torn frame behind it.
+#[test]
+fn a_log_opens_on_a_disk_that_takes_no_writes_and_promises_nothing_until_it_does() {
+    for seed in 0..20 {
+        let (disk, sent) = (MemoryDisk::new(), publishes(START, 300));
+        let open = || Store::open(disk.clone(), small_segments(), START).unwrap();
+        let store = open();
+        sent[..280].chunks(10).for_each(|batch| store.append(batch).unwrap());
+        disk.fail_after(Some(1));
+        assert!(store.append(&sent[280..282]).is_err());
+        drop(store);
+        disk.fail_after(None);
+        let mut files = disk.list().unwrap().into_iter();
+        let (last, len) = files.rfind(|it| matches!(it.0, FileName::Segment(_))).unwrap();
+        disk.write(last, len, &[7; 90]).unwrap();
+
+        disk.set_read_only(true);
+        let store = open();
+        assert_eq!(store.condition().fault, Some(DiskFault::ReadOnly));
+        assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 282));
+        assert!(store.append(&sent[280..282]).is_err() && store.append(&sent[282..]).is_err());
+
+        disk.set_read_only(false);
+        if seed % 2 == 0 {
+            assert_eq!(store.upkeep().fault, None);
+        }
+        sent[280..].chunks(2).for_each(|batch| store.append(batch).unwrap());
+        drop(store);
+        disk.power_cut(seed);
+        let store = open();
+        assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 300));
+    }
+}
