@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "The network refuses over 1% of what the users of {{ $labels.instance }} publish."
 
+      - alert: LedgerpostPagesRefused
+        expr: rate(ledgerpost_pages_refused_total[5m]) > 0.01 * rate(ledgerpost_pages_answered_total[5m])
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The network refuses over 1% of the pages that the users of {{ $labels.instance }} ask for. See `ledgerpost status`."
+
       - alert: LedgerpostClockOff
         expr: abs(ledgerpost_clock_ahead_seconds) > 5
         for: 10m

@@ -151,3 +151,21 @@ async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
     let first = frame.answers().next().unwrap().unwrap().1;
     assert!(matches!(&first, Answer::Hello(hello) if hello.now < wrong.now), "{first:?}");
 }
+
+#[tokio::test]
+async fn a_waiting_sender_keeps_its_order_after_a_step_forward() {
+    let Some(mut network) = Network::open() else { return };
+    network.set_clocks(RELAY..4, "-20");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let client = client::Client::connect(network.cluster.nodes()[RELAY].endpoint()).await.unwrap();
+    for to in ["-10", "-9.5"] {
+        client.publish("a", "before").await.unwrap();
+        network.set_clocks(RELAY..4, to);
+        let over_http = network.publish(to, |_| true).await.1;
+        client.publish("a", "after").await.unwrap();
+        let page = network.call(reqwest::Method::GET, "").await.unwrap().1;
+        let [.., second_last, last] = &page["messages"].as_array().unwrap()[..] else { panic!() };
+        assert!(second_last["id"] == over_http["id"] && last["text"] == "after", "{to}: {page}");
+    }
+}

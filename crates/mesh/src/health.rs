@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Now, Set};
-use membership::{Credential, Directory};
+use base::{COPIES, GROUP, Instant, NodeId, Now, Set};
+use membership::{Credential, Directory, Group};
 use store::DiskFault;
 
 use crate::api::StoreStatus;
@@ -42,8 +42,12 @@ impl Health<'_> {
     }
 
     /// Trouble that leaves the node fit to serve its users.
-    pub fn warning(&self) -> Option<String> {
-        self.twin.warning().or_else(|| self.shortfall())
+    pub fn warning(&self, store: Option<&StoreStatus>) -> Option<String> {
+        let excused = store.map_or(&[][..], |it| &it.replica.excused);
+        (self.twin.warning().or_else(|| self.shortfall()))
+            .or_else(|| self.thin_group(excused))
+            .or_else(|| self.keeper?.warning())
+            .or_else(|| self.lacks_serials())
     }
 
     pub fn is_member(&self) -> bool {
@@ -125,10 +129,20 @@ impl Health<'_> {
 
     fn shortfall(&self) -> Option<String> {
         let (down, stopped) = self.stopped_groups();
-        let stopped = (stopped > 0).then(|| {
+        (stopped > 0).then(|| {
             format!("{down} stores cannot be reached, which leaves some topics too few keepers")
-        });
-        stopped.or_else(|| self.keeper?.warning()).or_else(|| self.lacks_serials())
+        })
+    }
+
+    /// Names two of a group of five that are down, unless we know that one is `excused`.
+    fn thin_group(&self, excused: &[NodeId]) -> Option<String> {
+        let lacking = self.down_by_group().filter(|(group, _)| group.keepers.len() == GROUP);
+        let (_, down) = lacking
+            .filter(|(_, down)| down.len() > 1 && !down.iter().any(|id| excused.contains(id)))
+            .min_by_key(|(group, _)| group.span)?;
+        Some(format!(
+            "the stores {down:?} cannot be reached, so their topics may have only partial pages; start one. If one is lost for good, run `ledgerpost give-up` on a fellow that has this warning"
+        ))
     }
 
     fn lacks_serials(&self) -> Option<String> {
@@ -144,13 +158,24 @@ impl Health<'_> {
 
     /// How many of the stores that we should link to are down, and how many groups that stops.
     fn stopped_groups(&self) -> (usize, usize) {
-        let directory = self.directory;
-        let is_down =
-            |id: &&NodeId| self.links.to(*id).is_none() && directory.live_store(id).is_some();
-        let down: Set<_> = self.links.keepers().iter().filter(is_down).collect();
-        let groups = down.iter().flat_map(|id| directory.groups_of(id));
         let stopped =
-            groups.filter(|it| it.keepers.iter().filter(|id| !down.contains(id)).count() < COPIES);
-        (down.len(), stopped.map(|group| group.span).collect::<Set<_>>().len())
+            self.down_by_group().filter(|(it, down)| it.keepers.len() - down.len() < COPIES);
+        (self.down().count(), stopped.map(|(group, _)| group.span).collect::<Set<_>>().len())
+    }
+
+    /// Each group that has keepers down, once for each of them, and who they are.
+    fn down_by_group(&self) -> impl Iterator<Item = (&Group, Vec<NodeId>)> {
+        let groups = self.down().flat_map(|id| self.directory.groups_of(id));
+        groups.map(|it| (it, it.keepers.iter().copied().filter(|id| self.is_down(id)).collect()))
+    }
+
+    fn down(&self) -> impl Iterator<Item = &NodeId> {
+        self.links.keepers().iter().filter(|id| self.is_down(id))
+    }
+
+    fn is_down(&self, id: &NodeId) -> bool {
+        self.links.keepers().contains(id)
+            && self.links.to(id).is_none()
+            && self.directory.live_store(id).is_some()
     }
 }

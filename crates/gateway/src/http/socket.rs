@@ -11,6 +11,7 @@ use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, Tag};
 use futures_util::FutureExt;
 use serde::Deserialize;
+use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data};
@@ -58,8 +59,8 @@ pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response>
     tokio::spawn(async move {
         let Ok(upgraded) = upgrade.await else { return };
         let socket = Framed::new(upgraded, session.buffer_lease()).await;
-        let (frame, greeted) = (Vec::new(), clock::now());
-        let connection = Connection { socket, session, is_binary, notices, frame, greeted };
+        let (frame, steps) = (Vec::new(), session.steps().watch());
+        let connection = Connection { socket, session, is_binary, notices, frame, steps };
         if let Err(error) = Box::pin(connection.run()).await {
             tracing::debug!(%error, "a client's WebSocket failed");
         }
@@ -74,8 +75,8 @@ struct Connection {
     notices: bool,
     /// Binary answers that are not sent yet.
     frame: Vec<u8>,
-    /// The clock as the client knows it.
-    greeted: base::Now,
+    /// Changed if the client knows an earlier setting of the clock.
+    steps: watch::Receiver<base::Now>,
 }
 
 enum End {
@@ -127,6 +128,7 @@ impl Connection {
                     let (tag, outcome) = first?;
                     self.write(tag, outcome).await?;
                 }
+                Ok(()) = self.steps.changed() => self.greet(CONNECTION).await?,
                 _ = heartbeat.tick() => self.greet(CONNECTION).await?,
             }
             self.write_ready().await?;
@@ -145,7 +147,8 @@ impl Connection {
 
     async fn write_ready(&mut self) -> Result<(), Error> {
         // A client whose stamp is refused must already know the time.
-        if clock::has_stepped(self.greeted, clock::now()) {
+        self.session.steps().look();
+        if self.steps.has_changed().unwrap_or_default() {
             self.greet(CONNECTION).await?;
         }
         while let Some((tag, outcome)) = self.session.next_ready() {
@@ -212,8 +215,9 @@ impl Connection {
     }
 
     async fn greet(&mut self, tag: Tag) -> Result<(), Error> {
-        self.greeted = clock::now();
-        let hello = self.session.hello(self.greeted.wall);
+        self.session.steps().look();
+        self.steps.mark_unchanged();
+        let hello = self.session.hello(clock::wall_clock());
         if self.is_binary {
             wire::put(&mut self.frame, &(tag, wire::Answer::Hello(hello)));
         } else {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use base::{Now, Stamp};
 use client::Refusal;
+use tokio::sync::watch;
 
 use super::invalid;
 
@@ -20,6 +21,8 @@ const MAX_LEAD: Duration = Duration::from_secs(2);
 const MAX_HOLD: Duration = Duration::from_secs(60);
 /// The two clocks may part by this much before it counts as a step.
 const MAX_DRIFT: Duration = Duration::from_secs(1);
+/// Clients hear of a step of this size. A smaller one is hidden by the time that a publish takes.
+const LEAST_STEP: Duration = Duration::from_millis(5);
 
 pub fn wall_clock() -> Stamp {
     Stamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -45,6 +48,31 @@ pub fn has_stepped(then: Now, now: Now) -> bool {
 
 pub fn distance(one: Stamp, other: Stamp) -> Duration {
     (one - other).max(other - one)
+}
+
+/// Tells every connection when the clock has been stepped, so that its client stamps by the new time.
+pub struct Steps(watch::Sender<Now>);
+
+impl Default for Steps {
+    fn default() -> Self {
+        Self(watch::Sender::new(now()))
+    }
+}
+
+impl Steps {
+    pub fn watch(&self) -> watch::Receiver<Now> {
+        self.0.subscribe()
+    }
+
+    /// Called before anything that has the new time can reach a client.
+    pub fn look(&self) {
+        let now = now();
+        let is_step = |then: &Now| distance(reckon(*then, now.instant), now.wall) > LEAST_STEP;
+        // A thread that lost the processor between its readings of the two clocks has learnt nothing.
+        if is_step(&self.0.borrow()) && monotonic(Instant::now()) - now.instant < LEAST_STEP / 2 {
+            self.0.send_replace(now);
+        }
+    }
 }
 
 /// Gives out rising times, so that history keeps the order of each sender's messages.

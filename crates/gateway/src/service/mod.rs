@@ -53,7 +53,7 @@ pub use users::{Profile, Users};
 
 use crate::{Blocked, Config, Host, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
-use clock::Stamper;
+use clock::{Stamper, Steps};
 use hub::Hub;
 use key_log::Keys;
 use limits::Pools;
@@ -80,6 +80,7 @@ pub struct Service {
     keys: Keys,
     tries: Mutex<Tries>,
     stamper: Stamper,
+    steps: Steps,
     topics: Topics,
     pools: Pools,
     reports: Semaphore,
@@ -128,6 +129,7 @@ impl Service {
             activity: Mutex::default(),
             tries: Mutex::default(),
             stamper: Stamper::default(),
+            steps: Steps::default(),
             pools,
             reports: Semaphore::new(MAX_REPORTS),
             traffic: host.traffic,

@@ -164,6 +164,7 @@ impl Session {
         if payload.len() > MAX_PAYLOAD {
             return Err(too_large());
         }
+        self.service.steps.look();
         let now = self.admit()?;
         self.permit(name, Kind::Publish)?;
         if !self.brake.admits(now, self.unanswered()) {

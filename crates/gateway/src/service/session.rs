@@ -125,6 +125,10 @@ impl Session {
         Hello { node: Id(self.service.id.0), user: self.user.name.clone(), now: now.0 }
     }
 
+    pub fn steps(&self) -> &clock::Steps {
+        &self.service.steps
+    }
+
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
         let started = match request {
             Request::Publish { topic, stamp: None, payload } => {

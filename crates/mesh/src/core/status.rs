@@ -35,7 +35,9 @@ impl Core {
             not_ready: health
                 .not_ready(store.as_ref())
                 .or(spent.then(|| Refusal::OwnBudget.to_string())),
-            warning: (!is_timely).then(|| Refusal::OwnClock.to_string()).or(health.warning()),
+            warning: (!is_timely)
+                .then(|| Refusal::OwnClock.to_string())
+                .or(health.warning(store.as_ref())),
             twin: self.twin.other(),
             member: health.is_member(),
             cell: self.links.cell().index(),

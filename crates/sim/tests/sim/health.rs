@@ -86,6 +86,31 @@ fn too_few_running_stores_are_named() {
 }
 
 #[test]
+fn two_stores_whose_loss_stops_whole_pages_are_named() {
+    for are_together in [true, false] {
+        let mut world = World::running(lossy(1, 5, 1));
+        let (relay, store) = (world.relays()[0], Node(4));
+        let ids = [Node(0), Node(1)].map(|it| format!("{:?}", world.status(it).id));
+        world.power_cut(Node(0));
+        if !are_together {
+            world.run_for(60 * SECOND);
+            assert_eq!([relay, store].map(|it| world.status(it).warning), [None, None]);
+        }
+        world.power_cut(Node(1));
+        world.run_for(30 * SECOND);
+        assert_eq!(world.history(relay, &topic(0)).is_err(), are_together);
+        let mut names_both = |node| {
+            let status = world.status(node);
+            assert_eq!(status.not_ready, None);
+            status.warning.is_some_and(|it| ids.iter().all(|id| it.contains(id)))
+        };
+        assert_eq!(names_both(store), are_together);
+        // Only a fellow knows that the first was excused in time.
+        assert!(names_both(relay) || !are_together);
+    }
+}
+
+#[test]
 fn an_idle_relay_knows_of_too_few_stores_before_its_first_publish() {
     for (stores, dead) in [(3, 1), (4, 2), (5, 3)] {
         let mut world = World::running(lossy(1, stores, 1));

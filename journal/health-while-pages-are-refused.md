@@ -1,0 +1,13 @@
+# Health said nothing while every page was refused
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Two of five stores were killed together. Every page got `503`, until the vote an hour later. Each node's health was a plain `200`, `doctor` found nothing, and no alert looked at pages.
+
+**Cause.** Health counted a group as stopped only below three keepers. A whole page has since come to need four of five.
+
+**Fix.** A node that cannot reach two of a group of five warns, names them and gives the remedy. It stays ready, since it serves publishes, streams and partial pages. The packaged alerts have one for refused pages.
+
+**Test.** `two_stores_whose_loss_stops_whole_pages_are_named`.
+
+**Cost.** Only a fellow knows that one of the two is excused, so other nodes may warn then too. A relay that has long been idle links only to homes, and does not see that a spare is down.
