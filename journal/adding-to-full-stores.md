@@ -62,3 +62,8 @@ An acknowledged message then shows three holders, or two if a liar hides its cop
 **Tests.** `five_full_stores_are_ready_beside_one_new_one`, and `every_acknowledged_message_has_three_copies_or…`. The test of pointers above now has a dead store too, since its keepers would otherwise be ready.
 
 **What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then (`they_are_ready_after_a_power_cut_too`, which is expected to fail). Pages are served while all keepers are up.
+
+**Why they cannot be ready.** Take two runs, in which all lose power and one keeper holds a message that no other has room for. In the first it was refused. In the second three acknowledged it, and two of them
+started on disks from just before. Every disk holds the same bytes in both. Ready keepers serve a page without any one of them, so in the second run that page has a hole, with only two disks lost.
+
+Passing over what is older than every disk's last arrival was only reasoned about. A copy keeps its source's date, so a disk can be later than a message and still be from before it copied that.

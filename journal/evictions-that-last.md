@@ -17,3 +17,6 @@ A record that carries its three votes, and is final, was only reasoned about. A 
 
 **What is left.** An eviction still lapses if its voters are revoked before any others have seen it. Those cannot tell the votes from ones signed after the revocation, which must not count.
 `an_eviction_outlasts_voters_that_are_revoked…` is expected to fail.
+
+Letting the two other voters swear that the third vote came in time does not help. Two members and any revoked key could sign the same, so two would be enough to evict.
+Nothing is lost meanwhile: the store is as any dead one, and its fellows vote again.

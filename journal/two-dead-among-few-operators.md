@@ -43,5 +43,6 @@ Voting out a store that is given up takes two votes that wait for safety, not th
 With no replacement, a dead store stays listed among full ones (`a_dead_store_is_voted_out_though_nobody_has_room…`, expected to fail). That is the better of two states. While it is listed, the rest are ready and serve
 pages and streams. The next group could be ready only with three copies of what the dead one held, for which there is no room, so the vote would stop its streams.
 
-If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over.
+If three or more stores die and leave fewer than three operators, the vote needs a new store of a third. Two operators that vote three out look like two that take the network over:
+they sign the same ballots whether the three are dead or running, and a node that joins later has only those to go by. Counting them would give two operators every copy of every message.
 A tester of the fix met that with six stores. The health check now names the remedy, and `so_are_three` is expected to fail.
