@@ -10,4 +10,4 @@
 
 **Test.** `two_stores_whose_loss_stops_whole_pages_are_named`.
 
-**Cost.** Only a fellow knows that one of the two is excused, so other nodes may warn then too. A relay that has long been idle links only to homes, and does not see that a spare is down.
+**Cost.** Only a fellow knows that one of the two is excused, so other nodes may warn then too. A relay may notice the two only once it has asked them for something, since its idle links are silent.
