@@ -24,3 +24,6 @@ It now dates them by the arrival clock, up to 15 minutes ahead of its own. The t
 
 **A pause beside a slow clock** (the trials). A store counts at most 5 s of a pause, and carried its fellows' last counts forward by as little once the first of them had answered. For dates they now go on by all the time that has passed.
 The test is `a_store_with_a_slow_clock_dates_by_its_fellows_after_a_pause…`.
+
+**A restart or a pause after an outage of all** (the trials, with only faults of clocks, stops and expiry). The counts were behind by the outage, and a store with a slow clock dated by the first two that it heard. They later made the outage up, so its copy went that much early.
+Until it has heard most clocks, a store now dates by the latest that two fellows show, up to 30 days ahead. Two fast clocks can thus have a moment's messages kept longer. The test is `a_store_with_a_slow_clock_dates_by_its_fellows_clocks_after…`.

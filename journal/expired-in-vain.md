@@ -15,6 +15,8 @@
 | silence, where chapters had expired and their home had not | A chapter that a reader had not begun was judged by the home's keepers. | A page also goes by that chapter's keepers, and a book notes how far they have gone, since it strikes a chapter that it finds empty. A stream begins a chapter at the start of its range, as a page does. |
 | silence, after a process had stood still for a retention | It found a new source before it missed the old, and that source's reports joined up. | After 15 s without a tick, each stream sweeps. |
 | the same after its machine had slept (found by a tester of the core) | The monotonic clock stands still then. | A step of the wall clock by 15 s counts too (`expiry/sleep.rs`), at the cost of one read for each stream. |
+| up to two days early, after a step of the arrival clock (also found by the trials, once they forgave nothing) | A keeper went by its next reading of that clock, which lay after the step. | It adds the last reading before each step, and to each save. Newcomers learn those too. |
+| on a fresh stream of a quiet topic, under a retention of minutes (found by a tester) | A stream learnt the retention only from its first check, which may be 20 minutes away. | A node remembers it for all its streams. Until it knows, one that has been quiet for 4 s checks 8 s later. |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.
@@ -29,7 +31,12 @@
 
 A cursor from a backward page is 11 characters longer too, and a keeper's answer to such a page 7 bytes. It is not told of what had expired before its reader paged past that place.
 
-**What is left.** A cursor that is made from a key alone has no such time, so its key decides.
+A node reads one page more in its life, and a store saves and tells up to 32 more readings.
+
+**What is left.** A cursor that is made from a key alone has no such time, so its key decides (`a_cursor_from_a_key_alone…`). Keepers hold the same bytes whether or not a message after that key has come and gone.
+Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago.
+
+A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.
 Where only two keepers are read, one can make a cursor say it.
 
 So can a liar that alone answers a partial page, by giving an old mark. That no longer works before anything can have expired (`one_liar_among_three_makes_no_new_cursor_expire`), but does later

@@ -234,7 +234,7 @@ impl Keeper {
         self.inspections.tick(now.instant, self.retention.owed(now), &self.replica);
         self.follow_clock(now.instant);
         let (clock, durable) = (self.writes.clock(now.instant), self.writes.durable());
-        self.retention.note_clock(now.instant, clock, || self.replica.spans().is_some());
+        self.retention.note_clock(now.instant, clock, self.replica.shares_clock());
         self.replica.tick(now, replica::Arrival { clock, durable });
     }
 

@@ -10,7 +10,7 @@ use crate::wire::chapter::SMALL_STEP;
 
 /// How many are taken in a retention.
 const PER_RETENTION: u32 = 16;
-/// No more of a fellow's are heeded. It has more than a retention's only after that has grown.
+/// No more of a fellow's are heeded. It has more only after the retention has grown.
 pub const MAX_TOLD: usize = 4 * PER_RETENTION as usize;
 
 /// Each is a count and the clock, oldest first.
@@ -27,6 +27,18 @@ impl Readings {
         self.0.push((count, clock));
     }
 
+    /// Adds the `last` reading before a step, or all that came since the one before would seem older.
+    pub fn end_run(&mut self, last: (Stamp, Stamp)) {
+        if self.has_room() && self.0.last().is_none_or(|it| it.0 < last.0) {
+            self.0.push(last);
+        }
+    }
+
+    /// For one more than the regular ones. Any fellow can make the clock step.
+    fn has_room(&self) -> bool {
+        self.0.len() < MAX_TOLD - PER_RETENTION as usize
+    }
+
     /// For a fellow, whose own count differs.
     pub fn to_ages(&self, count: Stamp) -> Vec<(Duration, Stamp)> {
         self.0.iter().map(|it| (count - it.0, it.1)).collect()
@@ -40,17 +52,20 @@ impl Readings {
     /// so that one of them can neither hide an expiry nor, beside two honest ones, a step.
     pub fn learn(&mut self, told: &[Self], now: Stamp, retention: Duration) {
         let mut counts: Vec<_> = told.iter().flat_map(|it| &it.0).map(|it| it.0).collect();
+        counts.retain(|&count| {
+            let before = self.0.iter().rfind(|it| it.0 <= count + SMALL_STEP);
+            let is_missed = before.is_none_or(|it| count - it.0 >= retention / PER_RETENTION);
+            is_missed && count + SMALL_STEP < now && now - count <= retention
+        });
         counts.sort_unstable();
-        for count in
-            counts.into_iter().filter(|it| *it + SMALL_STEP < now && now - *it <= retention)
-        {
-            let next = self.0.partition_point(|it| it.0 <= count + SMALL_STEP);
-            if self.0[..next].last().is_some_and(|it| count - it.0 < retention / PER_RETENTION) {
-                continue;
-            }
+        for count in counts.into_iter().rev() {
             let mut clocks: Vec<_> = told.iter().map(|it| it.at(count)).collect();
             clocks.sort_unstable();
-            if let Some(&clock) = clocks.get(1).filter(|it| **it < Stamp::MAX) {
+            let Some(&clock) = clocks.get(1).filter(|it| **it < Stamp::MAX) else { continue };
+            let next = self.0.partition_point(|it| it.0 < count);
+            let is_due =
+                self.0.get(next).is_none_or(|it| it.0 - count >= retention / PER_RETENTION);
+            if is_due || self.has_room() && clock + SMALL_STEP < self.at(count) {
                 self.0.insert(next, (count, clock));
             }
         }

@@ -16,7 +16,7 @@ use store::Expiry;
 
 use super::readings::{Calm, MAX_TOLD, Readings};
 use crate::api::{MAX_AHEAD, RETENTION};
-use crate::wire::chapter::{Pace, head_start, longest_span};
+use crate::wire::chapter::{Pace, SMALL_STEP, head_start, longest_span};
 use crate::wire::cursor::Reach;
 use crate::wire::keeping::Reckoning;
 
@@ -48,6 +48,8 @@ pub struct Retention {
     /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
+    /// When most of the group's wall clocks last went into that.
+    witnessed_at: Option<Instant>,
     /// The furthest ahead that the middle wall clock has been within a retention, and when.
     peak: (Stamp, Instant),
     /// The latest count that two fellows have told of, and when that was worked out.
@@ -60,6 +62,8 @@ pub struct Retention {
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Cell<Stamp>,
     readings: Readings,
+    /// The count and the clock at the last tick at which both were sound.
+    last_reading: Option<(Stamp, Stamp)>,
     /// A fellow has told its own since they were last compared.
     has_news: bool,
     calm: Calm,
@@ -123,6 +127,7 @@ impl Retention {
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
+            witnessed_at: None,
             peak: (Stamp(0), now.instant),
             vouched: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
@@ -130,6 +135,7 @@ impl Retention {
             gone,
             dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
+            last_reading: None,
             has_news: false,
             calm: Calm::new(now.instant),
             next_save: now.instant,
@@ -179,6 +185,10 @@ impl Retention {
         // Until they are heard, only the arrival `clock` can show that ours is.
         if self.group.is_none() && self.vouched.is_none() {
             date = date.max(clock.min(now.wall + MAX_AHEAD));
+        }
+        // After an outage of all, the counts that they tell are about to catch up with their clocks.
+        if self.witnessed_at.is_none_or(|at| now.instant - at > MAX_STEP) {
+            date = self.seconded(now).map_or(date, |it| it.clamp(date, date + RETENTION));
         }
         let room = self.count.map(|count| date - (count + self.step(now.instant)));
         self.headroom.update(|headroom| room.map_or(headroom, |room| room.min(headroom)));
@@ -247,19 +257,28 @@ impl Retention {
         }
     }
 
-    /// Call after each tick. The arrival `clock` of a store that `is_ready` is that of its fellows.
-    pub fn note_clock(&mut self, now: Instant, clock: Stamp, is_ready: impl FnOnce() -> bool) {
+    /// Call after each tick. The arrival `clock` counts only if it `is_shared` with the fellows.
+    pub fn note_clock(&mut self, now: Instant, clock: Stamp, is_shared: bool) {
         let retention = self.expiry.retention;
         self.calm.note(now, clock);
         let Some(count) = self.count.filter(|_| self.group.is_some()) else { return };
-        if self.readings.is_due(count, retention) && is_ready() {
+        if is_shared
+            && let Some(last) = self.last_reading.replace((count, clock))
+            && clock - last.1 > (count - last.0) + SMALL_STEP
+        {
+            self.readings.end_run(last);
+        }
+        if is_shared && self.readings.is_due(count, retention) {
             self.readings.add(count, clock, retention);
             self.next_save = now;
         }
         if self.is_grounded && std::mem::take(&mut self.has_news) {
             let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
-            let told =
-                heard.map(|it| Readings::from_ages(&it.readings, count - (self.ran.0 - it.ran)));
+            // Messages may be dated by the lower of the two counts, and expire as ours passes that.
+            let told = heard.filter_map(|it| {
+                let then = it.count?.min(count - (self.ran.0 - it.ran));
+                Some(Readings::from_ages(&it.readings, then))
+            });
             self.readings.learn(&told.collect::<Vec<_>>(), count, retention);
         }
     }
@@ -352,7 +371,10 @@ impl Retention {
                 Saved { count: self.grounded(), lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
             let gone = self.gone.max(self.expiry.horizon() + self.period());
-            codec::encode(&(saved, gone, self.dawn.get(), &self.readings))
+            // The clock steps if the whole group starts again.
+            let mut readings = self.readings.clone();
+            self.last_reading.into_iter().for_each(|last| readings.end_run(last));
+            codec::encode(&(saved, gone, self.dawn.get(), readings))
         })
     }
 
@@ -406,7 +428,8 @@ impl Retention {
         self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
         // A restart must not bring back a count that was too high.
         if self.count.is_some_and(|old| old - count > TOLERANCE) {
-            (self.readings, self.next_save) = (Readings::default(), now.instant);
+            (self.readings, self.last_reading) = Default::default();
+            self.next_save = now.instant;
         }
 
         let retention = self.agree();
@@ -433,6 +456,7 @@ impl Retention {
             false => most.min(count.max(wall) + retention).max(least),
         };
         (self.count, self.group) = (Some(count), Some((most, wall)));
+        self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
         // Not by the count, which one wrong clock may have begun.

@@ -73,6 +73,11 @@ impl Replica {
         (0..).zip(&memory.keepers).map(|(rank, id)| u8::from(dead.contains(id)) << rank).sum()
     }
 
+    /// Whether our arrival clock is that of our fellows. Until we are ready somewhere, it may be far behind.
+    pub fn shares_clock(&self) -> bool {
+        self.shares.iter().any(Share::is_ready)
+    }
+
     /// New arrivals must be later than this: the keepers' shared clock, and the highest arrival
     /// that a fellow saw before our start.
     pub fn arrival_floor(&self) -> Stamp {

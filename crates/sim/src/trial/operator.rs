@@ -3,6 +3,7 @@
 use base::{COPIES, GROUP};
 
 use super::findings::{Breach, Case};
+use super::groups::Keepers;
 use super::mischief::Mischief;
 use super::{Trial, VOTE_OUT_SOON};
 use crate::storage::Crash;
@@ -37,10 +38,14 @@ impl Trial {
         let destroyed = self.mischief.destroyed.clone();
         let awaited =
             destroyed.iter().find_map(|&it| Some((it, waiting_for(&self.world, it).next()?)));
-        if let Some((awaited, (_, reason))) = awaited.filter(|_| self.mischief.given_up.is_empty())
+        if let Some((awaited, (waiter, reason))) =
+            awaited.filter(|_| self.mischief.given_up.is_empty())
         {
             self.findings.cases.insert(Case::GivenUp);
-            let is_doubtful = self.may_have_lost_a_copy(awaited) || self.may_stay_fenced(reason);
+            self.groups.watch(&self.world);
+            let groups = self.groups.of(&self.world, [awaited, *waiter]);
+            let is_doubtful = groups.iter().any(|it| self.may_have_lost_a_copy(it, awaited))
+                || self.may_stay_fenced(reason);
             let is_unexcused = self.duty.may_need_operator(destroyed.len());
             if !(is_unexcused && is_doubtful || self.may_stay_bereft(reason)) {
                 self.findings.breach(Breach::NeedlessOperator, self.world.now(), reason);
@@ -50,7 +55,7 @@ impl Trial {
         for &gone in self.mischief.departed.iter().filter(|_| awaited.is_some()) {
             words.extend(waiting_for(&self.world, gone).take(1).map(|it| (it.0, gone)));
         }
-        for &gone in destroyed.iter().filter(|_| self.has_lost_a_pair()) {
+        for &gone in destroyed.iter().filter(|_| self.has_lost_a_pair() || self.needs_the_liar()) {
             words.extend(running.iter().map(|&store| (store, gone)));
         }
         words.retain(|word| self.mischief.given_up.insert(*word));
@@ -64,6 +69,12 @@ impl Trial {
     /// Two stores that died together leave pages unsure until they are voted out, or given up.
     pub(super) fn has_lost_a_pair(&self) -> bool {
         self.mischief.destroyed.len() > 1 && !self.duty.has_excused()
+    }
+
+    /// Beside a destroyed store among four, every page needs the liar, which may as well keep silent.
+    fn needs_the_liar(&self) -> bool {
+        let staying = self.staying();
+        staying.len() == COPIES && self.duty.liar().is_some_and(|liar| staying.contains(&liar))
     }
 
     /// Whether a store waits for this `reason` since too few fellows are left to save its return,
@@ -85,8 +96,8 @@ impl Trial {
     }
 
     /// Whether so many stores beside the `destroyed` one cannot show that they hold all that they
-    /// proved, that the rest of some group are no majority. A crash alone puts none in doubt.
-    fn may_have_lost_a_copy(&self, destroyed: Node) -> bool {
+    /// proved, that the rest of these `keepers` are no majority. A crash alone puts none in doubt.
+    fn may_have_lost_a_copy(&self, keepers: &Keepers, destroyed: Node) -> bool {
         let Mischief { forgetful, stopped, departed, twins, .. } = &self.mischief;
         let mut stores = self.world.stores();
         stores.retain(|store| !twins.contains(store));
@@ -95,14 +106,15 @@ impl Trial {
         // A stopped folder may be an old copy. It takes three fellows, in the group that it was
         // stopped in, to rule that out.
         let has_changed = stores.len() > founders || self.mischief.takes_places && founders > GROUP;
-        let confirmable = fewest == GROUP && !has_changed && departed == &[destroyed];
+        let is_as_founded = !keepers.have_changed || !has_changed && departed == &[destroyed];
+        let confirmable = fewest == GROUP && is_as_founded;
         let is_doubtful = |store: &&Node| {
             forgetful.contains(*store)
                 || (stopped.contains(*store) && !confirmable)
                 || departed.contains(store)
                 || store.index() >= founders
         };
-        let doubtful = stores.iter().filter(|store| **store != destroyed).filter(is_doubtful);
+        let doubtful = keepers.stores.iter().filter(|it| **it != destroyed).filter(is_doubtful);
         doubtful.count() + COPIES >= fewest
     }
 }

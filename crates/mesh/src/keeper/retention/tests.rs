@@ -554,3 +554,41 @@ fn a_store_with_a_slow_clock_dates_by_its_fellows_after_a_pause_though_only_one_
     paused.on_reckoning(now.instant, NodeId([1; 32]), now.instant, answer);
     assert!(paused.stamp(now, Stamp(0), now.wall) + SECOND >= group.now(1).wall);
 }
+
+/// The counts lag all wall clocks by that outage, and will make it up at once.
+#[test]
+fn a_store_with_a_slow_clock_dates_by_its_fellows_clocks_after_an_outage_of_all() {
+    for restarts in [true, false] {
+        let mut group = Group::new(&[SHORT; 5]);
+        group.time += SHORT / 2;
+        (0..5).for_each(|at| group.start(at));
+        group.run(4 * SECOND);
+        let paused = group.stores[0].running.take().unwrap();
+        group.run(SHORT / 2);
+        group.stores[0].skew = -micros(SHORT);
+        group.start(0);
+        let mut store = group.stores[0].running.take().filter(|_| restarts).unwrap_or(paused);
+        let now = group.now(0);
+        store.tick(now, (1..5).map(|at| NodeId([at; 32])));
+        for at in [1, 2] {
+            let answer = group.of(at).reckoning(group.now(at));
+            store.on_reckoning(now.instant, NodeId([at as u8; 32]), now.instant, answer);
+        }
+        let early = group.now(1).wall - store.stamp(now, Stamp(0), now.wall);
+        assert!(early <= SECOND, "{early:?} early; restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_store_whose_count_is_ahead_learns_readings_by_its_fellows_counts() {
+    let mut group = Group::new(&[SHORT; 5]);
+    let (mut store, now, clock) = (group.stores[0].running.take().unwrap(), group.now(0), EPOCH);
+    let behind = store.count.unwrap() - SHORT / 2;
+    for at in [1, 2] {
+        let (count, readings) = (Some(behind), vec![(10 * SECOND, clock)]);
+        let answer = Reckoning { count, readings, ..group.of(at).reckoning(now) };
+        store.on_reckoning(now.instant, NodeId([at as u8; 32]), now.instant, answer);
+    }
+    store.note_clock(now.instant, clock + DAY, true);
+    assert_eq!(store.readings.at(behind - 10 * SECOND), clock);
+}

@@ -24,6 +24,8 @@ const TRIAL_PAGES: u32 = 8;
 const LATELY: Duration = Duration::from_secs(60);
 /// A stream that has been quiet for so long, or for a sixteenth of the retention, gets a new cursor.
 const QUIET: Duration = Duration::from_secs(20 * 60);
+/// One that has had none for this long may be becoming so.
+const PAUSE: Duration = Duration::from_secs(4);
 
 pub struct Follower {
     pub call: Call,
@@ -349,10 +351,15 @@ impl Follower {
         Ok(())
     }
 
+    /// Whether messages have stopped renewing its user's cursor.
+    pub fn has_paused(&self, now: Instant) -> bool {
+        now - self.moved >= PAUSE
+    }
+
     /// It has just read history to its end. On a quiet topic, the user's last cursor would expire.
     /// One that `is_spent` has done so.
     fn renew_cursor(&mut self, cx: &mut Cx, retention: Duration, is_spent: bool) {
-        self.watch.hasten(cx.now, retention / 4);
+        self.watch.outrun(cx.now, retention);
         let is_quiet = cx.now - self.moved >= QUIET.min(retention / 16);
         if let (Stage::Live, None, Some(tally)) = (&self.stage, self.told, &mut self.tally)
             && (is_quiet || is_spent)

@@ -8,6 +8,8 @@ mod tally;
 mod watch;
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
 
 use base::{Instant, Key, Map, Now, Refusal, Topic, TopicId};
 
@@ -67,6 +69,8 @@ pub struct Followers {
     reading: Map<u64, usize>,
     tickets: u64,
     archivist: Archivist,
+    /// Going by the last page that a follower has read.
+    retention: Option<Duration>,
     /// When it last ran.
     awake: Option<Now>,
 }
@@ -131,8 +135,10 @@ impl Followers {
         self.remove(call);
         let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
         let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
-        self.all.insert(call, Follower::new(cx, call, topic, manner, Watch::new(cx.now + wait)));
-        self.checks.set(cx.now + wait, call);
+        let mut watch = Watch::new(cx.now + wait);
+        self.retention.into_iter().for_each(|retention| watch.outrun(cx.now, retention));
+        self.checks.set(watch.due, call);
+        self.all.insert(call, Follower::new(cx, call, topic, manner, watch));
         if !is_paced {
             self.starting.push_back((cx.now + DEADLINE, call));
             self.join(id, call);
@@ -259,6 +265,12 @@ impl Followers {
 
     pub fn on_page(&mut self, cx: &mut Cx, call: Call, ticket: u64, page: Answer) {
         let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
+        if let Ok((page, _)) = &page
+            && let Some(reach) = page.signs.reach.filter(|_| page.complete)
+            && self.retention.replace(reach.age).is_none()
+        {
+            self.outrun(cx.now, reach.age, 0..self.all.len());
+        }
         match (self.all.get_mut(&call).filter(|it| it.awaits(ticket)), page) {
             (None, _) if is_for_sweep => {}
             (Some(it), Ok((page, _))) if page.signs.has_chapters && !it.topic.is_part() => {
@@ -283,8 +295,25 @@ impl Followers {
         }
     }
 
+    /// Has the followers at these `places` check before their cursors could outlast the `retention`.
+    fn outrun(&mut self, now: Instant, retention: Duration, places: Range<usize>) {
+        for (&call, watch) in self.all[places].iter_mut().map(|it| (it.0, &mut it.1.watch)) {
+            let due = watch.due;
+            watch.outrun(now, retention);
+            if watch.due != due {
+                self.checks.set(watch.due, call);
+            }
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Cx) {
         self.notice_absence(cx);
+        // Only a read tells it, and it may be ever so short.
+        if self.retention.is_none()
+            && let Some(at) = self.all.values().position(|it| it.has_paused(cx.now))
+        {
+            self.outrun(cx.now, Duration::ZERO, at..at + 1);
+        }
         self.queue.ticked = Some(cx.now);
         for call in std::mem::take(&mut self.queue.failed) {
             if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)

@@ -77,9 +77,10 @@ impl Watch {
         }
     }
 
-    /// Has the next check come `within` this time, though not as often as for a doubt.
-    pub fn hasten(&mut self, now: Instant, within: Duration) {
-        self.due = self.due.min(now + within.max(2 * UNSURE_CHECK));
+    /// Has the next check, which renews the cursor, come well within the `retention`, though not as
+    /// often as for a doubt.
+    pub fn outrun(&mut self, now: Instant, retention: Duration) {
+        self.due = self.due.min(now + (retention / 4).max(2 * UNSURE_CHECK));
     }
 
     /// History has shown a message first.

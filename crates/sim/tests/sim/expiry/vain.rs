@@ -6,7 +6,7 @@ use base::{Now, Stamp, codec};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Seal};
 use mesh::{Call, Command, Core, Cursor, Frame, Notice, Output, Reply, Start};
-use sim::{Node, Settings, World};
+use sim::{Blocks, Disk, Node, Settings, World};
 
 use super::{FORTY_DAYS_MS, publish_some, with_retention};
 use crate::chapters::point;
@@ -199,4 +199,105 @@ fn such_a_reader_is_told_once_those_have_expired_though_the_topic_has_chapters()
         world.run_for(295 * SECOND);
         assert!(is_told(&mut world, reader, &cursor), "chapters: {has_chapters}");
     }
+}
+
+#[test]
+fn a_fresh_stream_of_a_quiet_topic_gets_a_later_cursor_within_a_short_retention() {
+    let mut world = with_retention(3, 5, 20 * SECOND);
+    let reader = world.relays()[0];
+    for streams in [3, 1] {
+        let mut cursors: Vec<_> = (0..streams).map(|_| first_cursor(&mut world, reader)).collect();
+        world.run_for(25 * SECOND);
+        for heard in world.replies() {
+            if let (Some(it), Reply::Subscribed(Ok(later))) =
+                (cursors.iter_mut().find(|it| it.0 == heard.call), heard.reply)
+            {
+                it.1 = *later;
+            }
+        }
+        for (_, cursor) in cursors {
+            assert!(!world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().expired);
+        }
+    }
+}
+
+fn restart_all(world: &mut World) {
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    start_all(world);
+}
+
+/// The other two run on, and are then brought a clock that is minutes ahead.
+fn restart_three_apart(world: &mut World) {
+    let apart = [Node(0), Node(1), Node(2)];
+    apart.into_iter().for_each(|store| world.power_cut(store));
+    let cut = world.partition(&apart, Blocks::Both);
+    apart.into_iter().for_each(|store| world.start(store));
+    world.run_for(8 * SECOND);
+    world.heal(cut);
+    start_all(world);
+}
+
+fn restart_all_and_replace_each_disk(world: &mut World) {
+    restart_all(world);
+    for store in world.stores() {
+        world.run_for(20 * SECOND);
+        world.kill(store);
+        world.swap_disk(store, Disk::default());
+        start_all(world);
+    }
+}
+
+/// Keepers note the clock 16 times in a retention, and the cursor is from between two of those.
+#[test]
+fn a_step_of_the_arrival_clock_makes_no_cursor_expire_early() {
+    let retention = 16_000 * SECOND;
+    for step in [restart_all, restart_three_apart, restart_all_and_replace_each_disk] {
+        let mut world = with_retention(1, 5, retention);
+        let reader = world.relays()[0];
+        world.run_for(1550 * SECOND);
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let given = world.now();
+        world.run_for(400 * SECOND);
+        step(&mut world);
+        let mut is_told_at = |time| {
+            world.run_until(time);
+            world.page(reader, &topic(0), Start::After(cursor.clone()), 1).unwrap().expired
+        };
+        let times = [given + retention - 20 * SECOND, given + retention + 300 * SECOND];
+        assert_eq!(times.map(&mut is_told_at), [false, true]);
+    }
+}
+
+/// Until it is ready, a store's clock goes on from its last arrival. A reading of it falls due meanwhile.
+#[test]
+fn a_reader_is_told_of_expiry_though_its_keepers_have_once_had_to_wait_after_a_start() {
+    let mut world = with_retention(1, 5, 16_000 * SECOND);
+    let (reader, absent) = (world.relays()[0], Node(0));
+    world.run_for(20 * SECOND);
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.publish(reader, &topic(0), b"unread").unwrap();
+    world.run_for(920 * SECOND);
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    (1..5).for_each(|store| world.start(Node(store)));
+    world.run_for(200 * SECOND);
+    world.start(absent);
+    start_all(&mut world);
+    world.run_for(14_000 * SECOND);
+    while !world.history(reader, &topic(0)).unwrap().is_empty() {
+        world.run_for(5 * SECOND);
+    }
+    assert!(world.page(reader, &topic(0), Start::After(cursor), 1).unwrap().expired);
+}
+
+/// The keepers would hold the same if a message just after that key had come long ago, and expired.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn a_cursor_from_a_key_alone_hears_of_no_expiry_where_the_topic_has_had_none() {
+    let mut world = with_retention(1, 5, 300 * SECOND);
+    world.run_for(600 * SECOND);
+    let reader = world.relays()[0];
+    cursor_among_old_stamps(&mut world, reader, Node(0));
+    let first = world.history(reader, &topic(0)).unwrap()[0].key;
+    let after = Start::After(Cursor::at(topic(0).id(), first));
+    assert!(!world.page(reader, &topic(0), after, 9).unwrap().expired, "it says expired");
 }
