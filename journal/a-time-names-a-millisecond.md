@@ -13,4 +13,9 @@ the end of its connection's last answer is known to have had them, and gets none
 
 **Test.** `catching_up_by_time_gives_what_came_later_in_the_same_millisecond`.
 
-**Cost.** Those repeats. It looks at the last 64 messages of a millisecond.
+**Cost.** Those repeats.
+
+## A crowded millisecond
+
+It looked at the last 64 messages of the millisecond, so a tester of the clients lost 56 of a burst of 120. If a keeper's list ends inside it, the keepers are now asked again for thousands, which costs a round trip.
+That is more than one answer holds, so a larger burst gets `LATE_MESSAGES`. The test is `a_time_names_the_first_of_hundreds…`.

@@ -8,6 +8,8 @@
 otherwise taken for late publishes whose keepers had been replaced. But that also fails in every part that lacks the message. And since [a later fix](a-message-that-came-round-by-a-spare.md) it failed wherever two spares had stood in.
 
 **Fix.** Nothing is guessed from the named message. Of one that is listed only as a copy, the other keepers are asked when they had it, as for any cursor. It is left out if two had it before.
+That alone failed the check in two runs of three. The keepers were asked only about copies from the next 16 s, and one run had copies that were dated a minute late. They are now asked about all.
+And a connection that pages on from a full answer now goes on from that answer's cursor, and looks for no named message at all.
 
 **Test.** `what_keepers_have_copied_since_the_named_message…`. Its 140 answers had 11,907 repeats, and now have 1,644: the second or two that are given on purpose.
 

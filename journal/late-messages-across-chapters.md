@@ -17,4 +17,4 @@
 A tester of the clients then found that a reader who named its last *live* message missed others, in 4 of 250 visits. A stream's home and chapters do not keep step, so it had not had all that arrived before.
 
 What arrived in the second before the named message now counts as late too, and may be a repeat (`a_reader_that_names_a_live_message…`). Five seconds, after which a stream says that it is held up, were tried first.
-They closed the gap, and gave so many repeats that the first test failed. So a part that is over a second behind still leaves a hole (`it_does_so_though_one_part…`, expected to fail).
+They closed the gap, and gave so many repeats that the first test failed. [Two kinds of reader](two-kinds-of-named-message.md) later settled that.

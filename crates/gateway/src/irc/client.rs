@@ -6,12 +6,10 @@
 use std::collections::VecDeque;
 
 use ::client::wire::Tag;
-use base::Key;
 
 use super::channels::Channels;
-use super::history::Query;
+use super::history::{Edge, Query};
 use super::input::Command;
-use super::names::Channel;
 use super::output::Output;
 use super::publish::Publish;
 use super::{Goodbye, info};
@@ -27,8 +25,8 @@ pub struct Client {
     /// Unanswered, in the order of their commands and so of their tags.
     pub(super) publishes: VecDeque<Publish>,
     pub(super) queries: VecDeque<Query>,
-    /// Where the last answer that was read forwards ended.
-    pub(super) edge: Option<(Channel, Key)>,
+    /// One for each channel, the latest first.
+    pub(super) edges: Vec<Edge>,
     last_tag: Tag,
 }
 
@@ -36,8 +34,8 @@ impl Client {
     pub fn new(mut session: Session) -> Self {
         session.resume_for_client();
         session.give_whole_pages();
-        let (channels, publishes, queries, edge, last_tag) = Default::default();
-        Self { session, channels, publishes, queries, edge, last_tag }
+        let (channels, publishes, queries, edges, last_tag) = Default::default();
+        Self { session, channels, publishes, queries, edges, last_tag }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -11,6 +11,7 @@ use base::{Key, Message, NodeId, TopicId};
 use mesh::{Cursor, Page};
 
 use super::Post;
+use super::channels::MAX_CHANNELS;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
@@ -56,8 +57,24 @@ struct Window {
     /// end inside one, even if that takes it past the limit.
     by_time: bool,
     /// The client has seen the message at `after`, and also wants the *late* ones: those that were
-    /// stamped before it, and stored after it.
-    with_late: bool,
+    /// stamped before it, and that it may not have had by then.
+    seen: Option<Seen>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Seen {
+    /// For all that is known, in a channel, where it may have overtaken others.
+    Live,
+    InHistory,
+}
+
+/// Where an answer that was read forwards ended.
+pub struct Edge {
+    channel: Channel,
+    key: Key,
+    seen: Seen,
+    /// The place just after it, if the client is paging. That spares it all repeats.
+    cursor: Option<Cursor>,
 }
 
 struct Scan {
@@ -71,11 +88,15 @@ struct Scan {
     memory: Vec<Lease>,
     /// Where the last page was asked from.
     cursor: Cursor,
+    /// Reading forwards: the place after the last message found.
+    reached: Option<Cursor>,
     pages: u32,
     blocked_pages: u32,
     /// A whole page has been refused, so it takes what there is.
     is_partial: bool,
     is_complete: bool,
+    /// It has left late messages out.
+    lacks_late: bool,
     result: Option<Result<(), Refusal>>,
 }
 
@@ -106,7 +127,7 @@ impl Point {
         let forwards = self.first <= end.first;
         let (older, newer) = if forwards { (self, end) } else { (end, self) };
         let (after, before) = (older.last, Excluded(newer.first));
-        Window { after, before, forwards, limit, by_time: false, with_late: false }
+        Window { after, before, forwards, limit, by_time: false, seen: None }
     }
 }
 
@@ -120,7 +141,7 @@ impl Window {
             ("LATEST", ["*"]) => (Point::END, Point::START),
             ("LATEST", [since]) => {
                 let since = Point::parse(since)?;
-                let late = Self { with_late: true, ..since.towards(Point::END, 0) };
+                let late = Self { seen: Some(Seen::Live), ..since.towards(Point::END, 0) };
                 return Some(vec![late, Self { by_time, ..Point::END.towards(since, limit) }]);
             }
             ("BEFORE", [point]) => (Point::parse(point)?, Point::START),
@@ -134,15 +155,26 @@ impl Window {
             }
             _ => return None,
         };
-        Some(vec![Self { by_time, with_late: subcommand == "AFTER", ..start.towards(end, limit) }])
+        let seen = (subcommand == "AFTER").then_some(Seen::Live);
+        Some(vec![Self { by_time, seen, ..start.towards(end, limit) }])
     }
 
-    /// A time names any message of its millisecond, so all but the first may be new to the client.
-    /// But one that goes on from the `edge` of its last answer has had them.
-    fn going_on(self, edge: Option<Key>) -> Self {
-        let is_time = self.with_late && self.after.id == Key::MAX.id;
-        let edge = edge.filter(|edge| is_time && millisecond(edge) == millisecond(&self.after));
-        Self { after: edge.unwrap_or(self.after), ..self }
+    /// Whether it asks for what follows the `edge` of an earlier answer.
+    fn goes_on_from(&self, edge: &Edge) -> bool {
+        let is_tied = self.is_after_a_time() && millisecond(&edge.key) == millisecond(&self.after);
+        self.seen.is_some() && (is_tied || edge.key == self.after)
+    }
+
+    fn is_after_a_time(&self) -> bool {
+        self.after.id == Key::MAX.id
+    }
+
+    fn cursor(&self, topic: TopicId) -> Cursor {
+        match self.seen {
+            Some(Seen::Live) => Cursor::since(topic, self.start()),
+            Some(Seen::InHistory) => Cursor::since_read(topic, self.start()),
+            None => Cursor::at(topic, self.start()),
+        }
     }
 
     fn contains(&self, key: &Key) -> bool {
@@ -170,16 +202,19 @@ impl Client {
             let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
             (Subject::Targets(windows[0]), self.channels.joined().map(latest).collect())
         } else if let Some(channel) = Channel::parse(params[1]) {
-            let edge = self.edge.as_ref().filter(|it| it.0 == channel).map(|it| it.1);
-            let plan = windows.into_iter().map(|it| (channel.clone(), it.going_on(edge))).collect();
+            let plan = windows.into_iter().map(|window| (channel.clone(), window)).collect();
             (Subject::Messages(channel), plan)
         } else {
             let details = [&subcommand, params[1], CHANNEL_RULE];
             return out.respond(label, |out| out.fail(VERB, "INVALID_TARGET", &details));
         };
-        let start =
-            |(channel, window)| Scan::start(self.new_tag(), channel, window, &mut self.session);
-        let plan = plan.into_iter().filter(|(_, window)| window.limit > 0 || window.with_late);
+        let start = |(channel, window): (Channel, Window)| {
+            let tag = self.new_tag();
+            let edge =
+                self.edges.iter().find(|it| it.channel == channel && window.goes_on_from(it));
+            Scan::start(tag, channel, window, edge, &mut self.session)
+        };
+        let plan = plan.into_iter().filter(|(_, window)| window.limit > 0 || window.seen.is_some());
         let scans = plan.map(start).collect();
         self.queries.push_back(Query { label, subcommand, subject, scans });
         self.answer_queries(out);
@@ -194,7 +229,7 @@ impl Client {
         }
         let (before, blocked) = (scan.size(), self.session.blocked());
         let next = page.map(|page| scan.take(page, &blocked, &out.node)).and_then(|next| {
-            let memory = self.session.lease(COPIES * (scan.size() - before));
+            let memory = self.session.lease(COPIES * scan.size().saturating_sub(before));
             scan.memory
                 .extend(memory.inspect_err(|_| (scan.found, scan.late) = Default::default())?);
             Ok(next)
@@ -217,11 +252,10 @@ impl Client {
     fn answer_queries(&mut self, out: &mut Output) {
         let is_done = |query: &mut Query| query.scans.iter().all(|scan| scan.result.is_some());
         while let Some(query) = self.queries.pop_front_if(is_done) {
-            if let (Subject::Messages(channel), Some(scan)) = (&query.subject, query.scans.last())
-                && let Some(key) = scan.found.keys().next_back().filter(|_| scan.window.forwards)
-                && query.scans.iter().all(|scan| scan.result == Some(Ok(())) && scan.is_complete)
-            {
-                self.edge = Some((channel.clone(), *key));
+            if let Some(edge) = query.edge() {
+                self.edges.retain(|it| it.channel != edge.channel);
+                self.edges.truncate(MAX_CHANNELS - 1);
+                self.edges.insert(0, edge);
             }
             query.answer(out);
         }
@@ -229,9 +263,18 @@ impl Client {
 }
 
 impl Scan {
-    fn start(tag: Tag, channel: Channel, window: Window, session: &mut Session) -> Self {
+    /// A time names any message of its millisecond, so all but the first may be new to the client.
+    /// But one that goes on from the `edge` of its last answer has had them.
+    fn start(
+        tag: Tag,
+        channel: Channel,
+        window: Window,
+        edge: Option<&Edge>,
+        session: &mut Session,
+    ) -> Self {
+        let window =
+            edge.map_or(window, |it| Window { after: it.key, seen: Some(it.seen), ..window });
         let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
-        let place = if window.with_late { Cursor::since } else { Cursor::at };
         let scan = Self {
             tag,
             channel,
@@ -240,11 +283,13 @@ impl Scan {
             found: BTreeMap::new(),
             late: BTreeMap::new(),
             memory: Vec::new(),
-            cursor: place(topic.id(), window.start()),
+            cursor: edge.and_then(|it| it.cursor.clone()).unwrap_or(window.cursor(topic.id())),
+            reached: None,
             pages: 0,
             blocked_pages: 0,
             is_partial: false,
             is_complete: true,
+            lacks_late: false,
             result: None,
         };
         scan.read(session);
@@ -254,7 +299,7 @@ impl Scan {
     fn settle_for_less(&mut self) {
         self.is_partial = true;
         // Only enough keepers together can say which messages are late.
-        if self.cursor == Cursor::since(self.topic, self.window.start()) {
+        if self.window.seen.is_some() && self.cursor == self.window.cursor(self.topic) {
             (self.cursor, self.is_complete) = (Cursor::at(self.topic, self.window.start()), false);
         }
     }
@@ -293,21 +338,24 @@ impl Scan {
             true => self.pages += 1,
             false => self.blocked_pages += 1,
         }
-        let is_late = |key: Key| window.with_late && key <= window.after;
+        let is_late = |key: Key| window.seen.is_some() && key <= window.after;
         for message in page.messages.iter().filter(|it| is_late(it.key) && is_shown(it)) {
             self.late.insert(message.key, Post::new(self.channel.topic(), message, here));
         }
         let last = page.messages.last().map(|message| message.key);
-        if self.late.len() > MAX_LATE && last.is_some_and(is_late) {
-            self.window.with_late = false;
-            return Some(Cursor::at(self.topic, window.after));
+        let is_long = window.seen == Some(Seen::Live) && self.pages >= MAX_PAGES / 2;
+        if (self.late.len() > MAX_LATE || is_long && page.more) && last.is_some_and(is_late) {
+            return Some(self.want_fewer_late());
         }
-        for message in page.messages.iter().filter(|message| window.contains(&message.key)) {
+        for (at, message) in
+            page.messages.iter().enumerate().filter(|it| window.contains(&it.1.key))
+        {
             if self.found.len() >= window.limit && self.is_past_the_edge(message.key) {
                 return None;
             }
             if is_shown(message) {
                 self.found.insert(message.key, Post::new(self.channel.topic(), message, here));
+                self.reached = page.cursors.get(at).cloned();
             }
         }
         let past_the_end = last.is_some_and(|last| match window.forwards {
@@ -322,6 +370,16 @@ impl Scan {
         };
         let has_room = window.by_time || self.found.len() < window.limit.max(1);
         next.filter(|_| page.more && !past_the_end && has_room)
+    }
+
+    /// Most of those that a channel may have had yet to show are repeats, and must not crowd out the rest.
+    fn want_fewer_late(&mut self) -> Cursor {
+        self.lacks_late = true;
+        if self.window.seen.take() == Some(Seen::Live) {
+            (self.window.seen, self.pages) = (Some(Seen::InHistory), 0);
+            self.late.clear();
+        }
+        self.window.cursor(self.topic)
     }
 
     /// Whether the answer may end before `key`. A page read forwards can go back, for a late message.
@@ -353,6 +411,20 @@ impl Scan {
 }
 
 impl Query {
+    fn edge(&self) -> Option<Edge> {
+        let is_whole = |scan: &Scan| scan.result == Some(Ok(())) && scan.is_complete;
+        let scan =
+            self.scans.last().filter(|it| it.window.forwards && self.scans.iter().all(is_whole))?;
+        // Only an answer with the late ones has made up for what its channel had yet to show.
+        let seen = if self.subcommand == "AFTER" { Seen::InHistory } else { Seen::Live };
+        // A time that names no message has brought no late ones, which the next answer then owes.
+        let is_paging = seen == Seen::InHistory
+            && !scan.window.is_after_a_time()
+            && scan.found.len() >= scan.window.limit;
+        let cursor = scan.reached.clone().filter(|_| is_paging);
+        Some(Edge { channel: scan.channel.clone(), key: *scan.edge()?, seen, cursor })
+    }
+
     fn answer(self, out: &mut Output) {
         let Self { label, subcommand, subject, scans } = self;
         for Scan { channel, result, .. } in &scans {
@@ -379,7 +451,7 @@ impl Query {
             Subject::Targets(window) => list_targets(&scans, window, out),
         });
         out.close(batch);
-        for Scan { channel, .. } in scans.iter().filter(|scan| scan.late.len() > MAX_LATE) {
+        for Scan { channel, .. } in scans.iter().filter(|scan| scan.lacks_late) {
             out.send("WARN", &[VERB, "LATE_MESSAGES", channel.name(), TOO_LATE]);
         }
         out.held.extend(scans.into_iter().flat_map(|scan| scan.memory));

@@ -40,6 +40,10 @@ pub struct Core {
     pub traffic: Option<u64>,
     pub publishes: usize,
     pub pages: usize,
+    /// Those of them that began at a message from history, and not at a cursor.
+    pub named_from_history: usize,
+    /// A live reader that names a message is owed all that came before it.
+    pub streams_may_overtake: bool,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
     subscribed: HashMap<Call, TopicId>,
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
@@ -96,6 +100,17 @@ impl Core {
                 self.pages += 1;
                 if self.black_hole == Some(topic.id()) {
                     return;
+                }
+                let mut start = start;
+                if let Start::After(after) = &mut start {
+                    let is_read = |it: &Record| *after == Cursor::since_read(topic.id(), it.key());
+                    let is_named = self.log(topic.id()).records.iter().any(is_read);
+                    self.named_from_history += usize::from(is_named);
+                    let is_live = |it: &Record| *after == Cursor::since(topic.id(), it.key());
+                    if self.streams_may_overtake && self.log(topic.id()).records.iter().any(is_live)
+                    {
+                        *after = cursor(topic.id(), 0);
+                    }
                 }
                 let complete = !self.is_thin;
                 // It takes a quorum to find when a message arrived.
@@ -229,7 +244,9 @@ impl Core {
 impl Log {
     fn page(&self, topic: &Topic, start: Start, limit: usize) -> Page {
         let is_at = |key, cursor: &Cursor| {
-            [Cursor::at, Cursor::since].iter().any(|make| make(topic.id(), key) == *cursor)
+            [Cursor::at, Cursor::since, Cursor::since_read]
+                .iter()
+                .any(|make| make(topic.id(), key) == *cursor)
         };
         // A key that no message has is taken for one of history's ends.
         let place = |cursor: Cursor| {

@@ -66,6 +66,40 @@ async fn a_message_that_arrives_late_does_not_end_an_answer_inside_a_millisecond
     assert_eq!(texts(&said), ["10000", "15000", "20100", "20200", "20300"]);
 }
 
+/// A channel of `count` messages, a client, and the id of the last but two.
+async fn overtaking(count: u64) -> (Node, Irc, String) {
+    let node = Node::start();
+    (0..count).for_each(|at| node.core().plant(&IDENTITY, "a", 1000 * at, &at.to_string()));
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ message-tags").await;
+    let named = msgid(&irc.ask("CHATHISTORY LATEST #a * 3").await[0]);
+    node.core().streams_may_overtake = true;
+    (node, irc, named)
+}
+
+fn msgid(line: &str) -> String {
+    line.split([' ', ';', '@']).find(|it| it.starts_with("msgid=")).unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn what_a_channel_may_have_had_yet_to_show_comes_once_to_a_client_that_pages_on() {
+    let (node, mut irc, named) = overtaking(5).await;
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
+    assert_eq!(texts(&said), ["0", "1", "2", "3"]);
+    node.core().plant(&IDENTITY, "b", 0, "elsewhere");
+    irc.ask(&format!("CHATHISTORY BETWEEN #b {EVER} 1")).await;
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {} 1", msgid(&said[3]))).await;
+    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 0));
+}
+
+#[tokio::test]
+async fn too_much_of_that_gives_way_to_a_warning() {
+    let (_node, mut irc, named) = overtaking(900).await;
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
+    assert_eq!(texts(&said[..2]), ["898", "899"]);
+    assert!(said.len() == 3 && said[2].contains(" LATE_MESSAGES #a "), "{said:?}");
+}
+
 #[tokio::test]
 async fn a_list_of_targets_does_not_end_inside_a_millisecond() {
     let node = Node::start();

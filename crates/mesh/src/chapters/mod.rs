@@ -11,7 +11,9 @@
 //! | [`writes`] | sends a publish to the open chapter, or home |
 //! | [`strays`] | brings home what a failed publish has left in a chapter |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
+//! | [`anchor`] | the place of a reader that names a message, and has no cursor |
 
+mod anchor;
 mod book;
 mod calls;
 mod contents;

@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
+use super::anchor::Search;
 use super::book::{Book, Chapter};
 use super::place::{Place, edge, unread};
 use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
 use crate::wire::chapter::MAX_NAMED;
 use crate::wire::cursor::{self, Cursor, Marks};
 
-/// How far one part of a stream may lag another, and its reader still go on from the last message.
-const STREAM_SKEW: Duration = Duration::from_secs(1);
 /// With so many parts, or after so long, a short page is better than a further round.
 const ENOUGH_PARTS: usize = 16;
 const ENOUGH_TIME: Duration = Duration::from_secs(3);
@@ -47,6 +46,8 @@ pub struct Spanning {
     pub request: Request,
     /// Where a page that is read forwards starts. Backwards, only its key counts.
     from: Place,
+    /// Its reader has named a message, whose parts it has yet to find.
+    search: Option<Search>,
     parts: Map<TopicId, Page>,
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
@@ -80,11 +81,13 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
+        let search = Search::of(&request.start);
         let (parts, pending, samples, spent, voids, has_contents, expired) = Default::default();
         Self {
             request,
             delay,
             from,
+            search,
             parts,
             pending,
             samples,
@@ -109,6 +112,7 @@ impl Spanning {
         let start = || if self.is_onward() { self.start_in(book, id) } else { unread(id) };
         let lacking = || Page { more: false, complete: false, ..Page::empty(start()) };
         let page = page.unwrap_or_else(|_| lacking());
+        self.search.iter_mut().for_each(|search| search.note(id, page.signs.anchor));
         // Only the whole can say whether a chapter that it has not begun was owed to it.
         self.expired |= match id.is_chapter() && self.start_in(book, id) == unread(id) {
             true => page.signs.reach.is_some_and(|reach| self.from.is_beyond(reach)),
@@ -142,7 +146,7 @@ impl Spanning {
 
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
         let (home, left) = (self.request.topic.id(), self.request.deadline - now);
-        self.share_anchor();
+        self.end_search(book);
         let is_first = self.parts.is_empty() && self.pending.is_empty();
         let could_end = self.has_contents && self.parts.contains_key(&home);
         if !(is_first || could_end && (self.pending.is_empty() || left < LAST_MOMENT)) {
@@ -166,7 +170,9 @@ impl Spanning {
         match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
             None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
-            Some(edge) if is_weary && self.is_progress(book, &entries, edge) => {
+            Some(edge)
+                if is_weary && self.search.is_none() && self.is_progress(book, &entries, edge) =>
+            {
                 cut = cut.into_iter().chain([edge]).min_by(|a, b| self.order(a, b));
                 entries.retain(|it| self.order(&it.0, &edge).is_le());
                 return Step::Finish(Ok(self.finish(book, &entries, cut)));
@@ -188,7 +194,7 @@ impl Spanning {
                 *edge == near
                     || *place < self.voids
                     || is_open && keeps_up && it.terms.closes > book.read_at()
-                    || self.must_mark(book, it)
+                    || self.must_read(book, it)
             })
         });
         let first = if is_first { Some(home) } else { next.map(|it| it.0) };
@@ -198,6 +204,8 @@ impl Spanning {
         for id in ids {
             let size = match next.filter(|it| it.0 == id && !is_first) {
                 Some((_, edge)) => Some(self.room(&entries, edge)),
+                // A search that succeeds keeps none of what it reads.
+                None if self.search.is_some() => None,
                 None => (id == likeliest || Some(id) == onward || keeps_up)
                     .then(|| self.room(&[], Key::MIN)),
             };
@@ -207,17 +215,13 @@ impl Spanning {
         Step::Read(reads)
     }
 
-    /// A reader has named its last message, which lies in one part. Once that has shown when it
-    /// arrived, the page begins again, and all parts give what has come since.
-    fn share_anchor(&mut self) {
-        let home = self.from.home();
-        if let Some(arrived) = self.parts.values().filter_map(|it| it.signs.anchor).min()
-            && self.pending.is_empty()
-            && home.lacks_anchor()
-            && home.anchor().is_none()
-        {
-            let since = arrived - STREAM_SKEW;
-            self.from = Place::of(Cursor::since_arrival(home.topic, home.through, since));
+    /// Once the parts have shown when the named message arrived, the page begins again.
+    fn end_search(&mut self, book: &Book) {
+        let is_over = |search: &mut Search| {
+            self.has_contents && self.pending.is_empty() && search.is_over(book)
+        };
+        if let Some(place) = self.search.take_if(is_over).and_then(|it| it.place(book)) {
+            self.from = place;
             (self.parts, self.samples, self.spent) = Default::default();
         }
     }
@@ -333,13 +337,14 @@ impl Spanning {
             false => cursor::next(chapter.terms.last().min(start)),
         };
         let is_near = cut.is_none_or(|cut| self.order(&edge, &cut).is_lt());
-        (is_near || self.must_mark(book, chapter)).then_some((edge, chapter))
+        (is_near || self.must_read(book, chapter)).then_some((edge, chapter))
     }
 
     /// A page that is read backwards gives a cursor for what comes later, which needs the marks of
-    /// each chapter that can still take a late message.
-    fn must_mark(&self, book: &Book, chapter: &Chapter) -> bool {
+    /// each chapter that can still take a late message. And a search needs all that it may end in.
+    fn must_read(&self, book: &Book, chapter: &Chapter) -> bool {
         !self.is_onward() && !book.is_closed(chapter)
+            || self.search.as_ref().is_some_and(|search| search.awaits(chapter))
     }
 
     /// Whether a page that ends at `edge` would bring its reader on.

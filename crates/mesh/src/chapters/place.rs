@@ -158,11 +158,6 @@ impl Place {
             Some(named) => named.clone(),
             None if chapter.terms.closes > self.mark.settled => unread(chapter.id),
             None if self.mark.settled == Stamp::MAX
-                && let Some(at) = self.home.anchor().filter(|at| *at < chapter.terms.closes) =>
-            {
-                Cursor::since_arrival(chapter.id, self.mark.through, at)
-            }
-            None if self.mark.settled == Stamp::MAX
                 && self.home.is_wary
                 && chapter.terms.covers(self.mark.through.sent_at) =>
             {

@@ -24,11 +24,14 @@ use store::Had;
 
 use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
+use crate::streams::HELD_UP;
 
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
-/// Added to either of those. A key to go back to comes first, after any digest.
+/// Added to either of those.
+const IN_STEP: u8 = 4;
+/// A key to go back to comes first, after any digest.
 const WITH_REWIND: u8 = 8;
 const AT_END: u8 = 16;
 const WARY: u8 = 32;
@@ -41,6 +44,9 @@ const SECOND: u64 = 1_000_000;
 
 /// How far before a cursor's marks a keeper without one is read.
 pub(crate) const LOOK_BACK: Duration = Duration::from_secs(13);
+
+/// What [`Cursor::lag`] allows for a reader that keeps step.
+pub(crate) const LEAST_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor {
@@ -56,6 +62,8 @@ pub struct Cursor {
     /// Its marks say only when `through` arrived, so no keeper can vouch for what the reader has
     /// had. It has none until its first page.
     pub(crate) is_wary: bool,
+    /// Its reader had `through` in a page, and not from a stream.
+    pub(crate) is_in_step: bool,
     /// What lies beyond this key was read from too few keepers. Enough of them start again from here.
     pub(crate) rewind: Option<Box<Key>>,
     /// No message that it has yet to give arrived before this. It only says what cannot have expired.
@@ -96,10 +104,22 @@ impl Cursor {
         Self { is_wary: true, ..Self::new(topic, through, Marks::default()) }
     }
 
+    /// The same for one that has had that message in a page. It gets fewer repeats, since a
+    /// page leaves nothing behind.
+    pub fn since_read(topic: TopicId, through: Key) -> Self {
+        Self { is_in_step: true, ..Self::since(topic, through) }
+    }
+
     /// The same in one part of a topic, when another part has shown when that message `arrived`.
     pub(crate) fn since_arrival(topic: TopicId, through: Key, arrived: Stamp) -> Self {
         let marks = Marks { floor: NonZeroU64::new(arrived.0), ..Marks::default() };
         Self { marks, ..Self::since(topic, through) }
+    }
+
+    /// How far a message that came another way may have fallen behind the one that its reader has named,
+    /// at each step of that way.
+    pub(crate) fn lag(&self) -> Duration {
+        if self.is_in_step { LEAST_LAG } else { HELD_UP }
     }
 
     /// Whether it has yet to ask its keepers when its message arrived.
@@ -113,7 +133,7 @@ impl Cursor {
     }
 
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        let (lap, at_end, lone, is_wary, rewind, unread_since) = Default::default();
+        let (lap, at_end, lone, is_wary, is_in_step, rewind, unread_since) = Default::default();
         Self {
             topic,
             through,
@@ -122,6 +142,7 @@ impl Cursor {
             at_end,
             lone,
             is_wary,
+            is_in_step,
             rewind,
             unread_since,
             bookmark: None,
@@ -200,6 +221,7 @@ impl Cursor {
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
         bytes[0] += if self.at_end { AT_END } else { 0 } + if self.is_wary { WARY } else { 0 };
+        bytes[0] += if self.is_in_step { IN_STEP } else { 0 };
         if self.unread_since > Stamp(0) {
             bytes[0] += WITH_UNREAD_SINCE;
             bytes.splice(1..1, self.unread_since.0.to_le_bytes());
@@ -245,7 +267,7 @@ impl Cursor {
                 (Stamp(u64::from_le_bytes(*time)), rest)
             }
         };
-        let parts = match form & !(WITH_REWIND | AT_END | WARY | WITH_DIGEST | WITH_UNREAD_SINCE) {
+        let parts = match form & (PLAIN | FULL) {
             _ if *sum != check(topic, body) => None,
             PLAIN => (codec::decode(rest).ok())
                 .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
@@ -253,12 +275,13 @@ impl Cursor {
             _ => None,
         };
         let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
-        let (at_end, is_wary) = (form & AT_END != 0, form & WARY != 0);
+        let [at_end, is_wary, is_in_step] = [AT_END, WARY, IN_STEP].map(|flag| form & flag != 0);
         let mut cursor = Self {
             lap,
             at_end,
             lone,
             is_wary,
+            is_in_step,
             rewind,
             unread_since,
             ..Self::new(topic, through, marks)
@@ -556,7 +579,7 @@ mod tests {
         let topic = TopicId([1; 16]);
         let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
-        (cursor.lone, cursor.is_wary) = (Digest::from([9; 8]), true);
+        (cursor.lone, cursor.is_wary, cursor.is_in_step) = (Digest::from([9; 8]), true, true);
         cursor.unread_since = Stamp(6);
         cursor.rewind = Some(Box::new(previous(cursor.through)));
         let text = cursor.encode();

@@ -52,7 +52,9 @@ impl Late {
     /// The messages that a reader at `cursor` may have had, and the keepers to ask next.
     pub fn question(&mut self, cursor: &Cursor) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let sound = take(&mut self.sound);
-        self.doubts(cursor, sound, FAR).or_else(|| {
+        // A wary cursor asks only of copies, and copies of copies can be dated minutes late.
+        let reach = if cursor.is_wary { Duration::MAX } else { FAR };
+        self.doubts(cursor, sound, reach).or_else(|| {
             let doubted = take(&mut self.doubted);
             let (keys, keepers) = self.doubts(cursor, doubted, Duration::ZERO)?;
             self.awaited.clone_from(&keepers);
@@ -67,7 +69,7 @@ impl Late {
         reach: Duration,
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
-            let reach = if self.vouched.contains_key(key) { FAR } else { reach };
+            let reach = if self.vouched.contains_key(key) { reach.max(FAR) } else { reach };
             // One keeper's word is of use only beside a digest.
             let listing = listed.iter().filter(|it| marks.get(it.0).is_some()).count();
             (listing + 1 < marks.len() || !lone.is_empty())
@@ -165,6 +167,16 @@ fn is_within(span: Duration, time: Stamp, listed: &[(NodeId, Stamp)]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reader_that_names_a_message_asks_about_a_copy_however_late_its_date() {
+        let ([new, a, b], named) = ([1, 2, 3].map(|it| NodeId([it; 32])), Stamp(1 << 40));
+        let marks = [new, a, b].map(|it| (it, named)).into_iter().collect();
+        let cursor = Cursor { marks, ..Cursor::since(base::TopicId([1; 16]), Key::MAX) };
+        let mut late = Late::new(&[], (vec![new, a, b], Vec::new()), |_| true);
+        late.listed.insert(Key::MIN, vec![(new, named + 4 * FAR)]);
+        assert_eq!(late.question(&cursor), Some((vec![Key::MIN], vec![a, b])));
+    }
 
     #[test]
     fn an_arrival_that_a_mark_may_have_skipped_does_not_show_that_a_later_one_was_read() {

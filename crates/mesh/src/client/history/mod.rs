@@ -160,6 +160,9 @@ impl History {
                 group.iter().copied().filter(|id| marks.get(id).is_some()).collect();
             (named.len() >= read_quorum(group.len())).then_some(Whom::Exactly(named))
         };
+        if paging.from.anchor().is_some() {
+            paging.from.marks = anchor::marks(&paging.from, group, &[]).0;
+        }
         let (question, whom) = match step {
             Step::Finish { more: true }
                 if let Some(mut cut) = paging.cut().filter(|_| paging.wide) =>
@@ -184,7 +187,7 @@ impl History {
             Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
             Step::Scan if paging.from.lacks_anchor() => {
                 paging.waiting = Some(Box::new(Waiting::Anchor));
-                (anchor::question(paging.from.through), Whom::Any)
+                (anchor::question(paging.from.through, paging.budget), Whom::Any)
             }
             Step::Scan if let Some(outcast) = paging.outcast => {
                 (paging.scan(), Whom::Without(outcast))
@@ -340,6 +343,13 @@ impl History {
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
             (Some(Waiting::Anchor), Err(reason)) if !(is_partial && has_page) => {
                 return self.give_up(*paging, cause(reason));
+            }
+            (Some(Waiting::Anchor), _)
+                if paging.budget < MAX_ANSWER
+                    && anchor::is_crowded(paging.from.through, &findings) =>
+            {
+                paging.budget = MAX_ANSWER;
+                Step::Scan
             }
             (Some(Waiting::Anchor), result) => {
                 paging.complete &= result.is_ok() && is_sure;

@@ -161,6 +161,43 @@ fn a_stream_stays_interrupted_while_most_keepers_of_a_closed_chapter_are_cut_off
     assert_eq!(streams.map(|it| state(&mut busy.world, it)), [(true, false); 2]);
 }
 
+/// The stream goes on at the home meanwhile. Returns whether the message that it lacks is given to one
+/// who names a message that it has shown so many seconds later.
+fn is_given_after_a_cut_off_chapter(seconds: u32) -> bool {
+    let mut busy =
+        Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
+    let reader = busy.world.relays()[0];
+    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    let far = name_a_chapter(&mut busy);
+    for _ in 0..3 {
+        busy.world.publish(far[0], &topic(0), b"hello").unwrap();
+        busy.run_for(SECOND);
+    }
+    let world = &mut busy.world;
+    let cut = world.partition(&far, Blocks::Both);
+    let (lacking, _) = world.publish(far[0], &topic(0), b"over there").unwrap();
+    world.run_for(seconds * SECOND);
+    let (named, _) = world.publish(reader, &topic(0), b"over here").unwrap();
+    world.run_for(SECOND);
+    let shown: Vec<_> = world.events(stream).into_iter().map(|it| it.message).collect();
+    assert_eq!(ids(&shown), [named]);
+    world.heal(cut);
+    world.run_for(30 * SECOND);
+    read_on(world, reader, &mut Cursor::since(topic(0).id(), shown[0].key)).0.contains(&lacking)
+}
+
+#[test]
+fn a_reader_that_names_a_message_gets_what_a_cut_off_chapter_took_before() {
+    assert!(is_given_after_a_cut_off_chapter(8), "it skips one");
+}
+
+/// Nothing that is stored tells this reader from one whose stream was not held up.
+#[test]
+#[should_panic(expected = "it skips")]
+fn it_does_so_however_long_its_stream_was_held_up() {
+    assert!(is_given_after_a_cut_off_chapter(40), "it skips one");
+}
+
 #[test]
 fn a_stream_whose_backlog_waits_for_a_chapter_says_so() {
     let mut busy =

@@ -23,7 +23,7 @@ fn what_keepers_have_copied_since_the_named_message_is_not_late_in_any_part() {
         busy.run_for(60 * SECOND);
         let reader = busy.world.relays()[0];
         for &last in busy.acknowledged.iter().step_by(100) {
-            let after = Start::After(Cursor::since(topic(0).id(), last));
+            let after = Start::After(Cursor::since_read(topic(0).id(), last));
             let page = busy.world.page(reader, &topic(0), after, 200).unwrap();
             let age = last.sent_at - page.messages[0].key.sent_at;
             assert!(age < 3 * SECOND, "seed {seed}: it repeats the last {age:?}");

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use base::Set;
-use mesh::{Cursor, Start};
+use base::{Key, Set, Stamp, TopicId};
+use mesh::{Command, Cursor, Reply, Start};
 use sim::{Settings, World};
 
 use super::{five, publish, read_on};
 use crate::{SECOND, ids, lossy, topic};
+
+type Since = fn(TopicId, Key) -> Cursor;
 
 /// A home is away for a moment, or for long enough that its copies are dated back, and twice over.
 #[test]
@@ -33,7 +35,7 @@ fn copies_that_a_home_has_made_since_the_named_message_are_not_late() {
 /// The late message goes to the home, or to a chapter that is still open but has been succeeded.
 #[test]
 fn a_reader_that_names_its_last_message_gets_the_late_ones() {
-    let is_given = |largest_chapter, behind_ms: i64, limit| {
+    let is_given = |largest_chapter, behind_ms: i64, limit, (since, most): (Since, usize)| {
         let mut world = World::running(Settings { largest_chapter, ..lossy(23, 12, 4) });
         let relays = world.relays();
         for &writer in relays.iter().cycle().take(600) {
@@ -45,20 +47,24 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
         let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
         world.set_clock(slow, -behind_ms);
         let late: Set<_> = publish(&mut world, slow, 3).into_iter().collect();
-        let (mut cursor, mut read) = (Cursor::since(topic(0).id(), last), Set::default());
-        for _ in 0..20 {
+        let (mut cursor, mut read) = (since(topic(0).id(), last), Set::default());
+        for _ in 0..2 * most {
             let page = world.page(reader, &topic(0), Start::After(cursor), limit).unwrap();
             read.extend(ids(&page.messages));
             cursor = Cursor::decode(&page.newer.encode(), topic(0).id()).unwrap();
             if !page.more {
-                return read.is_superset(&late) && read.len() < 10;
+                return read.is_superset(&late) && read.len() < most;
             }
         }
         false
     };
     for (behind_ms, limit) in [(60_000, 50), (60_000, 1), (4000, 50), (10_000, 1)] {
-        let given = [u64::MAX, 40_000].map(|size| is_given(size, behind_ms, limit));
-        assert_eq!(given, [true, true], "{behind_ms} ms behind, in pages of {limit}");
+        // One who may have had it live also gets the last 15 s of the other parts.
+        let (read, live): ((Since, _), (Since, _)) =
+            ((Cursor::since_read, 10), (Cursor::since, 10));
+        let cases = [(u64::MAX, read), (40_000, read), (u64::MAX, live), (40_000, (live.0, 310))];
+        let given = cases.map(|(size, since)| is_given(size, behind_ms, limit, since));
+        assert_eq!(given, [true; 4], "{behind_ms} ms behind, in pages of {limit}");
     }
 }
 
@@ -104,9 +110,7 @@ fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give()
     name_each_live_message(20_000, Duration::from_millis(40), 3, 1);
 }
 
-/// Going further back would repeat much of each page.
 #[test]
-#[should_panic(expected = "it skips")]
 fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
     name_each_live_message(20_000, Duration::from_millis(600), 3, 1);
 }
@@ -152,7 +156,46 @@ fn of_a_homes_backlog_only_the_last_second_counts_as_late_whatever_its_stamps() 
     publish(&mut world, reader, 1);
     world.run_for(30 * SECOND);
     let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
-    let (read, _) = read_on(&mut world, reader, &mut Cursor::since(topic(0).id(), last), 10);
+    let (read, _) = read_on(&mut world, reader, &mut Cursor::since_read(topic(0).id(), last), 10);
     assert!(read.is_disjoint(&old), "{} are repeats", read.len());
     assert!(read.contains(&missed));
+}
+
+/// The reader saw it at its first try. Its retry goes to the same keepers, or to a later chapter.
+#[test]
+fn what_came_late_before_a_retry_of_the_named_message_is_given() {
+    for largest_chapter in [u64::MAX, 20_000] {
+        let mut world = World::running(Settings { largest_chapter, ..lossy(3, 12, 4) });
+        let [reader, writer, ..] = world.relays()[..] else { unreachable!() };
+        publish(&mut world, writer, 200);
+        let [late, named] = [b"L", b"M"].map(|text| {
+            world.run_for(SECOND / 10);
+            world.seal(writer, world.now(), &topic(0), text)
+        });
+        for (record, pause_s) in [(&named, 2), (&late, 20), (&named, 20)] {
+            let call = world.command(writer, Command::Publish(record.clone()));
+            assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+            world.run_for(pause_s * SECOND);
+        }
+        let mut since = Cursor::since(topic(0).id(), named.key());
+        let (read, _) = read_on(&mut world, reader, &mut since, 20);
+        assert!(read.contains(&late.id()), "it skips one, in chapters of {largest_chapter}");
+    }
+}
+
+#[test]
+fn a_time_names_the_first_of_hundreds_that_share_its_millisecond() {
+    let (mut world, _, [reader, writer]) = five(1, None);
+    let start = world.wall(writer, world.now()).0.next_multiple_of(1000);
+    let began = world.now() + Duration::from_micros(start - world.wall(writer, world.now()).0);
+    let send = |micros| {
+        let record = world.seal(writer, began + Duration::from_micros(micros), &topic(0), b"burst");
+        let call = world.command(writer, Command::Publish(record.clone()));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+        record.id()
+    };
+    let sent: Vec<_> = (0..300).map(send).collect();
+    let mut since = Cursor::since(topic(0).id(), Key { sent_at: Stamp(start + 999), ..Key::MAX });
+    let (read, _) = read_on(&mut world, reader, &mut since, 10);
+    assert_eq!(sent[1..].iter().filter(|it| !read.contains(*it)).count(), 0, "it skips some");
 }

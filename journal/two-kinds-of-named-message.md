@@ -1,0 +1,39 @@
+# `AFTER` skipped messages that the named one had overtaken by seconds
+
+**Found by** a tester of the clients, and shown at round trips of 600 ms by `it_does_so_though_one_part…`: 321 of 962 names lost messages, up to 7 s old.
+
+**Cause.** One margin of a second served two kinds of reader. One that saw the named message live is owed whatever its stream was behind by. One that pages on through history is owed nothing of that, and paid
+for the margin in every answer. So the margin could not grow.
+
+**Fix.** They now have different cursors, and a connection knows that it is paging when it names the end of its last `AFTER`. Any other is given all that a stream can lack before it says that it is held up:
+
+| the overtaken message | live | paging |
+|---|---|---|
+| lies in another part | 15 s | 1 s |
+| came round by a spare | 5 s | 1 s |
+
+If that is over 500 messages, or eight pages, the answer falls back to a second and warns. So repeats crowd out no message that a second would have given.
+
+Three more causes showed on the way:
+
+- A read leaves out one keeper, which may be the home that missed the message. A silent home now counts as having missed whatever went to a spare.
+- A part took another message of the same millisecond for the named one, and so got no margin.
+- Parts that lack the named message asked for it a second time. Without that round, 38 of 1,000 such reads run out of time at 600 ms, where 335 of 962 did.
+
+**Tests.** That one, `a_reader_that_names_a_message_gets_what_a_cut_off…`, `what_a_channel_may_have_had_yet_to_show…` and `too_much_of_that…`.
+
+**Cost.** The first `AFTER` repeats up to 15 s of the other parts. That is little unless the topic has just moved, or the named message lies at the home. It repeats up to 5 s while a home is down or has just returned.
+Either can bring `LATE_MESSAGES` on a fast topic.
+
+## What is left
+
+A stream goes on with its other parts while one is cut off, and says that it is held up. A reader that names a message from over 15 s into that still skips what the cut-off part took before
+(`it_does_so_however_long_its_stream_was_held_up`, expected to fail).
+
+No rule for `AFTER` can mend that. The stores hold the same whether that reader's stream was held up or not, for a minute or a day. So the answer would always have to be all of the other parts. These were weighed on paper:
+
+| option | why not |
+|---|---|
+| a stream gives nothing while any part is held up | Three dead keepers of an old chapter would silence a channel whose publishes succeed, until they return. |
+| the node remembers each hold-up | It is forgotten at a restart, and unknown to any other node. |
+| the `msgid` carries the stream's place | It must be the same for every reader. |
