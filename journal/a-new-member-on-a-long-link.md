@@ -11,6 +11,30 @@ And a neighbour whose probe was still on its way said that it did not serve, whi
 
 **Test.** `a_new_member_on_a_long_link_earns_its_standing…`.
 
-**Cost.** A cheat that only hands probes back ends its probation some seconds sooner. At 600 ms a few publishes from the first moments can still run out of time, and get `503`. A tester of the fix also saw a false `429` there for under a second, in two runs of three. Neither has a test.
+**Cost.** A cheat that only hands probes back ends its probation some seconds sooner.
 
 **A wrong guess.** The links to some keepers came late, and looked like the cause. Probes failed just the same once they were there.
+
+## At 600 ms
+
+**Found by** a tester of that fix. A few of the first publishes still got `503`, or a false `429`.
+
+| told | cause | fix |
+|---|---|---|
+| `429` | A first signature is overdue after a second, and takes two round trips. The node took that hold for a debt. | A hold is a passing one for four round trips, or 128 requests, unless most neighbours already refuse the node. |
+| keepers cannot be reached | A publish that was held got its proofs one at a time. A proof lasts 3 s, so each renewal found the next one gone. | When one lapses, all that are over half as old are asked for again, together and at once. |
+| too many requests | It waited in line for 4 s while the node had no directory. | That wait counts from when the node knows the stores. |
+
+**Tests.** `with_no_loss_all_its_publishes_are_served…` and `with_loss_its_users_hear_of_no_debt…`.
+
+| refused, of 21,000 publishes in 150 seeds | before | after |
+|---|---|---|
+| 600 ms | 109 | 0 |
+| 600 ms and 2% loss | 186, of which 4 as `429` | 38, and none |
+| 700 ms and 2% loss | 550, of which 31 as `429` | 158, and none |
+
+Most of the rest follow a lost packet of the handshake. Joining then takes 4 to 6 s of a request's 8, and probation the remainder. They get the `503` that a deferred request may get.
+
+**Cost.** A cheat's users hear `overloaded` for up to 128 more requests on each link.
+
+**A wrong guess.** The `429` was sought in the probes again. It was the signature.

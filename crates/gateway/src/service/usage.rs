@@ -197,10 +197,8 @@ impl Usage {
     pub fn check_request(&self) -> Result<(), Refusal> {
         let has_no_quota = self.meters[Kind::Read as usize].quota.load(Relaxed) == NONE;
         let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
-        let message = "this user's requests have had their part of this node's own traffic; \
-                       wait for older use to lapse, or ask the operator for a quota";
         let is_within = !commons.is_part_sent(self.meters[REQUESTS].lately());
-        is_within.then_some(()).ok_or_else(|| Refusal::new(Code::OverQuota, message))
+        is_within.then_some(()).ok_or_else(|| traffic_refusal("requests"))
     }
 
     /// Notes that `bytes` of what was added fell on the keepers of `place`, or if negative did not.
@@ -294,7 +292,7 @@ impl Usage {
         } else if is_shared && meter.lately() >= left {
             "their part of what the network allows this node"
         } else if is_shared && kind == Kind::Publish && commons.is_part_sent(sent) {
-            "their part of this node's own traffic"
+            return Err(traffic_refusal("publishes, retries and other requests"));
         } else {
             return Ok(());
         };
@@ -344,6 +342,14 @@ impl Usage {
     pub fn days(&self) -> Days {
         self.days.lock().clone()
     }
+}
+
+fn traffic_refusal(what: &str) -> Refusal {
+    let message = format!(
+        "this user's {what} have had their part of this node's own traffic; \
+         wait for older use to lapse, or ask the operator for a quota"
+    );
+    Refusal::new(Code::OverQuota, message)
 }
 
 fn left_of(allowance: u64, used: u64) -> u64 {
@@ -477,6 +483,16 @@ mod tests {
             assert_eq!(gorge(&user, Kind::Publish), taken);
             user.roll(day(today));
         }
+    }
+
+    #[test]
+    fn a_user_whose_retries_took_the_traffic_is_not_told_that_they_published_it() {
+        let commons = Arc::new(Commons::default());
+        commons.set_traffic(ledger::Spent { budget: 3000, used: 0 });
+        let user = Usage::new(Some(commons), Quota::default(), Days::new());
+        user.add_request(500);
+        let told = user.check(Kind::Publish).unwrap_err().message;
+        assert!(told.contains("retries") && !told.contains("has published"), "{told}");
     }
 
     #[test]

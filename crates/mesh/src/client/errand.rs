@@ -388,7 +388,8 @@ impl Errand {
         if self.quorum.is_hopeless() || self.rebuffs >= MAX_REBUFFS {
             return self.give_up(strained);
         }
-        let quick = awaits || self.attempts < QUICK_ATTEMPTS && (over.sent || !rebuffed);
+        let renews = self.quorum.take_lapse() && !rebuffed;
+        let quick = awaits || renews || self.attempts < QUICK_ATTEMPTS && (over.sent || !rebuffed);
         Next::Retry(if quick { now } else { now + self.pause(now) })
     }
 

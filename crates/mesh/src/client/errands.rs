@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map, Refusal};
+use base::{COPIES, Instant, Map, Refusal};
 use ledger::Lane;
 use membership::View;
 
@@ -47,6 +47,7 @@ struct Entry<P> {
     purpose: P,
     errand: Errand,
     stage: Stage,
+    /// When its wait in line began to count.
     since: Instant,
     wake: Instant,
 }
@@ -153,9 +154,14 @@ impl<P> Errands<P> {
             let (errand, in_line) = (&entry.errand, entry.stage == Stage::InLine);
             let (gate, timely) =
                 (&self.gates[gate_of(errand.task.kind())], now < errand.task.deadline);
+            // The line cannot move before the node knows the stores.
+            let knows_stores = cx.net.directory.len() >= COPIES;
+            if !knows_stores {
+                entry.since = now;
+            }
             // One that left the line with little time would blame its keepers for that.
             let weary = !timely || now - entry.since >= DEADLINE / 2;
-            let next = if in_line && (gate.is_strained(now) || weary) {
+            let next = if in_line && knows_stores && (gate.is_strained(now) || weary) {
                 Next::End(Err(errand.task.kind().backlogged()))
             } else if timely {
                 // A line that no queue explains may soon move.

@@ -70,6 +70,7 @@ pub struct Quorum {
     findings: Vec<(NodeId, Finding)>,
     /// Proofs that were asked for before this time no longer count.
     floor: Instant,
+    has_lapsed: bool,
     /// It is hopeless only once every keeper has had its say.
     thorough: bool,
     has_chapters: bool,
@@ -242,7 +243,7 @@ impl Quorum {
                 scan,
             )?;
         } else {
-            self.floor = now - PROOF_LIFE;
+            self.age_proofs(now, asked);
         }
         let keeper = &mut self.keepers[slot];
         (keeper.date, keeper.terms) = (keeper.date.max(date), terms);
@@ -262,6 +263,21 @@ impl Quorum {
         }
         self.drop_unproven();
         Ok(())
+    }
+
+    /// Once one proof of a write is too old, so are those that might not outlast its renewal. On a
+    /// long link each renewal would otherwise find the next one gone.
+    fn age_proofs(&mut self, now: Instant, asked: Instant) {
+        self.floor = now - PROOF_LIFE;
+        if self.keepers.iter().any(|it| it.proven.is_some_and(|at| at < self.floor)) {
+            self.floor = self.floor.max(asked.min(now - PROOF_LIFE / 2));
+            self.has_lapsed = true;
+        }
+    }
+
+    /// Whether a proof has grown too old since this was last asked.
+    pub fn take_lapse(&mut self) -> bool {
+        std::mem::take(&mut self.has_lapsed)
     }
 
     fn drop_unproven(&mut self) {

@@ -10,6 +10,11 @@ use base::{Instant, Party, Refusal};
 /// One request goes this often even so, in case two nodes each wait for the other to serve.
 const RETRY: Duration = ledger::LULL.saturating_add(Duration::from_secs(10));
 
+/// A new hold has so many round trips to end, since an honest signature takes two and a packet may be
+/// lost. That covers only so many requests, or a busy cheat would hear of its debt too late.
+const GRACE_TRIPS: u32 = 4;
+const GRACE_REQUESTS: u8 = 128;
+
 /// How we stand with one neighbour, by its word and by our own knowledge.
 #[derive(Default)]
 pub struct Arrears {
@@ -21,6 +26,8 @@ pub struct Arrears {
     by_choice: bool,
     /// When we last served it.
     served_at: Instant,
+    /// When the grace of its present hold ends, and the requests that it may yet refuse within that.
+    grace: Option<(Instant, u8)>,
 }
 
 impl Arrears {
@@ -41,8 +48,17 @@ impl Arrears {
         if excused { reason } else { Refusal::OverQuota }
     }
 
+    /// It holds a request that was `asked` then. Whether the signature or the work that it waits for
+    /// may just be on its way.
+    pub fn is_in_grace(&mut self, now: Instant, asked: Instant) -> bool {
+        let new = (now + GRACE_TRIPS * (now - asked), GRACE_REQUESTS);
+        let (ends, requests) = self.grace.get_or_insert(new);
+        *requests = requests.saturating_sub(1);
+        now < *ends && *requests > 0
+    }
+
     pub fn on_proof(&mut self) {
-        (self.unsigned, self.unserved) = (false, None);
+        (self.unsigned, self.unserved, self.grace) = (false, None, None);
     }
 
     /// We have finished a request of the neighbour's, or refused it.

@@ -177,11 +177,14 @@ impl Transfer {
         let reason = reason.as_heard();
         let Some(link) = net.links.get(id) else { return };
         let Some(ask) = self.asks.get(&number).filter(|ask| ask.link == id) else { return };
+        let is_hold = matches!(reason, Refusal::NotSigning | Refusal::NotServing);
+        let may_pass = is_hold && self.debt(net).is_none();
         let (peer, direct) = (&mut self.peers[&id], ask.is_direct());
         // On a long link it may be waiting for work that is on its way.
         let is_serving = peer.reserved > 0 || peer.arrears.has_served_since(ask.sent);
-        let reason =
-            if reason == Refusal::NotServing && is_serving { Refusal::Unsettled } else { reason };
+        let passes = reason == Refusal::NotServing && is_serving
+            || may_pass && peer.arrears.is_in_grace(net.now, ask.sent);
+        let reason = if passes { Refusal::Unsettled } else { reason };
         let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
         if ask.paid == 0 && ask.open & !places == 0 {
             // Only what it refuses outright is for its own queue.

@@ -180,8 +180,8 @@ fn an_honest_user_hears_of_no_debt_though_most_neighbours_lie() {
 }
 
 /// How the publishes end of a member that is given them from its first start, so far from the stores.
-fn ends_of_a_new_member(seed: u64, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
-    let mut settings = lossy(seed, 5, 0);
+fn ends_of_a_new_member(mut settings: Settings, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
+    let seed = settings.seed;
     settings.wires.rtt = SECOND * rtt_ms / 1000;
     let mut world = World::running(settings);
     world.run_for(32 * SECOND + SECOND * seed as u32 / 10);
@@ -196,12 +196,33 @@ fn ends_of_a_new_member(seed: u64, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
 #[test]
 fn a_new_member_on_a_long_link_earns_its_standing_though_its_users_publish_at_once() {
     for seed in 0..10 {
-        assert_eq!(ends_of_a_new_member(seed, 300), [Ok(()); 120], "seed {seed}");
+        assert_eq!(ends_of_a_new_member(lossy(seed, 5, 0), 300), [Ok(()); 120], "seed {seed}");
         // Joining takes most of the time that its first publishes have.
-        let ends = ends_of_a_new_member(seed, 600);
+        let ends = ends_of_a_new_member(lossy(seed, 5, 0), 600);
         let refusals: Vec<_> = ends.into_iter().filter_map(Result::err).collect();
         let is_late = |it: &Refusal| matches!(it, Refusal::Unreachable | Refusal::Backlogged);
         assert!(refusals.len() < 20 && refusals.iter().all(is_late), "seed {seed}: {refusals:?}");
+    }
+}
+
+/// Its first publishes gather their proofs one by one, which grow old meanwhile.
+#[test]
+fn with_no_loss_all_its_publishes_are_served_at_round_trips_of_600_ms() {
+    for seed in 0..40 {
+        let mut settings = lossy(seed, 5, 0);
+        settings.wires.loss = 0.0;
+        assert_eq!(ends_of_a_new_member(settings, 600), [Ok(()); 120], "seed {seed}");
+    }
+}
+
+/// A lost packet delays its first signature, or its directory.
+#[test]
+fn with_loss_its_users_hear_of_no_debt_and_no_backlog() {
+    for seed in 0..100 {
+        let ends = ends_of_a_new_member(lossy(seed, 5, 0), 700);
+        let mut refusals = ends.into_iter().filter_map(Result::err);
+        let wrong = refusals.find(|it| it.is_for_debt() || *it == Refusal::Backlogged);
+        assert_eq!(wrong, None, "seed {seed}");
     }
 }
 
