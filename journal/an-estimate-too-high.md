@@ -26,4 +26,14 @@ Each family counts once in a group, and the weight is at most 16, or stores that
 
 **Test.** `a_guest_that_takes_all_it_can…`. **Cost.** A lone guest gets a quarter less, and one that has more already is refused until some expires.
 
-**What is left.** A node cannot see what its host's other guests have used, so a later guest expects too much. Keepers would have to say what is left with their proofs. `a_guest_expects_no_more_than_its_hosts_other_guests_have_left` is expected to fail.
+## A later guest expected too much
+
+**Found by** reading that fix. A node could not see what its host's other guests had used. After one such guest it expected four times what was left, so its first heavy user took all.
+
+**Fix.** A store tells each neighbour that is a guest what part of its gift is left, whenever that has changed by an eighth. The guest weighs those words as it does the stores' sizes, so one family alone can lower its estimate only where a group needs that store.
+
+**Tests.** `a_guest_expects_no_more_than_its_hosts…`, and `a_guest_learns_what…` for whole networks.
+
+**Cost.** A new ledger note, of under ten bytes. Users' parts follow it within a minute. Among ten stores or more it shows the usual store, and not a few at which the others have used more.
+
+**Not chosen.** A fixed part for each of a host's serials needs no note, but would leave a lone guest almost nothing.

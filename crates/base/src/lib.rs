@@ -26,7 +26,7 @@ pub use record::{MAX_PAYLOAD, MAX_RECORD, MAX_SENDER, MAX_TOPIC};
 pub use refusal::{Party, Refusal};
 pub use ring::Span;
 pub use size::Size;
-pub use stakes::{Lineage, Stake, Stakes, middle_of_families};
+pub use stakes::{Lineage, Stake, Stakes, middle_of_families, usable_of};
 pub use straits::{Disk, Straits};
 pub use time::{Instant, Now, Stamp};
 pub use topic::{Batch, Draft, Message, Topic};

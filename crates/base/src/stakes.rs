@@ -42,9 +42,8 @@ impl Stakes {
         let stores: Vec<_> = stores.into_iter().collect();
         let mut sizes: Vec<u64> = stores.iter().map(|it| it.1 / u64::from(it.2)).collect();
         let each = middle(&mut sizes).unwrap_or(0);
-        let disks = || stores.iter().map(|it| (it.0.family, it.1));
-        let typical_bytes = middle_of_families(disks()).unwrap_or(0);
-        let usable_bytes = typical_bytes.min(bottleneck(disks().collect()).unwrap_or(u64::MAX));
+        let disks = stores.iter().map(|it| (it.0.family, it.1));
+        let usable_bytes = usable_of(disks.collect()).unwrap_or(0);
         let counted =
             |bytes: u64, places: u8| bytes.min(each.saturating_mul(places.into())).max(1) as f64;
         let total: f64 = stores.iter().map(|it| counted(it.1, it.2)).sum();
@@ -81,6 +80,12 @@ impl Stakes {
     pub fn of_family(&self, head: &OperatorId) -> Stake {
         self.families.get(head).copied().unwrap_or_default()
     }
+}
+
+/// Of the room that each store has: the middle family's, or less if some topics cannot do without that store.
+pub fn usable_of(stores: Vec<(OperatorId, u64)>) -> Option<u64> {
+    let typical = middle_of_families(stores.iter().copied())?;
+    Some(typical.min(bottleneck(stores).unwrap_or(u64::MAX)))
 }
 
 /// The size of the store whose refusal would be the first to leave a group without three copies.

@@ -11,7 +11,8 @@ use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
 use crate::terms::Probation;
-use crate::{AccountId, Admission, Checkpoint, Config, Debt, Limited, Payer, Standing, Tally};
+use crate::{AccountId, Admission, Checkpoint, Config, Debt, Leftover, Limited, Payer};
+use crate::{Standing, Tally};
 
 const FORMAT: u8 = 1;
 /// One part in this many of the soft limit is never forgiven. A peer that gives more than it takes
@@ -44,6 +45,9 @@ pub(crate) struct Account {
     pub family: Option<OperatorId>,
     pub name: Option<Box<str>>,
     pub monthly_traffic: u64,
+    /// The last [`Note::Leftover`](crate::Note::Leftover) that we have sent it, and had from it.
+    pub told: (u32, Leftover),
+    pub heard: (u32, Leftover),
     /// How it last refused us for taking too much, and when.
     pub refused_us: Option<(Limited, Instant)>,
     pub connected: bool,
@@ -85,6 +89,8 @@ impl Account {
             family: None,
             name: None,
             monthly_traffic: 0,
+            told: (0, Leftover::ALL),
+            heard: (0, Leftover::ALL),
             refused_us: None,
             connected: false,
             probation: Probation::Pending,

@@ -3,7 +3,7 @@
 use base::{NodeId, OperatorId, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::Tally;
+use crate::{Leftover, Tally};
 
 /// A connected peer's account. Valid from `open` to `close`; the number is then used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +36,8 @@ pub enum Note {
     Propose { totals: [Tally; 2], signature: Signature },
     /// Higher id to lower, once saved: the countersignature of the open proposal.
     Accept { signature: Signature },
+    /// A store to a guest, as that changes. The highest `number` on a link counts.
+    Leftover { number: u32, left: Leftover },
 }
 
 /// What became of work that we asked of a peer.

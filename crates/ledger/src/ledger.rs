@@ -19,7 +19,7 @@ use crate::report::DAMAGED;
 use crate::roster::Roster;
 use crate::terms::Probation;
 use crate::{AccountId, Action, Admission, Checkpoint, Config, Counters, Evidence, OpenError};
-use crate::{Allowances, Debt, PeerReport, Standing};
+use crate::{Allowances, Debt, Leftover, PeerReport, Standing};
 
 /// Links that are made this soon after a start need no probation. They fill our bounded slots once,
 /// and most will stay too quiet to be worth a signature and a probe. Nor does any link of a large
@@ -54,6 +54,8 @@ pub struct Ledger {
     connected: u32,
     /// The time of the last tick.
     ticked: Instant,
+    /// When guests next hear what is left for them.
+    next_telling: Instant,
     counters: Counters,
 }
 
@@ -95,6 +97,7 @@ impl Ledger {
             started: now,
             connected: 0,
             ticked: now,
+            next_telling: now,
             counters,
             config,
         }
@@ -137,6 +140,7 @@ impl Ledger {
         let account = &mut self.accounts[id];
         (account.admission, account.connected, account.since) = (admission, true, now);
         (account.damaged, account.listens_only) = (false, false);
+        (account.told, account.heard) = ((0, Leftover::ALL), (0, Leftover::ALL));
         self.connected += 1;
         // A founding link stays exempt, or each outage would end in a storm of introductions.
         let founding = now - self.started <= FOUNDING || account.probation == Probation::None;
@@ -287,6 +291,7 @@ impl Ledger {
     pub fn tick(&mut self, now: Instant) {
         self.ticked = now;
         self.allowances.tick(now);
+        self.tell_guests(now);
         let due = self.accounts.due(now);
         for &id in &due {
             let account = &mut self.accounts[id];

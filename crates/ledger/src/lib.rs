@@ -28,7 +28,7 @@ mod share;
 mod terms;
 
 pub use allowance::{
-    Allowance, Allowances, Budgets, Limited, MeterSave, OperatorReport, Operators,
+    Allowance, Allowances, Budgets, Leftover, Limited, MeterSave, OperatorReport, Operators,
 };
 pub use allowance::{Payer, Spent, Usage, Use};
 pub use api::{AccountId, Action, Admission, Counters, Debt, Evidence, Lane, Note, Standing};

@@ -4,6 +4,7 @@
 //! metered in bytes against the operator that it started from, whichever link it came by.
 
 mod focus;
+mod leftover;
 mod meter;
 mod report;
 mod rule;
@@ -18,6 +19,7 @@ use base::{Instant, Lineage, Map, Now, OperatorId, Refusal, Stakes, Stamp, codec
 use serde::{Deserialize, Serialize};
 
 use self::focus::Focus;
+pub use self::leftover::Leftover;
 use self::meter::{Meter, Slot};
 pub use self::report::{Allowance, Budgets, Limited, OperatorReport, Operators, Spent, Use};
 use self::rule::{Kind, Room};
@@ -319,15 +321,20 @@ impl Allowances {
             (Payer::Through(_), _) => room.gift_in_passing(),
             (_, None) => room.gift(),
             (_, Some(host)) => {
-                let given = used.saturating_sub(earned);
-                let to_others = self.used(now, Holder::Guests(host), kind).saturating_sub(given);
-                let to_all = room.gift_to_guests(self.share_of_family(host));
-                room.gift().min(rule::part_of_a_guest(to_all.saturating_sub(to_others)))
+                let to_others = self.given_to_other_guests(now, payer, kind, room);
+                room.gift_to_a_guest(self.share_of_family(host), to_others)
             }
         };
         let earlier = used - meter.map_or(0, |meter| meter.used_lately(slot));
         let paced = if kind == Kind::Disk { earlier + room.disk_pace(share) } else { u64::MAX };
         earned.saturating_add(gift).min(paced)
+    }
+
+    fn given_to_other_guests(&self, now: Instant, payer: Payer, kind: Kind, room: &Room) -> u64 {
+        let earned = room.earned(self.share(payer, kind));
+        let given = self.used(now, payer.holder(), kind).saturating_sub(earned);
+        let to_all = payer.host().map_or(0, |host| self.used(now, Holder::Guests(host), kind));
+        to_all.saturating_sub(given)
     }
 
     fn share(&self, payer: Payer, kind: Kind) -> f64 {

@@ -4,7 +4,7 @@ use base::{COPIES, Instant, Lineage, Map, OperatorId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::rule::{Kind, Room};
-use super::{Allowances, Holder, NOTICE, Payer, SLACK};
+use super::{Allowances, Holder, Leftover, NOTICE, Payer, SLACK};
 use crate::Standing;
 
 /// Whether somebody is being refused for taking too much.
@@ -110,14 +110,20 @@ impl Allowances {
     }
 
     /// What `own` can expect of the network, if others are half used, have this `monthly_traffic`
-    /// and give to nobody else.
-    pub fn estimate(&self, own: Lineage, monthly_traffic: u64) -> Option<Allowance> {
+    /// and give to nobody else but its host's other guests, who have `left` it so much.
+    pub fn estimate(
+        &self,
+        own: Lineage,
+        monthly_traffic: u64,
+        left: Leftover,
+    ) -> Option<Allowance> {
         let stores = self.stakes.stores();
         let share = self.stakes.of_operator(&own.operator).share;
         let family_share = Payer::Operator(own).host().map(|it| self.stakes.of_family(&it).share);
         let reach = |kind, capacity: u64| {
+            let room = Room::new(kind, stores, capacity, capacity / 2, 0);
             let each =
-                Room::new(kind, stores, capacity, capacity / 2, 0).reach(share, family_share);
+                room.reach(share, family_share, family_share.map_or(1.0, |_| left.part(kind)));
             each.saturating_mul(stores as u64)
         };
         (self.enforced && stores > 0).then(|| Allowance {

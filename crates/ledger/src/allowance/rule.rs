@@ -17,10 +17,6 @@ const GUESTS_GIFT: u64 = 4;
 /// One guest may have this part of what its host's other guests have left, so the next finds some.
 const ONE_GUEST: f64 = 0.75;
 
-pub(super) fn part_of_a_guest(left: u64) -> u64 {
-    (ONE_GUEST * left as f64) as u64
-}
-
 /// What is metered apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Kind {
@@ -93,8 +89,14 @@ impl Room {
         self.gift() / if self.kind == Kind::Answers { 2 } else { 4 }
     }
 
+    /// What one of a host's guests is given, once so much has gone `to_others`.
+    pub fn gift_to_a_guest(&self, family_share: f64, to_others: u64) -> u64 {
+        let left = self.gift_to_guests(family_share).saturating_sub(to_others);
+        self.gift().min((ONE_GUEST * left as f64) as u64)
+    }
+
     /// What all the operators that one has invited are given together.
-    pub fn gift_to_guests(&self, family_share: f64) -> u64 {
+    fn gift_to_guests(&self, family_share: f64) -> u64 {
         self.gift() / GUESTS_GIFT + (GUESTS_EARN * family_share * self.breadth * self.free) as u64
     }
 
@@ -116,14 +118,14 @@ impl Room {
     }
 
     /// Where the use of an operator that takes all it can would come to rest. A guest has a
-    /// `family_share`.
-    pub fn reach(&self, share: f64, family_share: Option<f64>) -> u64 {
+    /// `family_share`, and only the part of its gift that is `left`.
+    pub fn reach(&self, share: f64, family_share: Option<f64>, left: f64) -> u64 {
         let part = |multiple: f64| multiple / (1.0 + multiple);
         let to_guests = family_share.map_or(f64::INFINITY, |share| {
             part(ONE_GUEST * self.gift / GUESTS_GIFT as f64) * self.pool_free
                 + part(ONE_GUEST * GUESTS_EARN * share * self.breadth) * self.free
         });
-        let given = to_guests.min(part(self.gift) * self.pool_free);
+        let given = left * to_guests.min(part(self.gift) * self.pool_free);
         (part(EARNED * share * self.breadth) * self.free + given) as u64
     }
 }

@@ -1,13 +1,18 @@
 //! Where accounts and allowances meet: whose node a peer is, and what its operator has used.
 
+use std::time::Duration;
+
 use base::{Instant, Lineage, NodeId, OperatorId, Refusal};
 
 use super::Ledger;
+use crate::account::Account;
 use crate::config::is_name;
 use crate::{
-    AccountId, Allowance, Allowances, Evidence, Introduction, Limited, OperatorReport, Operators,
-    OwnStanding, Payer, Service, Usage,
+    AccountId, Action, Allowance, Allowances, Evidence, Introduction, Leftover, Limited, Note,
+    OperatorReport, Operators, OwnStanding, Payer, Service, Usage,
 };
+
+const TELL_EVERY: Duration = Duration::from_secs(2);
 
 impl Ledger {
     pub fn allowances(&self) -> &Allowances {
@@ -34,13 +39,34 @@ impl Ledger {
     /// no history, so its word does not count.
     pub fn estimate(&self, own: Lineage, is_store: impl Fn(&NodeId) -> bool) -> Option<Allowance> {
         let stores = self.accounts.iter().filter(|it| it.trusted() && is_store(&it.peer));
-        let said: Vec<_> = stores.filter_map(|it| Some((it.family?, it.monthly_traffic))).collect();
+        let word =
+            |it: &Account| Some(((it.family?, it.monthly_traffic), (it.family?, it.heard.1)));
+        let (said, left): (Vec<_>, Vec<_>) = stores.filter_map(word).unzip();
         // One family's word stands alone only if it runs all the stores.
         let is_borne_out =
             self.allowances.families() == 1 || said.iter().any(|it| it.0 != said[0].0);
         let usual = base::middle_of_families(said);
         let least = if is_borne_out { 0 } else { self.config.monthly_traffic.0 };
-        self.allowances.estimate(own, usual.unwrap_or(self.config.monthly_traffic.0).max(least))
+        let left = if is_borne_out { Leftover::usable(&left) } else { Leftover::ALL };
+        let traffic = usual.unwrap_or(self.config.monthly_traffic.0).max(least);
+        self.allowances.estimate(own, traffic, left)
+    }
+
+    /// Tells each neighbour that is a guest what its host's other guests have left it, if that is news.
+    pub(super) fn tell_guests(&mut self, now: Instant) {
+        if now < self.next_telling || !self.allowances.limits_guests() {
+            return;
+        }
+        self.next_telling = now + TELL_EVERY;
+        let news = self.accounts.iter().filter(|it| it.connected).filter_map(|it| {
+            let left = self.allowances.leftover(now, it.lineage());
+            left.is_news(it.told.1).then(|| Some((self.accounts.find(&it.peer)?, left)))?
+        });
+        for (account, left) in news.collect::<Vec<_>>() {
+            let number = self.accounts[account].told.0 + 1;
+            self.accounts[account].told = (number, left);
+            self.actions.push_back(Action::Send { account, note: Note::Leftover { number, left } });
+        }
     }
 
     /// Takes the share of each store that fails our own audits from its `owner`, if it is listed.

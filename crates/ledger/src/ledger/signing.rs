@@ -22,7 +22,11 @@ const UNNOTICED: Duration = Duration::from_secs(10);
 
 impl Ledger {
     pub fn on_note(&mut self, now: Instant, id: AccountId, note: Note) -> Result<(), Violation> {
-        let Account { exchange, state, .. } = &mut self.accounts[id];
+        let Account { exchange, state, heard, .. } = &mut self.accounts[id];
+        if let Note::Leftover { number, left } = note {
+            *heard = if number > heard.0 { (number, left) } else { *heard };
+            return Ok(());
+        }
         if let Some(checkpoint) = exchange.on_note(&self.signer, note, state.book.ours)? {
             self.complete(now, id, &checkpoint);
         }

@@ -313,7 +313,11 @@ fn a_light_member_is_not_blamed_for_a_disk_that_others_have_filled() {
 #[test]
 fn the_estimate_is_near_what_the_stores_would_give() {
     for (stores, number) in [3, 5, 64, 150].into_iter().flat_map(|it| [(it, 0), (it, 9_999)]) {
-        let estimate = Store::among(stores).allowances.estimate(guest(number, number), BUDGET);
+        let estimate = Store::among(stores).allowances.estimate(
+            guest(number, number),
+            BUDGET,
+            ledger::Leftover::ALL,
+        );
         let Allowance { store_bytes, read_bytes, .. } = estimate.unwrap();
         let month = |usage| {
             let part = Store::among(stores).siege(&[operator(number)], &[usage], 30)[0];

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{COPIES, Disk, GROUP, Instant, Lineage, NodeId, OperatorId, Span, Stakes, Straits};
-use ledger::{Allowances, Config, Payer, Usage};
+use ledger::{Allowances, Config, Leftover, Payer, Usage};
 
 const LARGE: u64 = 400_000_000;
 const SMALL: u64 = LARGE / 4;
@@ -47,29 +47,32 @@ fn flood(keeper: &mut Allowances, who: Lineage) -> u64 {
 }
 
 /// Checks the estimate against what `who` can write to a topic whose keepers include the `small` stores.
-fn assert_near(who: Lineage, small: usize, stores: usize) {
+/// A publish there must count `weight` times in it.
+fn assert_near(who: Lineage, small: usize, stores: usize, weight: f64) {
     let size = |store: usize| if store < small { SMALL } else { LARGE };
     let node = || among((0..stores).map(|it| (lineage(it as u8, it as u8), size(it))));
     let mut keeper = node();
     keeper.set_disk(size(stores.min(GROUP) - COPIES), 0);
     let taken = flood(&mut keeper, who);
-    let expected = node().estimate(who, LARGE).unwrap().store_bytes * COPIES as u64 / stores as u64;
+    let estimate = node().estimate(who, LARGE, Leftover::ALL).unwrap();
+    let expected = estimate.store_bytes * COPIES as u64 / stores as u64;
     let disks: Vec<_> = (0..stores).map(|it| (it as u8, size(it))).collect();
-    let ratio = expected as f64 / straits(&disks).weight(0) / taken as f64;
+    assert_eq!(straits(&disks).weight(0), weight, "with {small} small of {stores}");
+    let ratio = expected as f64 / weight / taken as f64;
     assert!((0.9..1.1).contains(&ratio), "{ratio:.0} times, with {small} small of {stores}");
 }
 
 #[test]
 fn a_guest_expects_what_its_host_can_give() {
     for (host, stores) in [(201, 3), (201, 9), (201, 64), (0, 3), (0, 9), (0, 64)] {
-        assert_near(lineage(200, host), 0, stores);
+        assert_near(lineage(200, host), 0, stores, 1.0);
     }
 }
 
 #[test]
 fn a_node_expects_no_more_than_the_stores_that_a_topic_needs_would_take() {
     for (small, stores) in [(1, 3), (1, 4), (2, 4), (2, 5), (3, 5), (2, 7), (3, 7), (3, 9)] {
-        assert_near(MEMBER, small, stores);
+        assert_near(MEMBER, small, stores, 1.0);
     }
 }
 
@@ -78,14 +81,14 @@ fn one_familys_small_stores_lower_nothing_where_other_groups_do_without_them() {
     let expected = |size| {
         let own = (0..3).map(|it| (lineage(it, 0), size));
         let others = (3..9).map(|it| (lineage(it, it), LARGE));
-        among(own.chain(others)).estimate(MEMBER, LARGE)
+        among(own.chain(others)).estimate(MEMBER, LARGE, Leftover::ALL)
     };
     assert_eq!(expected(1), expected(LARGE));
 }
 
 #[test]
 fn a_node_expects_no_more_of_three_small_keepers_in_a_large_network() {
-    assert_near(MEMBER, 3, 12);
+    assert_near(MEMBER, 3, 12, 4.0);
 }
 
 #[test]
@@ -100,14 +103,16 @@ fn small_keepers_lower_it_only_where_three_families_have_them_in_one_group() {
     assert_eq!(weights(&[(0, 1), (0, 1), (1, 1)]), [1.0; 4]);
 }
 
-/// Its node cannot see what the first has used.
 #[test]
-#[should_panic(expected = "its first heavy user gets all")]
 fn a_guest_expects_no_more_than_its_hosts_other_guests_have_left() {
-    let mut keeper = among((0..3).map(|it| (lineage(it, it), LARGE)));
-    keeper.set_disk(LARGE, 0);
-    let guests = [lineage(201, 200), lineage(202, 200)];
-    let [_, taken] = guests.map(|guest| flood(&mut keeper, guest));
-    let expected = keeper.estimate(guests[1], LARGE).unwrap().store_bytes;
-    assert!(expected / 2 < taken, "its first heavy user gets all: {expected} against {taken}");
+    for (host, others) in [(200, 1), (200, 3), (0, 1)] {
+        let mut keeper = among((0..3).map(|it| (lineage(it, it), LARGE)));
+        keeper.set_disk(LARGE, 0);
+        (0..others).for_each(|other| _ = flood(&mut keeper, lineage(100 + other, host)));
+        let guest = lineage(202, host);
+        let left = keeper.leftover(Instant(0), guest);
+        let expected = keeper.estimate(guest, LARGE, left).unwrap().store_bytes;
+        let ratio = expected as f64 / flood(&mut keeper, guest) as f64;
+        assert!((0.7..1.3).contains(&ratio), "{ratio} after {others} guests of {host}");
+    }
 }

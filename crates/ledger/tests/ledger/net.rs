@@ -306,7 +306,7 @@ impl Net {
             Note::Accept { signature } => {
                 assert_eq!(restarted().last_checkpoint(&id).unwrap().signatures[1], signature);
             }
-            Note::Ask | Note::Tally(_) => {}
+            Note::Ask | Note::Tally(_) | Note::Leftover { .. } => {}
         }
     }
 

@@ -238,7 +238,7 @@ impl Witness {
                 .is_some_and(|kept| {
                     figures(kept).iter().zip(figures(signed)).all(|(a, b)| *a >= b)
                 }),
-            Note::Ask | Note::Tally(_) => true,
+            Note::Ask | Note::Tally(_) | Note::Leftover { .. } => true,
         }
     }
 }

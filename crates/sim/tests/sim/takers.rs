@@ -5,6 +5,7 @@ use std::sync::Arc;
 use base::{Map, NodeId, Now, Refusal, Size};
 use lab::adversary::{Filter, Pass, filter};
 use ledger::{Limited, Standing};
+use membership::Allowance;
 use membership::mint::{self, Mint};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, World};
@@ -14,6 +15,8 @@ use crate::{SECOND, ids, lossy, offer, topic};
 const DISK: u64 = 20_000_000;
 const TRAFFIC: u64 = 2_000_000_000;
 const PAYLOAD: &[u8] = &[7; 8_000];
+/// The operators from this number on were invited by one host, which runs no store.
+const FIRST_GUEST: usize = 64;
 
 /// Each of `stores` has its own operator. `relays` gives the operator of each relay.
 fn network(stores: usize, cells: Option<u32>, relays: &[usize]) -> World {
@@ -28,7 +31,12 @@ fn unstarted(mut settings: Settings, relays: &[usize]) -> World {
     let stores = settings.stores;
     (settings.log.max_bytes, settings.ledger.monthly_traffic) = (DISK, Size(TRAFFIC));
     let (mut world, mut mint) = (World::new(settings), Mint::new("takers", 1, 5));
-    let mut operators: Vec<_> = (0..64).map(|_| mint.operator()).collect();
+    let mut operators: Vec<_> = (0..FIRST_GUEST).map(|_| mint.operator()).collect();
+    let mut host = mint.operator_with(Allowance { operators: 8, nodes: 64 });
+    operators.extend((0..4).map(|number| {
+        let (key, one) = (mint::identity(1, "guest", number), Allowance { operators: 1, nodes: 1 });
+        host.invite(key, one, Vec::new()).unwrap()
+    }));
     for (node, owner) in world.nodes().zip((0..stores).chain(relays.iter().copied())) {
         world.setup_mut(node).credential = operators[owner].admit(&world.id(node)).ok();
     }
@@ -254,6 +262,34 @@ fn a_reader_is_throttled_before_it_is_cut_off_however_slowly_it_reads() {
         };
         assert_eq!(next_refusal(), Some(Refusal::NearAllowance), "{stores}, {pause}");
         assert!((0..50).any(|_| next_refusal() == Some(Refusal::OverAllowance)));
+    }
+}
+
+/// Its first heavy user gets half of what it expects.
+#[test]
+fn a_guest_learns_what_its_hosts_other_guests_have_left_also_after_a_restart() {
+    for (stores, cells) in [(3, None), (5, None), (12, Some(4))] {
+        let mut world = network(stores, cells, &[FIRST_GUEST, FIRST_GUEST + 1, 50]);
+        let [first, second, member] = world.relays()[..] else { panic!() };
+        let expected = |world: &mut World, node| world.status(node).allowance.unwrap().store_bytes;
+        let before = expected(&mut world, member);
+        let small =
+            |world: &mut World, node, number| _ = world.send(node, &topic(number), &[7; 500]);
+        let ends = flood(&mut world, &[first], 40, small);
+        assert_eq!(ends.last(), Some(&Err(Refusal::OverAllowance)));
+        let told = expected(&mut world, second);
+        world.kill(second);
+        world.start(second);
+        world.run_for(10 * SECOND);
+        let ends = flood(&mut world, &[second], 20, small);
+        let taken = 600 * ends.iter().filter(|end| end.is_ok()).count() as u64;
+        for expected in [told, expected(&mut world, second)] {
+            assert!(
+                (taken / 3..taken * 3 / 2).contains(&expected),
+                "{stores}: {expected}, {taken}"
+            );
+        }
+        assert_eq!(expected(&mut world, member), before);
     }
 }
 
