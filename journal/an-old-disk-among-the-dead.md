@@ -12,4 +12,14 @@
 
 **Cost.** After any start, each dead partner costs a dial every 7 s.
 
-**What is left.** That ends after a day, since partners that are gone for good add up, and their addresses pass to others (`many_unmet_partners_are_called…` is expected to fail). It also pauses while handshakes are slow, as when many nodes start on one machine.
+It pauses while handshakes are slow, as when many nodes start on one machine.
+
+## After a day
+
+**Found by** reading that fix, which ended after a day. Partners that are gone for good add up, and each dial sends about 5 kB: 4,096 of them would take 8 TB a month.
+
+**Fix.** From then on such a partner gets a *knock* of 14 B every 3 s. Only its own key answers, and it is then dialed as on the first day.
+
+**Tests.** `so_they_do_if_the_heal_comes_days_after…`, `many_unmet_partners_are_called…`, and `a_knock_is_tiny…` in the transport.
+
+**Cost.** Two new kinds of packet. With its headers, a dead partner costs 36 MB a month until it is forgotten. Whoever knows a node's id can ask whether it is at an address, which a dial would show too.

@@ -48,6 +48,10 @@ pub enum Input {
     DialFailed {
         address: SocketAddr,
     },
+    /// Somebody at this address has answered an [`Output::Knock`]. That may be forged.
+    KnockAnswered {
+        address: SocketAddr,
+    },
     /// While a link lasts, each frame arrives exactly once, in any order.
     Frame {
         link: LinkId,
@@ -102,6 +106,11 @@ pub enum Output {
     Dial {
         address: SocketAddr,
         peer: Option<NodeId>,
+    },
+    /// Asks with one tiny packet whether `peer` is at `address`. Nothing follows if it is not.
+    Knock {
+        address: SocketAddr,
+        peer: NodeId,
     },
     /// Frames already sent get a moment to arrive. No [`Input::LinkDown`] follows.
     Close {

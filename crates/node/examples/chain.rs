@@ -117,7 +117,7 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
-                Event::Overdue { .. } => continue,
+                Event::Overdue { .. } | Event::KnockAnswered { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;

@@ -209,6 +209,7 @@ impl Shell {
                 Event::Down { link } => self.handle(Input::LinkDown { link }),
                 Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
                 Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
+                Event::KnockAnswered { address } => self.handle(Input::KnockAnswered { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in
                         self.transport.delays(self.now.instant, link, since).into_iter().flatten()
@@ -278,6 +279,7 @@ impl Shell {
         for output in self.outputs.drain(..) {
             match output {
                 Output::Dial { address, peer } => self.transport.dial(now, address, peer),
+                Output::Knock { address, peer } => self.transport.knock(now, address, peer),
                 Output::Close { link } => self.transport.close(now, link),
                 Output::Send { link, frame } => {
                     let encode = |batch: &mut _| codec::encode_into(&frame, batch);

@@ -13,7 +13,7 @@ use crate::agenda::{Agenda, Event, Mailbox, Turn};
 use crate::cpu::Cpu;
 use crate::network::Network;
 use crate::storage::{Crash, Storage};
-use crate::transport::Transport;
+use crate::transport::{self, Transport};
 
 /// What a right wall clock reads when the world begins.
 pub const EPOCH: Stamp = Stamp(1_800_000_000_000_000);
@@ -221,6 +221,7 @@ impl Host {
         let turn = &mut self.timeline.turn(around);
         match output {
             Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
+            Output::Knock { address, peer } => transport::knock(turn, address, peer),
             Output::Close { link } => self.transport.close(turn, link),
             Output::Send { link, frame } => self.transport.send(turn, link, frame),
             // The wires are never short of room.

@@ -42,6 +42,9 @@ pub(crate) enum Packet {
     Ping,
     Frame(Box<Frame>),
     Closed,
+    /// These two are of no link.
+    Knock(NodeId),
+    Here,
     /// Not a real packet: the receiver's next keep-alive is due now.
     KeepAliveDue,
 }
@@ -134,7 +137,7 @@ impl Transport {
         let link = LinkId(u64::from(turn.node.0) << 32 | self.traffic.dials);
         self.dials.insert(link, Dial { address, expected });
         turn.schedule(turn.now + DIAL_TIMEOUT, Event::Timer { link, timer: Timer::DialTimeout });
-        self.knock(turn, link);
+        self.call(turn, link);
     }
 
     pub fn send(&mut self, turn: &mut Turn, link: LinkId, mut frame: Frame) {
@@ -237,13 +240,18 @@ impl Transport {
                 let was_up = self.ends.swap_remove(&link).is_some_and(|end| end.up);
                 inputs.extend(was_up.then_some(Input::LinkDown { link }));
             }
+            Packet::Knock(sought) if sought == turn.network.station(turn.node).id => {
+                send_once(turn, from, Packet::Here)
+            }
+            Packet::Knock(_) => {}
+            Packet::Here => inputs.push(Input::KnockAnswered { address: from.address() }),
             Packet::KeepAliveDue => self.transmit(turn, link, Packet::Ping),
         }
     }
 
     pub fn on_timer(&mut self, turn: &mut Turn, link: LinkId, timer: Timer) -> Option<Input> {
         match timer {
-            Timer::Redial => self.knock(turn, link),
+            Timer::Redial => self.call(turn, link),
             Timer::DialTimeout => {
                 let dial = self.dials.swap_remove(&link);
                 if self.dials.is_empty() {
@@ -288,7 +296,7 @@ impl Transport {
         was_up.then_some(Input::LinkDown { link })
     }
 
-    fn knock(&mut self, turn: &mut Turn, link: LinkId) {
+    fn call(&mut self, turn: &mut Turn, link: LinkId) {
         let Some(dial) = self.dials.get(&link) else { return };
         let (network, me) = (turn.network, turn.node);
         let peer = network.listener(dial.address).filter(|&peer| {
@@ -419,6 +427,21 @@ impl Traffic {
         if frame.purpose() == mesh::frame::Purpose::Checkpoint {
             self.checkpoint_bytes += bytes as u64;
         }
+    }
+}
+
+pub(crate) fn knock(turn: &mut Turn, address: SocketAddr, sought: NodeId) {
+    if let Some(peer) = turn.network.listener(address) {
+        send_once(turn, peer, Packet::Knock(sought));
+    }
+}
+
+fn send_once(turn: &mut Turn, peer: Node, packet: Packet) {
+    let (network, me) = (turn.network, turn.node);
+    let is_there = network.open(me, peer) && network.station(peer).state == State::Running;
+    if is_there && turn.rng.f64() >= network.loss(me, peer) {
+        let at = turn.now + network.trip(turn.rng);
+        turn.post(peer, at, LinkId(0), packet);
     }
 }
 

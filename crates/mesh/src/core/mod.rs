@@ -220,6 +220,7 @@ impl Core {
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
             Input::DialFailed { address } => self.on_dial_failed(address),
+            Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),
             Input::Command { call, command } => self.on_user_command(call, command),
             Input::Appended { count, result } => self.on_appended(count, result),

@@ -16,6 +16,10 @@ pub const MAX_ABSENT: usize = 4096;
 const HOPEFUL: Duration = Duration::from_secs(30 * 60);
 const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 const SLOW_REDIAL: Duration = Duration::from_secs(30);
+/// Even if one knock is lost, checkpoints agree within ten seconds of a heal.
+const KNOCK_EVERY: Duration = Duration::from_secs(3);
+/// How long an answer has its partner dialed whatever the budget: for a dial under way, and two more.
+const ANSWER_LASTS: Duration = Duration::from_secs(15);
 
 struct Missed {
     address: SocketAddr,
@@ -26,6 +30,9 @@ struct Missed {
     unmet: bool,
     /// A custodian has named it, and our disk had not.
     recalled: bool,
+    /// Until then it is dialed whatever the budget, if it is in doubt.
+    eager_until: Instant,
+    next_knock: Instant,
 }
 
 impl Missed {
@@ -52,7 +59,11 @@ impl Absent {
         let pressing = pressing || self.missed.get(&id).is_some_and(|it| it.pressing);
         let (unmet, recalled) =
             self.missed.get(&id).map_or((false, false), |it| (it.unmet, it.recalled));
-        self.missed.insert(id, Missed { address, since: now, pressing, unmet, recalled });
+        let (since, eager_until) = (now, now + REMEMBERED);
+        // Those from before a start would all have their turn at once.
+        let next_knock = eager_until + KNOCK_EVERY * u32::from(id.0[0]) / 256;
+        let missed = Missed { address, since, pressing, unmet, recalled, eager_until, next_knock };
+        self.missed.insert(id, missed);
         if self.missed.len() > MAX_ABSENT {
             let spared = self.missed.values().position(|it| !it.pressing);
             self.missed.shift_remove_index(spared.unwrap_or(0));
@@ -138,11 +149,37 @@ impl Absent {
             let in_doubt = missed.is_in_doubt(|| has_signed(&id));
             let slow = if in_doubt { LONGEST_DOUBT } else { SLOW_REDIAL };
             let pause = if now - since < HOPEFUL { dial.pause } else { slow };
-            // One custodian's word must not have us dial whomever it likes without limit. And
-            // partners that are gone for good add up over the years.
-            let in_doubt = in_doubt && has_signed(&id) && now - since < REMEMBERED;
+            // One custodian's word must not have us dial whomever it likes without limit.
+            let in_doubt = in_doubt && has_signed(&id) && now < missed.eager_until;
             Dial { pressing, in_doubt, pause, ..dial }
         })
+    }
+
+    /// Partners that are gone for good add up over the years. So after a day, one in doubt is dialed
+    /// outside the budget only if it answers a knock, which costs far less.
+    pub fn knocks(
+        &mut self,
+        now: Instant,
+        has_signed: impl Fn(&NodeId) -> bool,
+    ) -> impl Iterator<Item = Contact> {
+        let due = self.missed.iter_mut().filter(move |(id, it)| {
+            now >= it.next_knock && !it.pressing && has_signed(id) && it.is_in_doubt(|| true)
+        });
+        due.map(move |(&id, missed)| {
+            missed.next_knock = now + KNOCK_EVERY;
+            Contact { id, address: missed.address }
+        })
+    }
+
+    /// Returns whether that has any partner dialed sooner.
+    pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) -> bool {
+        let there = self.missed.values_mut().filter(|it| it.address == address);
+        let mut is_news = false;
+        for missed in there {
+            is_news |= missed.eager_until <= now;
+            missed.eager_until = missed.eager_until.max(now + ANSWER_LASTS);
+        }
+        is_news
     }
 }
 
@@ -151,30 +188,39 @@ mod tests {
     use super::*;
     use crate::overlay::dialer::Dialer;
 
-    /// The longest that one of 60 partners from before the start goes without a call, in 100 s from `first` on.
-    fn longest_gap_from(first: u64) -> u64 {
+    /// The longest that one of 60 partners from before the start goes without a dial, in 100 s from
+    /// `first` on, if they all answer knocks or none does. Also the dials in all.
+    fn longest_gap_from(first: u64, answer: bool) -> (u64, usize) {
         let (mut absent, mut dialer, mut last) =
             (Absent::default(), Dialer::default(), Map::default());
         for number in 0..60 {
             let address = ([127, 0, 0, number], 1).into();
             absent.resume(Instant(0), Contact { id: NodeId([number; 32]), address }, false);
         }
-        let mut longest = 0;
+        let (mut longest, mut dials) = (0, 0);
         for second in first..first + 100 {
             let now = Instant(second * 1_000_000);
+            for knocked in Vec::from_iter(absent.knocks(now, |_| true).filter(|_| answer)) {
+                absent.on_knock_answered(now, knocked.address);
+            }
             for dial in dialer.choose(now, 0, absent.dials(now, |_| true).collect()) {
                 dialer.on_failed(now + Duration::from_secs(3), dial.address);
+                dials += 1;
                 longest = longest.max(second - last.insert(dial.address, second).unwrap_or(second));
             }
         }
-        longest
+        (longest, dials)
     }
 
     #[test]
-    #[should_panic(expected = "after a day")]
     fn many_unmet_partners_are_called_every_few_seconds_however_long_ago_the_start() {
-        assert!(longest_gap_from(0) < 8);
-        assert!(longest_gap_from(REMEMBERED.as_secs()) < 8, "after a day");
+        assert!(longest_gap_from(0, false).0 < 8);
+        assert!(longest_gap_from(REMEMBERED.as_secs(), true).0 < 8, "after a day");
+    }
+
+    #[test]
+    fn after_a_day_those_that_answer_no_knock_are_dialed_within_the_budget() {
+        assert!(longest_gap_from(REMEMBERED.as_secs(), false).1 <= 60 + 16 + 2 * 100);
     }
 
     #[test]

@@ -289,6 +289,12 @@ impl Overlay {
         self.dial_soon(now);
     }
 
+    pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) {
+        if self.absent.on_knock_answered(now, address) {
+            self.dial_soon(now);
+        }
+    }
+
     pub fn wake(&mut self, cx: &mut Context) {
         if self.next_wake() <= cx.now.instant {
             self.dial_missing(cx);
@@ -409,6 +415,8 @@ impl Overlay {
         });
         let has_signed = |peer: &NodeId| cx.ledger.last_checkpoint(peer).is_some();
         let mut dials: Vec<_> = stores.chain(self.absent.dials(now, has_signed)).collect();
+        let knock = |it: Contact| Output::Knock { address: it.address, peer: it.id };
+        self.actions.extend(self.absent.knocks(now, has_signed).map(knock).map(Action::Output));
         let mut rng = self.rng.fork();
         let meeting = |id: &NodeId| self.greetings.has(id) || cx.links.is_greeting(id);
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);

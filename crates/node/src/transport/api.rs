@@ -41,6 +41,9 @@ pub enum Event {
     DialFailed {
         address: SocketAddr,
     },
+    KnockAnswered {
+        address: SocketAddr,
+    },
     /// One or more whole frames, end to end, and when they arrived.
     Batch {
         link: LinkId,

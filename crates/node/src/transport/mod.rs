@@ -21,7 +21,7 @@ mod traffic;
 mod turns;
 mod voices;
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -59,11 +59,16 @@ const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// starving the links that it has. It answers those that it is dialing, or two such nodes would
 /// never meet.
 const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
+/// Twice the partners that a core misses at once.
+const MAX_KNOCKED: usize = 8192;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Transport {
+    id: NodeId,
     socket: Socket,
     greeter: Greeter,
+    /// The addresses that have not answered their last knock.
+    knocked: HashSet<SocketAddr>,
     links: Links,
     readers: Readers,
     writers: Writers,
@@ -85,8 +90,10 @@ impl Transport {
         let mut socket = Socket::bind(listen, impairment, clock)?;
         socket.register(registry, token)?;
         Ok(Self {
+            id: identity.id(),
             socket,
             greeter: Greeter::new(identity, network),
+            knocked: HashSet::new(),
             links: Links::default(),
             readers: Readers::new(),
             writers: Writers::new(uplink.map(|rate| rate.0)),
@@ -146,6 +153,17 @@ impl Transport {
             true => self.greeter.dial(now, to, peer, self.socket.is_local(to)),
             false => self.events.push_back(Event::DialFailed { address }),
         }
+    }
+
+    /// Answered by [`Event::KnockAnswered`] if `peer` is there and no packet is lost.
+    pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId) {
+        let route = Route { address: socket::canonical(address), number: [0; 4], dialed: true };
+        let knock = packet::short(route, Body::Knock(peer.prefix().to_be_bytes()));
+        if self.knocked.len() >= MAX_KNOCKED {
+            self.knocked.clear();
+        }
+        self.knocked.insert(route.address);
+        self.send_plain(now, route.address, None, &knock);
     }
 
     /// Whether the link's frames are still wanted.
@@ -228,6 +246,20 @@ impl Transport {
         self.traffic.wire_bytes_received += size as u64;
         let route = |number, dialed| Route { address: from, number, dialed };
         let (route, body, head_length) = match Packet::parse(&bytes) {
+            Some(Packet::Short(Head { number, body: Body::Knock(sought), .. }, _)) => {
+                if sought == self.id.prefix().to_be_bytes() {
+                    let here = packet::short(route(number, false), Body::Here);
+                    self.send_plain(now, from, local_ip, &here);
+                }
+                return;
+            }
+            Some(Packet::Short(Head { body: Body::Here, .. }, _)) => {
+                // Anybody can send these.
+                if self.knocked.remove(&from) {
+                    self.events.push_back(Event::KnockAnswered { address: from });
+                }
+                return;
+            }
             Some(Packet::Short(Head { from_dialer, number, body }, length)) => {
                 (route(number, !from_dialer), body, length)
             }

@@ -57,6 +57,9 @@ pub enum Body<'a> {
     Retry(Token),
     Busy,
     OtherNetwork,
+    /// Is the node whose id starts so here? Only that one answers, and with no more bytes.
+    Knock([u8; 8]),
+    Here,
 }
 
 /// Six bytes of microseconds last for eight years.

@@ -39,3 +39,35 @@ fn an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal() {
 fn an_old_disks_checkpoints_agree_as_soon_though_most_partners_stay_dead() {
     heal_beside(50);
 }
+
+/// Stores call a relay that they miss only for a day, so after that all depends on the relay.
+#[test]
+fn so_they_do_if_the_heal_comes_days_after_the_start() {
+    for seed in 0..2 {
+        let mut settings = Settings { encode: false, cells: Some(1), ..lossy(seed, 48, 1) };
+        settings.ledger.checkpoint_interval = SECOND;
+        let mut world = World::running(settings);
+        let (relay, stores) = (world.relays()[0], world.stores());
+        let sign = |world: &mut World| {
+            offer(world, &[relay], 50, 2 * SECOND);
+            world.run_for(30 * SECOND);
+        };
+        sign(&mut world);
+        let old = world.disk(relay).snapshot();
+        sign(&mut world);
+        let cut = world.partition(&[relay], Blocks::Both);
+        stores[6..].iter().for_each(|&store| world.kill(store));
+        world.kill(relay);
+        world.swap_disk(relay, old);
+        world.start(relay);
+        let running = [&stores[..6], &[relay]].concat();
+        for _ in 0..2 {
+            running.iter().for_each(|&node| world.pause(node));
+            world.run_for(25 * 3600 * SECOND);
+            running.iter().for_each(|&node| world.resume(node));
+            world.run_for((40 + 7 * seed as u32) * SECOND);
+        }
+        world.heal(cut);
+        assert_eq!(world.disagreements(&running), [], "checkpoints differ ten seconds later");
+    }
+}
