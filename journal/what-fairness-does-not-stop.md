@@ -21,7 +21,14 @@ Test: `…from_as_many_machines_as_places`.
 Four busy sybils took each unit as it came, so a larger loan was never there. Each stranger must now leave as much as it has borrowed before, up to half of the pool.
 Test: `…gets_a_loan_beside_busy_sybils_that_serve`.
 
-**Cost.** A stranger that has borrowed for long can use only the upper half. Sybils that serve under ever new keys can still empty it (`…under_ever_new_keys…` is expected to fail).
+**Cost.** A stranger that has borrowed for long can use only the upper half.
+
+Sybils that served under ever new keys still emptied it, since each key began with no loans. Loans now count by address too, and an address must leave as much as it has had, up to a quarter.
+Tests: `…under_ever_new_keys…`, in the ledger and in the simulator.
+
+**Cost.** Honest strangers behind a much-used address cannot have the last quarter.
+
+With ever new addresses there is no fix: each such sybil does just what an honest stranger does, so a pool that is sure to lend to the one lends to the other (`so_do_sybils_with_ever_new_addresses` is expected to fail).
 
 ## A store that fails its audits
 

@@ -50,6 +50,8 @@ pub(crate) struct Account {
     pub heard: (u32, Leftover),
     /// How it last refused us for taking too much, and when.
     pub refused_us: Option<(Limited, Instant)>,
+    /// Where a stranger has connected from.
+    pub machine: u128,
     pub connected: bool,
     /// A member that is new to us, and gets its opening limit only once it has signed and served.
     pub probation: Probation,
@@ -92,6 +94,7 @@ impl Account {
             told: (0, Leftover::ALL),
             heard: (0, Leftover::ALL),
             refused_us: None,
+            machine: 0,
             connected: false,
             probation: Probation::Pending,
             suspect: false,

@@ -159,6 +159,11 @@ impl Ledger {
         Ok(id)
     }
 
+    /// Says which `machine` a stranger has connected from, since new keys there are no new strangers.
+    pub fn locate(&mut self, id: AccountId, machine: u128) {
+        self.accounts[id].machine = machine;
+    }
+
     /// The link can carry work. A member on probation is asked at once to sign and to serve, so
     /// that an honest one has done both before it needs much.
     pub fn introduce(&mut self, now: Instant, id: AccountId) {

@@ -8,6 +8,7 @@ use super::Ledger;
 use crate::account::State;
 use crate::exchange::Want;
 use crate::limits::Limits;
+use crate::newcomers::Server;
 use crate::overload::{TOKEN_SERVICE, patience};
 use crate::own::SERVED_AGAIN;
 use crate::terms::Hold;
@@ -64,7 +65,7 @@ impl Ledger {
         if account.state.starter > 0 {
             let spare = account.uncovered(0).min(0).unsigned_abs().min(account.state.starter);
             account.state.starter -= spare;
-            self.newcomers.repay(now, spare);
+            self.newcomers.repay(now, spare, account.machine);
         }
         if wasted > 0 {
             account.state.check.on_taken(wasted);
@@ -180,7 +181,8 @@ impl Ledger {
         if account.is_stranger()
             && let Ok(loan @ 1..) = u64::try_from(account.uncovered(units))
         {
-            if !self.newcomers.lend(now, loan, account.state.check.served, account.state.starter) {
+            let server = Server { borrowed: account.state.starter, machine: account.machine };
+            if !self.newcomers.lend(now, loan, account.state.check.served.then_some(server)) {
                 return Err(Refusal::OverQuota);
             }
             account.state.starter += loan;

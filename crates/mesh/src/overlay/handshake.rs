@@ -129,8 +129,9 @@ impl Overlay {
             Ok(account) => account,
             Err(error) => return self.close(cx, id, &error.to_string()),
         };
-        if let Some(credential) = &credential {
-            cx.ledger.identify(account, credential.lineage().family, &hello.introduction);
+        match &credential {
+            Some(it) => cx.ledger.identify(account, it.lineage().family, &hello.introduction),
+            None => cx.ledger.locate(account, room::site(greeting.reached_at)),
         }
         if agreed {
             self.absent.on_met(&peer);

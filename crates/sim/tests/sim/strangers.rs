@@ -11,7 +11,7 @@ use lab::workload::AdversaryKind;
 use ledger::Standing;
 use mesh::frame::Work;
 use mesh::{Frame, Input, LinkId, Output, Reply};
-use sim::{Build, Node, Role, Settings, World};
+use sim::{Build, Disk, Node, Role, Settings, World};
 
 use crate::{SECOND, lossy, offer, outcomes, topic};
 
@@ -143,4 +143,22 @@ fn an_honest_stranger_is_served_beside_sybils_that_serve_from_as_many_machines_a
 fn an_honest_stranger_gets_a_loan_beside_busy_sybils_that_serve() {
     assert!(is_served_beside(4, 1, 20_000));
     assert!(is_served_beside(4, 100, 20_000), "they use up the pool");
+}
+
+#[test]
+fn so_it_does_beside_one_machine_that_serves_under_ever_new_keys() {
+    let mut world = World::running(lossy(1, 3, 0));
+    let sybil = world.add(Role::Stranger);
+    for key in 0..60 {
+        world.swap_disk(sybil, Disk::default());
+        world.setup_mut(sybil).identity = Arc::new(membership::mint::identity(1, "sybil", key));
+        world.start(sybil);
+        world.run_for(SECOND);
+        offer(&mut world, &[sybil], 100, SECOND / 2);
+        world.stop(sybil);
+    }
+    let stranger = world.add(Role::Stranger);
+    world.start(stranger);
+    world.run_for(2 * SECOND);
+    assert_eq!(world.publish(stranger, &topic(0), &[7; 20_000]).err(), None);
 }
