@@ -61,9 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     for message in pages.iter().flat_map(|page| &page.messages) {
         print::message(&args.topic, message, args.format)?;
     }
-    if pages.iter().any(|page| !page.complete) {
-        eprintln!("warning: too few keepers answered, so messages may be missing");
-    }
+    warn_if_incomplete(&pages);
     if args.before.is_none() {
         eprintln!("For newer messages, use --after {}", safe(&pages[pages.len() - 1].newer));
     }
@@ -71,6 +69,12 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("For older messages, add --before {}", safe(cursor));
     }
     Ok(())
+}
+
+pub fn warn_if_incomplete(pages: &VecDeque<Page>) {
+    if pages.iter().any(|page| !page.complete) {
+        eprintln!("warning: too few keepers answered, so messages may be missing");
+    }
 }
 
 fn is_unavailable(error: &anyhow::Error) -> bool {

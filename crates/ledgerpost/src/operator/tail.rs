@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::Result;
 use client::{Event, Notice, Start};
 
-use super::history::{EXPIRED, read};
+use super::history::{EXPIRED, read, warn_if_incomplete};
 use super::print::{self, Format, safe};
 use super::target::Target;
 
@@ -28,7 +28,10 @@ pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()
     let client = target.client().await?.retry_for(mesh::DEADLINE);
     let (mut shown, mut cursor) = (HashSet::new(), None);
     if last > 0 {
-        for page in read(&client, &topic, Start::Latest, last, false).await? {
+        // A stream needs fewer keepers than a whole page, and must not wait for one.
+        let pages = read(&client, &topic, Start::Latest, last, true).await?;
+        warn_if_incomplete(&pages);
+        for page in pages {
             for message in &page.messages {
                 print::message(&topic, message, format)?;
                 shown.insert(message.id);

@@ -158,3 +158,14 @@ fn only_one_node_is_ever_set_up_as_the_first() {
     assert!(!join(2, 0, ""), "it replaces the first node");
     assert!(join(3, 0, " --first"));
 }
+
+#[test]
+fn tail_starts_while_two_of_five_keepers_are_down() {
+    let mut network = Network::running();
+    (3..5).for_each(|n| network.add_store(n));
+    (0..5).for_each(|n| network.await_stores(n, 5));
+    (0..5).for_each(|n| network.await_ready(n));
+    network.ok(&at(0, "publish t first"));
+    network.running.retain(|n, _| *n < 3);
+    network.await_output(&at(0, "tail t --count 0"), |it| it.contains("first"));
+}
