@@ -25,13 +25,20 @@ That it needs an operator at all is an open fault: `a_store_that_loses_its_disk_
 It now asks for an *errand*. A home that reaches all the other keepers merges from them, and says so. After two have, one honest source holds whatever the missing fellow did, or has seen three others hold it.
 The test is `a_store_that_has_lost_its_disk_gets_everything_though…`, with and without a liar. It costs a comparison at each home, and a number in a beat.
 
+## A backup of the present run
+
+Fellows know of a restore only if the backup is older than the last beat that they had. The note in shared memory knew better, but a note that did not fit was thrown away, and a clean stop removed it.
+
+A log whose last arrival lies before the note's now counts as lost data, and a clean stop leaves that much of the note behind. The tests are `…beside_a_folder_that_is_a_moment_old` and `a_backup_with_its_own_marker…`.
+Such a store waits for a dead fellow as an emptied one does. A stopped store leaves a file of some 50 bytes in `/dev/shm` until the machine restarts.
+
 ## What is left
 
 Errands do nothing beside a fellow that is dead. Nor would digests that homes send to the spares: the hidden message can be the last one, acknowledged just before both faults.
 Only a fourth keeper's word before each acknowledgement would tell the two runs apart, and publishes would then stop with two keepers down. So `a_store_that_loses_its_disk_just_after…` and
 `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk` cannot both pass for every last message.
 
-A store may go back to a copy of its disk from the same life, which nothing marks as old. Take two runs, each with one keeper down. In the first, a second keeper loses power, and all are honest.
+A store may go back to a copy of its disk from the same life while its machine restarts, so that nothing marks it as old. Take two runs, each with one keeper down. In the first, a second keeper loses power, and all are honest.
 In the second, it goes back to before a message that only the liar and the absent keeper still have. The four that are up hold the same bytes and say the same things in both.
 
 So a rule that refuses the page in the second run refuses it in the first, and every power cut beside a store that has just died would need an operator. That is an ordinary pair of faults, which a group

@@ -60,6 +60,8 @@ pub enum Intact {
     /// This machine's memory says so, and that the process has ended. `clock` is its last
     /// [`Action::NoteClock`], with the time since.
     ByMemory { clock: Option<Stamp> },
+    /// This machine's memory says that the log once had later arrivals, as it does after a restore.
+    Refuted,
 }
 
 /// A span may answer reads before it can take writes.

@@ -115,9 +115,9 @@ impl Host {
         setup.seed = self.timeline.rng.u64(..);
         setup.saved = self.storage.disk.saved.clone().into_iter().collect();
         if let Some(store) = &mut setup.store {
-            store.intact = self.storage.take_notes(started);
             let turn = &mut self.timeline.turn(around);
             (store.condition, store.holdings) = self.storage.open_log(turn, self.log, wall)?;
+            store.intact = self.storage.take_notes(started, &store.condition);
         }
         let machine = (self.build)(setup, Now { instant: Instant(0), wall });
         let mut process = Process { machine, started, wake: started };

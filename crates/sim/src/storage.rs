@@ -81,6 +81,8 @@ pub(crate) struct Storage {
     pub noted: bool,
     /// The arrival clock in that note, and when it was read.
     pub clock: Option<(Stamp, Instant)>,
+    /// The log's last arrival, as long as the machine's memory has that.
+    pub last_arrival: Stamp,
     log: Option<Box<Log>>,
     saves: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// How many of `saves` are being synced.
@@ -88,10 +90,11 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    /// What the last process left for one that starts `now`.
-    pub fn take_notes(&mut self, now: Instant) -> Intact {
+    /// What the last process left for one that starts `now`, and has `found` its log so.
+    pub fn take_notes(&mut self, now: Instant, found: &Condition) -> Intact {
         let clock = self.clock.take().map(|(clock, at)| clock + (now - at));
         match (std::mem::take(&mut self.noted), std::mem::take(&mut self.disk.stopped)) {
+            _ if found.last_arrival < self.last_arrival => Intact::Refuted,
             (_, true) => Intact::ByMarker,
             (true, false) => Intact::ByMemory { clock },
             (false, false) => Intact::Unknown,
@@ -130,6 +133,8 @@ impl Storage {
         (self.saves, self.syncing) = (Vec::new(), 0);
         self.disk.stopped |= how == Crash::Stop && self.noted;
         self.noted &= how == Crash::Kill;
+        let kept = self.log.as_ref().filter(|_| how != Crash::PowerCut);
+        self.last_arrival = kept.map_or(Stamp(0), |log| log.store.last_arrival());
         let Some(log) = self.log.take() else { return };
         if log.syncing > 0 && rng.bool() {
             let steps = (how == Crash::PowerCut).then(|| rng.u64(..STEPS_IN_APPEND));

@@ -2,8 +2,8 @@
 //!
 //! The process notes how far the folder has come after each sync, before anybody is told of it.
 //! The note is in shared memory, which outlives a crash and is in no backup. A clean stop moves it
-//! into the folder, where it also outlives a reboot. In memory it also has the arrival clock, and is
-//! locked while its process lives.
+//! into the folder, where it also outlives a reboot, and leaves only enough to show up a restore. In
+//! memory it also has the arrival clock, and is locked while its process lives.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -66,7 +66,10 @@ impl Marker {
         let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
         let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
         let notes = [in_memory.as_ref(), Some(&in_folder)].map(|path| take(path?, owner?));
+        let is_old =
+            notes[0].as_ref().is_some_and(|it| found.last_arrival < it.position.last_arrival);
         let intact = match notes.map(|note| note.filter(|it| found.has_reached(&it.position))) {
+            _ if is_old => Intact::Refuted,
             // A marker may have been copied, so the life that left one must end.
             [_, Some(_)] => Intact::ByMarker,
             [Some(note), None] => Intact::ByMemory {
@@ -123,8 +126,10 @@ impl Marker {
 impl Drop for Marker {
     fn drop(&mut self) {
         // It is not synced: one that is lost or cut short only costs the next start a catch-up.
-        match fs::write(&self.in_folder, codec::encode(&self.lock().0)) {
-            Ok(()) => self.forget(),
+        let written = fs::write(&self.in_folder, codec::encode(&self.lock().0));
+        match written {
+            // The note in memory then vouches for no folder.
+            Ok(()) => self.note(|position| position.state.writer = !position.state.writer),
             Err(error) => tracing::warn!(%error, "cannot mark the data folder as cleanly stopped"),
         }
     }
@@ -186,7 +191,9 @@ mod tests {
                 }
                 let intact = |writer| Marker::open(data, found, at(writer, 0, 0, 0)).1;
                 match intact(3) {
+                    Intact::Unknown if found.last_arrival < left.last_arrival => assert!(!shared),
                     Intact::Unknown => assert!(found != left || (crash && !shared)),
+                    Intact::Refuted => assert!(found.last_arrival < left.last_arrival),
                     Intact::ByMarker => assert!(found == left && !crash),
                     Intact::ByMemory { clock } => {
                         assert!(found == left && crash && clock > Some(Stamp(1 << 50)))
@@ -195,6 +202,20 @@ mod tests {
                 assert_eq!(intact(4), Intact::Unknown, "the last process saved nothing");
             }
         }
+    }
+
+    #[test]
+    fn a_backup_with_its_own_marker_is_shown_up_after_a_clean_stop() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, old, left) = (folder.path(), at(1, 5, 5, 5), at(2, 9, 9, 9));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        drop(Marker::open(data, Position::default(), old));
+        let backup = fs::read(data.join(FILE)).unwrap();
+        drop(Marker::open(data, old, left));
+        fs::remove_file(data.join(FILE)).unwrap();
+        assert_eq!(Marker::open(data, left, left).1, Intact::Unknown);
+        fs::write(data.join(FILE), backup).unwrap();
+        assert_eq!(Marker::open(data, old, at(3, 0, 5, 5)).1, Intact::Refuted);
     }
 
     #[test]

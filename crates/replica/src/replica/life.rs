@@ -28,10 +28,11 @@ impl Replica {
             Intact::ByMemory { clock } if saved.is_some() => (true, clock),
             _ => (false, None),
         };
-        let recovery = Recovery::new(&condition, saved.as_ref(), same_life);
+        let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
+        recovery.outset.lossy |= intact == Intact::Refuted;
         let Saved { memories, seen, anchor, roll, generation, seals, .. } =
             saved.unwrap_or_default();
-        let intact = intact != Intact::Unknown && roll.life.number > 0;
+        let intact = !matches!(intact, Intact::Unknown | Intact::Refuted) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
             true => ((roll.life, true), roll.sure_round),
             false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),

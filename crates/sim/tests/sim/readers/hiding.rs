@@ -268,10 +268,8 @@ fn a_store_that_loses_its_disk_just_after_a_fellow_died_needs_no_operator() {
     world.history(reader, &topic(0)).expect("it needs an operator");
 }
 
-/// The second home goes back to a disk of a moment ago, which no fellow can tell from a power cut.
-#[test]
-#[should_panic(expected = "messages that a complete page lacks")]
-fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old() {
+/// The second home goes back to a backup of a moment ago, while the third is down.
+fn read_beside_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) {
     let mut world = beside_a_bare_liar();
     let ([_, restored, down, ..], relays) = (keepers(&world), world.relays());
     publish(&mut world, relays[0], 1);
@@ -279,10 +277,22 @@ fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment
     let backup = world.disk(restored).snapshot();
     let hidden = publish_one(&mut world, relays[0], true);
     [restored, down].into_iter().for_each(|home| world.kill(home));
-    world.swap_disk(restored, backup);
+    restore(&mut world, restored, backup);
     world.start(restored);
     world.run_for(20 * SECOND);
     let page = world.page(relays[1], &topic(0), Start::Latest, 50);
     let has_it = page.map_or(true, |page| ids(&page.messages).contains(&hidden));
     assert!(has_it, "messages that a complete page lacks");
+}
+
+#[test]
+fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_folder_that_is_a_moment_old() {
+    read_beside_a_restored_home(World::restore_folder);
+}
+
+/// Its machine has restarted too, so nobody can tell that from a power cut.
+#[test]
+#[should_panic(expected = "messages that a complete page lacks")]
+fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old() {
+    read_beside_a_restored_home(World::swap_disk);
 }
