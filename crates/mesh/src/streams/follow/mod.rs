@@ -70,7 +70,7 @@ pub struct Followers {
     tickets: u64,
     archivist: Archivist,
     /// Going by the last page that a follower has read.
-    retention: Option<Duration>,
+    pub(super) retention: Option<Duration>,
     /// When it last ran.
     awake: Option<Now>,
 }

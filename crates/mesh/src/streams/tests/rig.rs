@@ -80,8 +80,11 @@ impl Rig {
             let log = Store::open(MemoryDisk::new(), <_>::default(), now.wall).unwrap();
             let (ids, group, rng) = (ids.clone(), group.clone(), fastrand::Rng::with_seed(1));
             let (unlinked, reserved, earned, owed) = Default::default();
+            // As on a node that has read a page. Any other reads one to learn it.
+            let mut streams = Streams::default();
+            streams.followers.retention = Some(crate::RETENTION);
             (
-                Streams::default(),
+                streams,
                 Node {
                     place,
                     identity,
