@@ -36,6 +36,7 @@ mod share;
 mod strays;
 mod terms;
 mod vote;
+mod whole;
 
 use std::time::Duration;
 

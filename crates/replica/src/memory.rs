@@ -10,6 +10,7 @@ use crate::clock::Anchor;
 use crate::fellows::Seen;
 use crate::generation::Generation;
 use crate::lives::{Life, Unsealed};
+use crate::whole::Whole;
 
 /// Groups that a span may pass through while a store is never ready in it.
 pub(crate) const MAX_HISTORY: usize = 1024;
@@ -105,6 +106,7 @@ pub(crate) struct Memory {
     pub brings: bool,
     /// The stores that have shown messages which this group lacks, until we have merged from them.
     pub ahead: Vec<NodeId>,
+    pub whole: Whole,
     /// The disk was sound when our last life ended, and is as that life left it.
     #[serde(skip)]
     pub resuming: bool,
@@ -156,6 +158,7 @@ impl Memory {
             unheard: unheard.into_iter().collect(),
             brings: old().any(|old| old.brings || (same.is_none() && old.stage == Stage::Settled)),
             ahead: same.map(|same| same.ahead.clone()).unwrap_or_default(),
+            whole: old().find(|old| old.epoch.span.covers(&span)).map(|it| it.whole).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),
         };

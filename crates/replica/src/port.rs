@@ -52,13 +52,12 @@ impl Port {
     }
 
     /// `records` must not be empty.
-    pub fn copy(&mut self, now: Instant, records: Vec<(Aged, Stamp)>, occasion: Occasion) -> u64 {
+    pub fn copy(&mut self, now: Instant, records: Vec<(Occasion, Aged, Stamp)>) -> u64 {
         let (id, messages) = (self.next_id(), records.len());
-        let (records, latest): (Vec<_>, Vec<_>) = records.into_iter().unzip();
-        let bytes = weigh(&records);
+        let bytes = weigh(records.iter().map(|it| &it.1));
         let batch = Batch { id, since: now, messages, bytes, unfinished: messages, result: Ok(()) };
         self.batches.push_back(batch);
-        for (Aged { record, age, stored_at }, latest) in records.into_iter().zip(latest) {
+        for (occasion, Aged { record, age, stored_at }, latest) in records {
             self.actions.push_back(Action::Copy { record, age, stored_at, latest, occasion });
         }
         id
@@ -97,8 +96,8 @@ impl Port {
     }
 }
 
-pub(crate) fn weigh(records: &[Aged]) -> usize {
-    records.iter().map(|aged| aged.record.bytes().len()).sum()
+pub(crate) fn weigh<'a>(records: impl IntoIterator<Item = &'a Aged>) -> usize {
+    records.into_iter().map(|aged| aged.record.bytes().len()).sum()
 }
 
 /// Counts saves, so that work can wait for the one that it depends on.

@@ -1,6 +1,8 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! majority of that group holds it.
 
+use std::cmp::Reverse;
+
 use base::{COPIES, NodeId, Span};
 
 use crate::Access;
@@ -71,21 +73,25 @@ impl<'a> Quorum<'a> {
         histories.filter(|past| !is_superseded(past, span, &settled)).collect()
     }
 
-    /// Gives `merge` a [jury](Merge::with_jury) for each group that it must be merged from.
+    /// Gives `merge` a [jury](Merge::with_jury) for today's group, and for each that a source has been
+    /// ready in. That a later one has been ready does not do, since its first ready keeper may be
+    /// the very one that brings a message.
     pub fn empanel(&self, merge: Merge) -> Merge {
-        let (me, never, earlier) = (&self.cx.me, Generation::default(), self.earlier_groups());
-        let shows_no_loss = |id: &NodeId| self.integrity(id) != Some(Integrity::Lossy);
-        let sound = |id: &NodeId| self.accounts().find(|it| it.id == *id && shows_no_loss(id));
-        // Once a keeper has been ready, it stands for groups that are not among the earlier ones.
-        let is_new = !earlier.is_empty() && self.accounts().all(|it| it.settled == never);
-        let is_juror = |id: &NodeId| sound(id).is_some_and(|it| is_new || it.settled > never);
-        let merge = merge.with_jury(me, &self.memory.keepers, is_juror);
+        let (me, never) = (&self.cx.me, Generation::default());
+        let is_sound = |id: &NodeId| self.integrity(id).is_some_and(|it| it != Integrity::Lossy);
+        let account = |id: &NodeId| self.accounts().find(|it| it.id == *id);
+        let today = (self.memory.epoch.span, &self.memory.keepers[..]);
+        let is_settled = |id: &NodeId| account(id).is_some_and(|it| it.settled > never);
+        let merge = merge.with_jury(me, today, is_sound, is_settled);
+        let histories = self.accounts().flat_map(|it| it.history);
+        let mut earlier: Vec<_> = histories.filter(|past| past.settled > never).collect();
+        earlier.sort_by_key(|past| Reverse(past.settled));
         earlier.into_iter().fold(merge, |merge, past| {
             let is_kept = |it: &Past| {
                 it.keepers == past.keepers && it.span.overlaps(&past.span) && it.settled > never
             };
-            let is_juror = |id: &NodeId| sound(id).is_some_and(|it| it.history.iter().any(is_kept));
-            merge.with_jury(me, &past.keepers, is_juror)
+            let was_ready = |id: &NodeId| account(id).is_some_and(|it| it.history.iter().any(is_kept));
+            merge.with_jury(me, (past.span, &past.keepers), is_sound, was_ready)
         })
     }
 

@@ -198,5 +198,5 @@ pub(crate) fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay
         losses: None,
     });
     let merge = Merge::new(cx, memory.epoch, sources);
-    merge.with_jury(&cx.me, &memory.keepers, |id| *id == cx.me || is_ready(&id))
+    merge.with_fellows(&cx.me, memory, |id| is_ready(&id))
 }

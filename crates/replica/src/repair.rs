@@ -18,6 +18,7 @@ use crate::merge::{Memo, Merge, Recount, Source};
 use crate::note::{Health, Role};
 use crate::retries::Doubt;
 use crate::strays::{Offered, Taken};
+use crate::whole::Certainty;
 
 /// The time between comparisons while nothing is known to be amiss.
 const PERIOD: Duration = Duration::from_secs(600);
@@ -60,6 +61,12 @@ struct Home {
     earliest: Instant,
     /// When the last [`Recount`] began, and where the next will.
     recounted: (Instant, Stamp),
+    /// When strays may last have gone unnamed.
+    doubted: Instant,
+    /// When the last comparison began, and the last that has heard every fellow.
+    began: Instant,
+    compared: Instant,
+    ran_at: Instant,
 }
 
 /// What a home has yet to ask about [retries](crate::retries).
@@ -102,6 +109,17 @@ impl Repair {
         self.home.as_ref().is_some_and(|home| !home.behind && !home.sparing)
     }
 
+    /// Whether we hold all that has been acknowledged. With two fellows silent, the third may be
+    /// taking publishes with them.
+    pub fn certainty(&self, memory: &Memory) -> Certainty {
+        let is_sure = |it: &&Home| it.compared > it.doubted && it.basis.len() + 1 >= memory.keepers.len();
+        match self.home.as_ref().filter(|_| self.holds_all()).filter(is_sure) {
+            None => Certainty::Unsure,
+            Some(home) if home.pass.is_some() || !home.offered.0.is_empty() => Certainty::Busy,
+            Some(_) => Certainty::Sure,
+        }
+    }
+
     /// The fenced keeper, once we have compared everything without it.
     pub fn without(&self) -> Option<Absence> {
         self.home.as_ref().filter(|home| !home.behind)?.fenced
@@ -124,7 +142,7 @@ impl Repair {
     }
 
     pub fn compare_soon(&mut self, now: Instant) {
-        self.home.iter_mut().for_each(|home| home.due = home.due.min(now + SOON));
+        self.home.iter_mut().for_each(|home| home.compare_soon(now));
     }
 
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
@@ -139,6 +157,10 @@ impl Repair {
 }
 
 impl Home {
+    fn compare_soon(&mut self, now: Instant) {
+        (self.due, self.doubted) = (self.due.min(now + SOON), now);
+    }
+
     fn advance(
         &mut self,
         cx: &mut Context,
@@ -147,6 +169,10 @@ impl Home {
         since: Instant,
     ) {
         let now = cx.now.instant;
+        // Its fellows may have done without a process that has stood still.
+        if now - std::mem::replace(&mut self.ran_at, now) > cx.unseen() && !self.basis.is_empty() {
+            self.compare_soon(now);
+        }
         let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
         let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id)));
         let sparing = is_sparing(cx, memory);
@@ -188,7 +214,7 @@ impl Home {
             asked.add_to(&mut self.retries.doubt);
         }
         if whole && self.basis.iter().all(|(id, ..)| *id == cx.me || merged.contains(id)) {
-            self.behind = false;
+            (self.behind, self.compared) = (false, self.began);
         } else if whole {
             self.due = now;
         }
@@ -206,8 +232,8 @@ impl Home {
             cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready)
                 && !cx.fellows.distrusted.contains(id)
         };
-        let merge = merge.with_jury(&cx.me, &memory.keepers, |id| *id == cx.me || is_ready(id));
-        self.pass = Some((merge, true));
+        let merge = merge.with_fellows(&cx.me, memory, is_ready);
+        (self.pass, self.began) = (Some((merge, true)), now);
         // A keeper that we distrust takes itself for a home, and names no strays.
         let unnamed = self.basis.iter().any(|(id, ..)| cx.fellows.distrusted.contains(id));
         (self.due, self.earliest) = (now + if unnamed { SOON } else { PERIOD }, now + RETRY);

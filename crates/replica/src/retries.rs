@@ -80,6 +80,10 @@ impl Outages {
         self.clock = clock;
     }
 
+    pub fn last_heard(&self) -> Instant {
+        self.heard.0
+    }
+
     /// What it has missed, unless that ended when the caller last `noted`.
     pub fn news(&self, noted: &mut Option<Instant>) -> Option<Doubt> {
         self.missed.clone().filter(|_| noted.replace(self.ended) != Some(self.ended))

@@ -12,7 +12,7 @@ use crate::memory::Memory;
 use crate::note::{Body, MAX_ENTRIES, Role};
 
 /// How long a spare gathers them. Most that were only slow have reached their homes by then.
-const GATHER: Duration = Duration::from_secs(3);
+pub(crate) const GATHER: Duration = Duration::from_secs(3);
 /// A home that is offered more than this compares everything instead.
 const MAX_OFFERED: usize = 16 * MAX_ENTRIES;
 

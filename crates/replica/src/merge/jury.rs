@@ -1,42 +1,67 @@
-//! Telling a message that was never acknowledged. Its copy counts as new, since readers have passed
-//! its date without it.
+//! Telling a message that a group's readers have passed without it. Its copy counts as new.
 //!
 //! A keeper that is ready holds every acknowledged message, or has seen three others hold it. So if
-//! all of a group but two lack one, and have lost nothing since they were ready there, it was not.
+//! all of a group but two lack one, and have lost nothing, that group did not acknowledge it. If they
+//! have all been ready there, nor did any group before it.
 //!
 //! A disk that has lost power speaks too, though it may be a moment old. Then readers get a repeat.
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Span, TopicId};
 
 use super::Merge;
 use super::plan::Sources;
+use crate::memory::Memory;
 
-/// The sources that can speak for one group.
+/// What the keepers of one group can say.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Jury {
+    span: Span,
+    /// Those that have lost nothing, and those of them that have been ready in the group.
+    sound: Bench,
+    ready: Bench,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Bench {
     members: Sources,
     /// How many of them must lack a message that we lack.
     needed: u32,
 }
 
 impl Merge {
-    /// Adds one of the groups that may have acknowledged what it copies. With none, no copy is new.
+    /// Adds a group that may have acknowledged what it copies, and that is earlier than those that
+    /// it has. With none, no copy is new.
     pub fn with_jury(
         mut self,
         me: &NodeId,
-        keepers: &[NodeId],
-        is_juror: impl Fn(&NodeId) -> bool,
+        (span, keepers): (Span, &[NodeId]),
+        is_sound: impl Fn(&NodeId) -> bool,
+        was_ready: impl Fn(&NodeId) -> bool,
     ) -> Self {
-        let sits = |id: &NodeId| keepers.contains(id) && is_juror(id);
-        let members = self.alive.iter().filter(|at| sits(&self.sources[*at].id)).collect();
-        let needed = keepers.len().saturating_sub(COPIES) + usize::from(!sits(me));
-        self.juries.push(Jury { members, needed: needed as u32 });
+        // One store that was long ago one of three must not make all that has come since new.
+        let least = if self.juries.is_empty() { 1 } else { 2 };
+        let all = (keepers.len() + 1).saturating_sub(COPIES).max(least);
+        let bench = |is_juror: &dyn Fn(&NodeId) -> bool| {
+            let sits = |id: &NodeId| keepers.contains(id) && is_juror(id);
+            let members = self.alive.iter().filter(|at| sits(&self.sources[*at].id)).collect();
+            Bench { members, needed: (all - usize::from(sits(me))) as u32 }
+        };
+        let (sound, ready) = (bench(&is_sound), bench(&|id| is_sound(id) && was_ready(id)));
+        self.juries.push(Jury { span, sound, ready });
         self
     }
 
-    /// Whether what `holders` have listed was never acknowledged.
-    pub(super) fn is_unacknowledged(&self, holders: Sources) -> bool {
-        let finds = |it: &Jury| it.members.and(self.alive).but(holders).len() >= it.needed;
-        !self.juries.is_empty() && self.juries.iter().all(finds)
+    /// The same for a ready store, which hears only fellows that `are_ready`.
+    pub fn with_fellows(self, me: &NodeId, memory: &Memory, are_ready: impl Fn(&NodeId) -> bool) -> Self {
+        let group = (memory.epoch.span, &memory.keepers[..]);
+        self.with_jury(me, group, |id| id == me || are_ready(id), |_| true)
+    }
+
+    /// Whether readers have passed what `holders` have listed of `topic`. Going back from today's
+    /// group, none may have acknowledged it, up to one that can speak for all before it.
+    pub(super) fn is_unread(&self, topic: TopicId, holders: Sources) -> bool {
+        let lacks = |it: Bench| it.members.and(self.alive).but(holders).len() >= it.needed;
+        let juries = self.juries.iter().filter(|it| it.span.contains(topic.prefix()));
+        juries.take_while(|it| lacks(it.sound)).any(|it| lacks(it.ready))
     }
 }

@@ -323,9 +323,9 @@ impl Merge {
                     Question::Fetch(entries.iter().map(|it| it.0).collect()),
                 );
             }
-            Step::Store { records, occasion, .. } => {
+            Step::Store { records, .. } => {
                 let records = std::mem::take(records);
-                calls.insert(cx.port.copy(cx.now.instant, records, *occasion), None);
+                calls.insert(cx.port.copy(cx.now.instant, records), None);
             }
         }
         self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
@@ -380,9 +380,9 @@ impl Merge {
                 let reply = replies.into_iter().next();
                 let holders = from.and(self.alive);
                 let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
-                let occasion = match self.review {
+                let occasion = |it: &Aged| match self.review {
                     Some(_) => Occasion::Retry,
-                    None if is_claimed || self.is_unacknowledged(holders) => Occasion::News,
+                    None if is_claimed || self.is_unread(it.record.topic(), holders) => Occasion::News,
                     None => Occasion::Lacking,
                 };
                 after_fetch(entries, holders, reply, occasion)
@@ -411,7 +411,7 @@ fn after_fetch(
     mut entries: Vec<Listed>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
-    occasion: Occasion,
+    occasion: impl Fn(&Aged) -> Occasion,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
@@ -424,7 +424,8 @@ fn after_fetch(
             from = from.without(at);
         }
         if !records.is_empty() {
-            next.push(Step::Store { count: records.len(), records, occasion });
+            let records: Vec<_> = records.into_iter().map(|(it, at)| (occasion(&it), it, at)).collect();
+            next.push(Step::Store { count: records.len(), records });
         }
     }
     if !entries.is_empty() && !from.is_empty() {

@@ -97,9 +97,8 @@ pub(super) enum Step {
         from: Sources,
     },
     Store {
-        records: Vec<(Aged, Stamp)>,
+        records: Vec<(Occasion, Aged, Stamp)>,
         count: usize,
-        occasion: Occasion,
     },
 }
 

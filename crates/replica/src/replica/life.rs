@@ -37,7 +37,9 @@ impl Replica {
             true => ((roll.life, true), roll.sure_round),
             false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),
         };
+        let left_off = roll.stopped_at.filter(|_| intact).max(carried);
         let shares = memories.into_iter().map(|mut memory| {
+            memory.whole.resume(left_off.unwrap_or(condition.last_arrival));
             let waited = waits && roll.resuming.contains(&memory.epoch);
             let was_sound = intact && (memory.disk == Disk::Sound || waited);
             if !same_life || recovery.outset.lossy {
@@ -83,7 +85,7 @@ impl Replica {
                 earlier: None,
                 caught_up: same_life && roll.caught_up,
                 clock_in_use: false,
-                left_off: roll.stopped_at.filter(|_| intact).max(carried),
+                left_off,
                 consulted: <_>::default(),
                 alone_at: now.instant,
             },

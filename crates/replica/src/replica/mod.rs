@@ -20,7 +20,7 @@ use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
 use crate::terms::recorded_round;
-use crate::{Action, Arrival, PROOF_LIFE, Report, report, vote};
+use crate::{Action, Arrival, PROOF_LIFE, Report, report, vote, whole};
 
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
@@ -285,11 +285,13 @@ impl Replica {
         cx.room = if fault.is_some() { 0 } else { max_bytes.saturating_sub(bytes) };
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
-        cx.ceiling = Generation::ceiling(self.clock.read(cx.now.instant).time);
+        let clock = self.clock.read(cx.now.instant).time;
+        cx.ceiling = Generation::ceiling(clock);
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);
             changed |= share.advance(cx) || over;
+            whole::follow(cx, share, clock);
             !over
         });
         if changed {

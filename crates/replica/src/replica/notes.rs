@@ -46,7 +46,7 @@ impl Replica {
             && let Reply::Records { records, .. } = reply
             && let Some(merge) =
                 self.shares.iter_mut().flat_map(Share::merges).find(|it| it.bills(peer, *id))
-            && !pay(weigh(records) as u64)
+            && !pay(weigh(&*records) as u64)
         {
             merge.on_unpaid(peer);
             *reply = Reply::Failed;

@@ -44,54 +44,88 @@ fn what_restored_stores_acknowledged_apart_from_the_rest_survives_their_meeting(
     });
 }
 
-/// Readers of the rest pass the island's messages in time and in order, well before the meeting.
-fn readers_miss_what_was_apart(seed: u64, vote_out_after: Duration) -> Option<bool> {
+/// Readers of the rest pass the island's messages in time and in order, well before they `meet`. The
+/// island's clock is five minutes ahead, so a longer `wait` takes their marks past its arrivals too.
+fn readers_miss_what_was_apart(
+    seed: u64,
+    (vote_out_after, wait): (Duration, Duration),
+    meet: impl FnOnce(&mut World, Cut),
+) -> Option<bool> {
     let mut settings = lossy(seed, 3);
     settings.replica.vote_out_after = vote_out_after;
     let (mut world, cut) = with_an_island(settings);
     let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
-    world.run_for(60 * SECOND);
+    world.run_for(wait);
     let read = |(topic, id): (Topic, MessageId)| {
-        world.publish(relay, &topic, b"later").ok()?;
+        let later = world.publish(relay, &topic, b"later").ok()?.0;
+        world.run_for(SECOND / 2);
         let cursor = world.page(relay, &topic, Start::Latest, 10).ok()?.newer;
-        Some((world.subscribe(relay, &topic, None).ok()?, topic, id, cursor))
+        Some((world.subscribe(relay, &topic, None).ok()?, topic, [id, later], cursor))
     };
     let readers: Vec<_> = sent.into_iter().filter_map(read).collect();
     assert!(readers.len() >= 20);
     world.run_for(20 * SECOND);
-    world.heal(cut);
+    meet(&mut world, cut);
     world.run_for(90 * SECOND);
-    let mut missed = [0, 0];
-    for (stream, topic, id, cursor) in readers {
+    let (mut missed, mut rep) = ([0, 0], [0,0]);
+    for (stream, topic, [id, later], cursor) in readers {
         let page = world.page(relay, &topic, Start::After(cursor), 10).unwrap();
+        let ev = world.events(stream);
         missed[0] += usize::from(page.messages.iter().all(|it| it.key.id != id));
-        missed[1] += usize::from(world.events(stream).iter().all(|it| it.message.key.id != id));
+        missed[1] += usize::from(ev.iter().all(|it| it.message.key.id != id));
+        rep[0] += usize::from(page.messages.iter().any(|it| it.key.id == later));
+        rep[1] += usize::from(ev.iter().any(|it| it.message.key.id == later));
     }
-    println!("seed {seed}: cursors and streams missed {missed:?}");
+    println!("seed {seed}: cursors and streams missed {missed:?} rep {rep:?}");
     Some(missed != [0, 0])
 }
 
+const VOTED_OUT: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(60));
+const LONG_VOTED_OUT: (Duration, Duration) = (VOTED_OUT.0, Duration::from_secs(400));
+
 #[test]
 fn cursors_and_streams_give_what_was_acknowledged_apart() {
-    assert_none(4, |seed| readers_miss_what_was_apart(seed, 3600 * SECOND));
+    assert_none(4, |seed| {
+        readers_miss_what_was_apart(seed, (3600 * SECOND, 60 * SECOND), World::heal)
+    });
 }
 
 #[test]
 fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out() {
-    assert_none(4, |seed| readers_miss_what_was_apart(seed, 20 * SECOND));
+    assert_none(4, |seed| readers_miss_what_was_apart(seed, VOTED_OUT, World::heal));
 }
 
-/// About one seed in 70 shows it, and these do so only until the core changes.
+/// For a while the other stores hear only the relay and those that return.
+fn meet_singly(world: &mut World, cut: Cut, meanwhile: impl FnOnce(&mut World)) {
+    let rest = joined(world);
+    let cuts: Vec<_> = (1..rest.len()).map(|at| world.sever(&rest[at..=at], &rest[..at])).collect();
+    world.heal(cut);
+    meanwhile(world);
+    cuts.into_iter().for_each(|cut| world.heal(cut));
+}
+
 #[test]
-#[should_panic(expected = "a stream lacks it")]
-fn streams_do_so_however_the_meeting_falls() {
-    for seed in [201, 357, 395, 506, 514, 529, 579, 619] {
-        assert_eq!(
-            readers_miss_what_was_apart(seed, 20 * SECOND),
-            Some(false),
-            "a stream lacks it"
-        );
-    }
+fn they_do_so_though_a_returning_store_is_ready_before_its_fellows() {
+    let meet = |world: &mut World, cut| meet_singly(world, cut, |it| it.run_for(12 * SECOND));
+    assert_none(4, |seed| readers_miss_what_was_apart(seed, LONG_VOTED_OUT, meet));
+}
+
+/// They return in turn, and nobody gets ready in between, since the others' disks are slow just then.
+#[test]
+fn they_do_so_though_the_group_passes_through_one_that_is_never_ready() {
+    let meet = |world: &mut World, cut| {
+        let rest = joined(world);
+        let others = [&rest[..], &world.relays(), &ISLAND[..1]].concat();
+        let (apart, late) = (world.sever(&ISLAND[..1], &rest), world.sever(&ISLAND[1..], &others));
+        let mut first = Some(apart);
+        world.heal(cut);
+        rest.iter().for_each(|&store| world.hang_disk(store, true));
+        world.run_for(8 * SECOND);
+        world.heal(late);
+        world.heal(first.take().unwrap());
+        rest.iter().for_each(|&store| world.hang_disk(store, false));
+    };
+    assert_none(4, |seed| readers_miss_what_was_apart(seed, LONG_VOTED_OUT, meet));
 }
 
 /// The island meets the rest with 2 MB of a topic that it no longer keeps. The rates are its
@@ -355,3 +389,6 @@ fn a_revoked_store_hands_over_though_nobody_has_listed_it() {
         Some(!guests.iter().all(|&it| world.status(it).store.unwrap().replica.handed_over))
     });
 }
+
+#[test]
+fn zz() { let s = std::env::var("S").unwrap(); let (a, b) = s.split_once("..").unwrap(); let w: u32 = std::env::var("W").unwrap().parse().unwrap(); let v: u32 = std::env::var("V").unwrap().parse().unwrap(); for seed in a.parse().unwrap()..b.parse().unwrap() { readers_miss_what_was_apart(seed, (v * SECOND, w * SECOND), World::heal); } }

@@ -1,0 +1,67 @@
+//! How long a home has held every acknowledged message.
+//!
+//! One that it lacks from before then was never acknowledged in its group, so readers have passed
+//! its date without it. Unlike a [jury](crate::merge), this needs no fellow's word. If the home is
+//! wrong, readers get again only what it had really missed.
+
+use std::time::Duration;
+
+use base::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::PROOF_LIFE;
+use crate::context::Context;
+use crate::memory::Disk;
+use crate::share::{Share, State};
+use crate::strays::GATHER;
+
+/// What a home has missed, a spare has named to it by then.
+const LAG: Duration = PROOF_LIFE.saturating_add(GATHER);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Whole {
+    /// By the arrival clock.
+    pub until: Stamp,
+    /// That moves on by itself, so a saved one is older than it need be.
+    lasts: bool,
+}
+
+/// What a store knows of that just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Certainty {
+    Unsure,
+    /// It is sure, but for what it is fetching.
+    Busy,
+    Sure,
+}
+
+/// Keeps what `share` remembers of that current. `clock` is the arrival clock.
+pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, clock: Stamp) {
+    let certainty = match state {
+        State::Ready(repair) => repair.certainty(memory),
+        _ => Certainty::Unsure,
+    };
+    let (whole, lasts) = (&mut memory.whole, certainty != Certainty::Unsure);
+    if memory.disk == Disk::Damaged {
+        whole.until = Stamp(0);
+    } else if certainty == Certainty::Sure {
+        whole.reach(clock - (cx.now.instant - cx.outages.last_heard()));
+    }
+    if std::mem::replace(&mut whole.lasts, lasts) != lasts {
+        cx.saves.request();
+    }
+}
+
+impl Whole {
+    /// It was in touch with its fellows at this `time`.
+    fn reach(&mut self, time: Stamp) {
+        self.until = self.until.max(time - LAG);
+    }
+
+    /// The process that saved it ran until `end`, at least.
+    pub fn resume(&mut self, end: Stamp) {
+        if std::mem::take(&mut self.lasts) {
+            self.reach(end);
+        }
+    }
+}
