@@ -81,8 +81,15 @@ When all keepers had lost power, none could speak, since each disk might be an o
 
 **Test.** `so_does_one_that_appears_as_all_stores_return_from_a_power_cut`.
 
+## While two keepers are down
+
+Fewer than three could speak, and the copy looked just like an acknowledged message that those two held. That was about one trial in 800.
+
+**Fix.** A home [knows how long it has held everything](a-stream-at-a-meeting.md), also after a restart. So the message is new there, at once or on its return.
+
+**Test.** `so_does_one_that_spreads_while_two_keepers_are_down`.
+
 ## What is left
 
 In a chapter, the miss remains if the outage lasts a day, or past the limits above and 16,384 failed publishes or 16 MiB of them.
-Anywhere, it remains if fewer than three keepers can speak when the copy spreads, since others have lost their disks or are down in a catch-up (`so_does_one_that_spreads_while_two_keepers_are_down`, about one trial in 800).
-An acknowledged message that those others hold looks just so, and every cursor would get a whole retention again. Asking whether a home that holds everything lacks it might narrow that, and has not been tried. A reader that had read the lone copy may get it again.
+Anywhere, it remains if both other homes lose their disks before the copy spreads. A reader that had read the lone copy may get it again.

@@ -1,12 +1,24 @@
-# A stream misses what voted-out stores acknowledged apart
+# Readers missed what voted-out stores had acknowledged apart
 
 **Found by** a change of timing alone, in the simulator. It has not been shown with real processes.
 
-**How it shows.** Three restored stores acknowledge messages apart, are voted out, and then meet the rest. In 8 of 560 seeds, a stream that was open among the rest never gets some of them. A cursor from the same moment does.
+**How it showed.** Three restored stores acknowledged messages apart, were voted out, and then met the rest. In 8 of 560 seeds, an open stream never got some of them.
+That was the mild form: the island's clock was five minutes ahead, which hid most of it. After 400 s apart, streams and cursors both missed messages in 45 of 100 seeds.
 
-**What is known.** In the one case that was looked at, all five missed topics had one group, and a returning store was its third home. All five keepers held the messages in the end.
-The streams said `interrupted`, for catching up, and then `live`. They still lacked the messages 25 minutes later, so their marks had passed the copies' arrivals.
+**Cause.** The copies were dated back, since no [jury](a-failed-publish-that-appears.md#when-the-keepers-change) found them new. In five of the eight seeds the returning store was ready first,
+and so was the only juror. In three, the group had passed through one that was never ready, whose empty jury had a veto.
 
-**Not mended,** and no fix has been tried. The lead is that the returning home holds the message under its old arrival, so that a copy from it is dated back, or it vouches that the stream has had it.
+**Fix.** A home needs no jury for the time in which it held everything. It notes how long that has lasted (`whole.rs`), and what it lacks from before then is new.
+Juries now go back from today's group to the first that can speak, and leave out those in which nobody was ready.
 
-**Test.** `streams_do_so_however_the_meeting_falls` is expected to fail. Its seeds replay only until the core changes, so script the case first.
+**Wrong guess: that mending the juries would do.** That left 5 of 100 seeds, with two returning stores in one group and one juror late.
+
+**Wrong guess: that any home may speak.** The island's homes had held everything too. They made all of the rest's history new, and streams gave old messages in 98 of 100 seeds.
+A home now forgets that time when two stores come to its group that it had never heard of.
+
+**Tests.** `streams_do_so_however_the_meeting_falls`, `they_do_so_though_a_returning_store_is_ready_before_its_fellows`, and `the_meeting_brings_the_rests_streams_none_of_their_own_old_messages`.
+
+**Cost.** A store saves about 10 bytes more for each span, and saves twice more when a fellow's link drops. A home that has stood still for 5 s compares everything.
+If it is wrong about its last seconds before a failure, cursors get again what it missed in them.
+
+**What is left.** Readers at the island miss what the rest took meanwhile (`streams_at_the_island_get_what_the_rest…`). The second wrong guess gave them some of it, at the price above.

@@ -146,6 +146,9 @@ impl Memory {
             }));
         }
         let unheard: Set<_> = old().flat_map(|old| &old.unheard).copied().collect();
+        let strangers = group.keepers.iter().filter(|id| previous.ever_listed(id).is_none());
+        let whole = old().find(|old| old.epoch.span.covers(&span));
+        let whole = whole.map(|old| old.whole.beside(strangers.count()));
         let mut memory = Self {
             epoch,
             keepers: group.keepers.to_vec(),
@@ -158,7 +161,7 @@ impl Memory {
             unheard: unheard.into_iter().collect(),
             brings: old().any(|old| old.brings || (same.is_none() && old.stage == Stage::Settled)),
             ahead: same.map(|same| same.ahead.clone()).unwrap_or_default(),
-            whole: old().find(|old| old.epoch.span.covers(&span)).map(|it| it.whole).unwrap_or_default(),
+            whole: same.map(|same| same.whole).or(whole).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),
         };

@@ -80,9 +80,8 @@ impl<'a> Quorum<'a> {
         let (me, never) = (&self.cx.me, Generation::default());
         let is_sound = |id: &NodeId| self.integrity(id).is_some_and(|it| it != Integrity::Lossy);
         let account = |id: &NodeId| self.accounts().find(|it| it.id == *id);
-        let today = (self.memory.epoch.span, &self.memory.keepers[..]);
         let is_settled = |id: &NodeId| account(id).is_some_and(|it| it.settled > never);
-        let merge = merge.with_jury(me, today, is_sound, is_settled);
+        let merge = merge.with_own_group((me, self.memory), is_sound, is_settled);
         let histories = self.accounts().flat_map(|it| it.history);
         let mut earlier: Vec<_> = histories.filter(|past| past.settled > never).collect();
         earlier.sort_by_key(|past| Reverse(past.settled));
@@ -90,7 +89,8 @@ impl<'a> Quorum<'a> {
             let is_kept = |it: &Past| {
                 it.keepers == past.keepers && it.span.overlaps(&past.span) && it.settled > never
             };
-            let was_ready = |id: &NodeId| account(id).is_some_and(|it| it.history.iter().any(is_kept));
+            let was_ready =
+                |id: &NodeId| account(id).is_some_and(|it| it.history.iter().any(is_kept));
             merge.with_jury(me, (past.span, &past.keepers), is_sound, was_ready)
         })
     }

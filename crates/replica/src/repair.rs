@@ -112,7 +112,8 @@ impl Repair {
     /// Whether we hold all that has been acknowledged. With two fellows silent, the third may be
     /// taking publishes with them.
     pub fn certainty(&self, memory: &Memory) -> Certainty {
-        let is_sure = |it: &&Home| it.compared > it.doubted && it.basis.len() + 1 >= memory.keepers.len();
+        let is_sure =
+            |it: &&Home| it.compared > it.doubted && it.basis.len() + 1 >= memory.keepers.len();
         match self.home.as_ref().filter(|_| self.holds_all()).filter(is_sure) {
             None => Certainty::Unsure,
             Some(home) if home.pass.is_some() || !home.offered.0.is_empty() => Certainty::Busy,

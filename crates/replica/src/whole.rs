@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use base::Stamp;
+use base::{Instant, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::PROOF_LIFE;
@@ -17,6 +17,8 @@ use crate::strays::GATHER;
 
 /// What a home has missed, a spare has named to it by then.
 const LAG: Duration = PROOF_LIFE.saturating_add(GATHER);
+/// A home saves that it is sure only after so long, or a link that flaps would keep its disk busy.
+const STEADY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whole {
@@ -24,6 +26,10 @@ pub(crate) struct Whole {
     pub until: Stamp,
     /// That moves on by itself, so a saved one is older than it need be.
     lasts: bool,
+    /// The stores that have come to the group since, and that we had never heard of.
+    strangers: u8,
+    #[serde(skip)]
+    unsure_at: Instant,
 }
 
 /// What a store knows of that just now.
@@ -41,11 +47,15 @@ pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, 
         State::Ready(repair) => repair.certainty(memory),
         _ => Certainty::Unsure,
     };
-    let (whole, lasts) = (&mut memory.whole, certainty != Certainty::Unsure);
+    let (whole, now) = (&mut memory.whole, cx.now.instant);
+    if certainty == Certainty::Unsure {
+        whole.unsure_at = now;
+    }
+    let lasts = now - whole.unsure_at >= STEADY;
     if memory.disk == Disk::Damaged {
         whole.until = Stamp(0);
     } else if certainty == Certainty::Sure {
-        whole.reach(clock - (cx.now.instant - cx.outages.last_heard()));
+        whole.reach(clock - (now - cx.outages.last_heard()));
     }
     if std::mem::replace(&mut whole.lasts, lasts) != lasts {
         cx.saves.request();
@@ -55,7 +65,16 @@ pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, 
 impl Whole {
     /// It was in touch with its fellows at this `time`.
     fn reach(&mut self, time: Stamp) {
-        self.until = self.until.max(time - LAG);
+        (self.until, self.strangers) = (self.until.max(time - LAG), 0);
+    }
+
+    /// For a new group, with so many more `strangers`. With two we may have served apart from the
+    /// network, on an old disk. All that it has had since must not be new to its readers.
+    pub fn beside(self, strangers: usize) -> Self {
+        match usize::from(self.strangers) + strangers {
+            few @ 0..=1 => Self { strangers: few as u8, ..self },
+            _ => Self::default(),
+        }
     }
 
     /// The process that saved it ran until `end`, at least.

@@ -6,11 +6,12 @@
 //!
 //! A disk that has lost power speaks too, though it may be a moment old. Then readers get a repeat.
 
-use base::{COPIES, NodeId, Span, TopicId};
+use base::{COPIES, NodeId, Span, Stamp};
 
 use super::Merge;
 use super::plan::Sources;
 use crate::memory::Memory;
+use crate::note::Aged;
 
 /// What the keepers of one group can say.
 #[derive(Clone, Copy, Debug)]
@@ -51,17 +52,34 @@ impl Merge {
         self
     }
 
-    /// The same for a ready store, which hears only fellows that `are_ready`.
-    pub fn with_fellows(self, me: &NodeId, memory: &Memory, are_ready: impl Fn(&NodeId) -> bool) -> Self {
+    /// Adds today's group, and what we know ourselves. It comes before any other.
+    pub fn with_own_group(
+        self,
+        (me, memory): (&NodeId, &Memory),
+        is_sound: impl Fn(&NodeId) -> bool,
+        was_ready: impl Fn(&NodeId) -> bool,
+    ) -> Self {
         let group = (memory.epoch.span, &memory.keepers[..]);
-        self.with_jury(me, group, |id| id == me || are_ready(id), |_| true)
+        Self { whole_until: memory.whole.until, ..self }.with_jury(me, group, is_sound, was_ready)
     }
 
-    /// Whether readers have passed what `holders` have listed of `topic`. Going back from today's
-    /// group, none may have acknowledged it, up to one that can speak for all before it.
-    pub(super) fn is_unread(&self, topic: TopicId, holders: Sources) -> bool {
+    /// The same for a ready store, which hears only fellows that `are_ready`.
+    pub fn with_fellows(
+        self,
+        me: &NodeId,
+        memory: &Memory,
+        are_ready: impl Fn(&NodeId) -> bool,
+    ) -> Self {
+        self.with_own_group((me, memory), |id| id == me || are_ready(id), |_| true)
+    }
+
+    /// Whether readers have passed a message that `holders` have listed, with this `latest` arrival.
+    /// Going back from today's group, none may have acknowledged it, up to one that can speak for all
+    /// before it.
+    pub(super) fn is_unread(&self, copy: &Aged, latest: Stamp, holders: Sources) -> bool {
         let lacks = |it: Bench| it.members.and(self.alive).but(holders).len() >= it.needed;
-        let juries = self.juries.iter().filter(|it| it.span.contains(topic.prefix()));
-        juries.take_while(|it| lacks(it.sound)).any(|it| lacks(it.ready))
+        let juries = self.juries.iter().filter(|it| it.span.contains(copy.record.topic().prefix()));
+        latest < self.whole_until
+            || juries.take_while(|it| lacks(it.sound)).any(|it| lacks(it.ready))
     }
 }

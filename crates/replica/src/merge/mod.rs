@@ -71,6 +71,8 @@ pub(crate) struct Merge {
     /// It has ended at its first fetch, for which there was still no room.
     is_squeezed: bool,
     juries: Vec<Jury>,
+    /// See [`whole`](crate::whole).
+    whole_until: Stamp,
     thrift: Option<Thrift>,
     pub recount: Option<Recount>,
     /// If it is only after retries: the first arrival to ask about.
@@ -136,6 +138,7 @@ impl Merge {
             error: None,
             is_squeezed: false,
             juries: Vec::new(),
+            whole_until: Stamp(0),
             thrift: None,
             recount: None,
             review: None,
@@ -380,9 +383,9 @@ impl Merge {
                 let reply = replies.into_iter().next();
                 let holders = from.and(self.alive);
                 let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
-                let occasion = |it: &Aged| match self.review {
+                let occasion = |it: &Aged, latest| match self.review {
                     Some(_) => Occasion::Retry,
-                    None if is_claimed || self.is_unread(it.record.topic(), holders) => Occasion::News,
+                    None if is_claimed || self.is_unread(it, latest, holders) => Occasion::News,
                     None => Occasion::Lacking,
                 };
                 after_fetch(entries, holders, reply, occasion)
@@ -411,7 +414,7 @@ fn after_fetch(
     mut entries: Vec<Listed>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
-    occasion: impl Fn(&Aged) -> Occasion,
+    occasion: impl Fn(&Aged, Stamp) -> Occasion,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
@@ -424,7 +427,8 @@ fn after_fetch(
             from = from.without(at);
         }
         if !records.is_empty() {
-            let records: Vec<_> = records.into_iter().map(|(it, at)| (occasion(&it), it, at)).collect();
+            let records: Vec<_> =
+                records.into_iter().map(|(it, at)| (occasion(&it, at), it, at)).collect();
             next.push(Step::Store { count: records.len(), records });
         }
     }

@@ -1,7 +1,7 @@
 //! Former keepers that hold what today's have never seen, or that today's have never heard of.
 
 use base::Set;
-use mesh::Start;
+use mesh::{Call, Start};
 
 use super::*;
 
@@ -57,26 +57,22 @@ fn readers_miss_what_was_apart(
     let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
     world.run_for(wait);
     let read = |(topic, id): (Topic, MessageId)| {
-        let later = world.publish(relay, &topic, b"later").ok()?.0;
-        world.run_for(SECOND / 2);
+        world.publish(relay, &topic, b"later").ok()?;
         let cursor = world.page(relay, &topic, Start::Latest, 10).ok()?.newer;
-        Some((world.subscribe(relay, &topic, None).ok()?, topic, [id, later], cursor))
+        Some((world.subscribe(relay, &topic, None).ok()?, topic, id, cursor))
     };
     let readers: Vec<_> = sent.into_iter().filter_map(read).collect();
     assert!(readers.len() >= 20);
     world.run_for(20 * SECOND);
     meet(&mut world, cut);
     world.run_for(90 * SECOND);
-    let (mut missed, mut rep) = ([0, 0], [0,0]);
-    for (stream, topic, [id, later], cursor) in readers {
+    let mut missed = [0, 0];
+    for (stream, topic, id, cursor) in readers {
         let page = world.page(relay, &topic, Start::After(cursor), 10).unwrap();
-        let ev = world.events(stream);
         missed[0] += usize::from(page.messages.iter().all(|it| it.key.id != id));
-        missed[1] += usize::from(ev.iter().all(|it| it.message.key.id != id));
-        rep[0] += usize::from(page.messages.iter().any(|it| it.key.id == later));
-        rep[1] += usize::from(ev.iter().any(|it| it.message.key.id == later));
+        missed[1] += usize::from(world.events(stream).iter().all(|it| it.message.key.id != id));
     }
-    println!("seed {seed}: cursors and streams missed {missed:?} rep {rep:?}");
+    println!("seed {seed}: cursors and streams missed {missed:?}");
     Some(missed != [0, 0])
 }
 
@@ -95,37 +91,66 @@ fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out()
     assert_none(4, |seed| readers_miss_what_was_apart(seed, VOTED_OUT, World::heal));
 }
 
-/// For a while the other stores hear only the relay and those that return.
-fn meet_singly(world: &mut World, cut: Cut, meanwhile: impl FnOnce(&mut World)) {
-    let rest = joined(world);
-    let cuts: Vec<_> = (1..rest.len()).map(|at| world.sever(&rest[at..=at], &rest[..at])).collect();
-    world.heal(cut);
-    meanwhile(world);
-    cuts.into_iter().for_each(|cut| world.heal(cut));
+#[test]
+fn streams_do_so_however_the_meeting_falls() {
+    let early = [201, 357, 395, 506, 514, 529, 579, 619].map(|seed| (seed, VOTED_OUT));
+    for (seed, times) in early.into_iter().chain((0..6).map(|seed| (seed, LONG_VOTED_OUT))) {
+        let missed = readers_miss_what_was_apart(seed, times, World::heal);
+        assert_eq!(missed, Some(false), "a stream lacks it");
+    }
 }
 
+/// For a while the other stores hear only the relay and those that return.
 #[test]
 fn they_do_so_though_a_returning_store_is_ready_before_its_fellows() {
-    let meet = |world: &mut World, cut| meet_singly(world, cut, |it| it.run_for(12 * SECOND));
+    let meet = |world: &mut World, cut| {
+        let rest = joined(world);
+        let cuts: Vec<_> =
+            (1..rest.len()).map(|at| world.sever(&rest[at..=at], &rest[..at])).collect();
+        world.heal(cut);
+        world.run_for(12 * SECOND);
+        cuts.into_iter().for_each(|cut| world.heal(cut));
+    };
     assert_none(4, |seed| readers_miss_what_was_apart(seed, LONG_VOTED_OUT, meet));
 }
 
-/// They return in turn, and nobody gets ready in between, since the others' disks are slow just then.
-#[test]
-fn they_do_so_though_the_group_passes_through_one_that_is_never_ready() {
-    let meet = |world: &mut World, cut| {
-        let rest = joined(world);
-        let others = [&rest[..], &world.relays(), &ISLAND[..1]].concat();
-        let (apart, late) = (world.sever(&ISLAND[..1], &rest), world.sever(&ISLAND[1..], &others));
-        let mut first = Some(apart);
-        world.heal(cut);
-        rest.iter().for_each(|&store| world.hang_disk(store, true));
-        world.run_for(8 * SECOND);
-        world.heal(late);
-        world.heal(first.take().unwrap());
-        rest.iter().for_each(|&store| world.hang_disk(store, false));
+/// The rest take a message in each of some topics. Returns how many of those topics' streams give it at
+/// the meeting, and how many there are. They began at the island before it came, or else after it.
+fn given_at_the_meeting(seed: u64, at_island: bool) -> (usize, usize) {
+    let mut settings = lossy(seed, 3);
+    settings.replica.vote_out_after = VOTED_OUT.0;
+    let (mut world, cut) = with_an_island(settings);
+    let (relay, topics) = (world.relays()[0], (0..TOPICS).map(topic));
+    world.run_for(LONG_VOTED_OUT.1);
+    let listen = |world: &mut World, node| -> Vec<_> {
+        topics.clone().map(|it| world.subscribe(node, &it, None).ok()).collect()
     };
-    assert_none(4, |seed| readers_miss_what_was_apart(seed, LONG_VOTED_OUT, meet));
+    let early = listen(&mut world, ISLAND[0]);
+    let taken: Vec<_> = topics.clone().map(|it| world.publish(relay, &it, b"m").is_ok()).collect();
+    world.run_for(60 * SECOND);
+    topics.clone().for_each(|it| _ = world.publish(ISLAND[0], &it, b"apart").unwrap());
+    let streams = if at_island { early } else { listen(&mut world, relay) };
+    world.run_for(30 * SECOND);
+    world.heal(cut);
+    world.run_for(90 * SECOND);
+    let streams: Vec<_> =
+        streams.into_iter().zip(taken).filter(|it| it.1).flat_map(|it| it.0).collect();
+    let gives = |it: &&Call| world.events(**it).iter().any(|it| it.message.payload == b"m"[..]);
+    (streams.iter().filter(gives).count(), streams.len())
+}
+
+#[test]
+fn the_meeting_brings_the_rests_streams_none_of_their_own_old_messages() {
+    assert_none(4, |seed| {
+        Some(given_at_the_meeting(seed, false)).filter(|it| it.1 > 0).map(|it| it.0 > 0)
+    });
+}
+
+/// To be new to them, all that the rest have taken since the backup would have to be new to everybody.
+#[test]
+#[should_panic(expected = "3 of 3 seeds")]
+fn streams_at_the_island_get_what_the_rest_acknowledged_meanwhile() {
+    assert_none(3, |seed| Some(given_at_the_meeting(seed, true)).map(|(given, all)| given < all));
 }
 
 /// The island meets the rest with 2 MB of a topic that it no longer keeps. The rates are its
@@ -389,6 +414,3 @@ fn a_revoked_store_hands_over_though_nobody_has_listed_it() {
         Some(!guests.iter().all(|&it| world.status(it).store.unwrap().replica.handed_over))
     });
 }
-
-#[test]
-fn zz() { let s = std::env::var("S").unwrap(); let (a, b) = s.split_once("..").unwrap(); let w: u32 = std::env::var("W").unwrap().parse().unwrap(); let v: u32 = std::env::var("V").unwrap().parse().unwrap(); for seed in a.parse().unwrap()..b.parse().unwrap() { readers_miss_what_was_apart(seed, (v * SECOND, w * SECOND), World::heal); } }

@@ -170,9 +170,8 @@ fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
     assert_eq!(missed, [0; 6], "only history has them");
 }
 
-/// The copy looks just like an acknowledged message that those two hold as well.
+/// The copy looks just like an acknowledged message that those two hold as well, until they return.
 #[test]
-#[should_panic(expected = "only history has them")]
 fn so_does_one_that_spreads_while_two_keepers_are_down() {
     let missed = (0..6).map(|seed| missed_beside(seed, Change::LateJoinBesideTwoDown));
     assert_eq!(missed.sum::<usize>(), 0, "only history has them");
