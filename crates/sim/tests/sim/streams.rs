@@ -333,17 +333,20 @@ fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_t
 
 #[test]
 fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() {
-    for missed in [0, 2] {
-        let (mut world, scans) = counting_scans(lossy(5, 5, 2));
+    for (seed, missed) in (0..8).flat_map(|seed| [(seed, 0), (seed, 2)]) {
+        // A lost packet could let those messages overtake the page.
+        let (mut world, scans) =
+            counting_scans(Settings { wires: Wires::default(), ..lossy(seed, 5, 2) });
         let (reader, writer) = (world.relays()[0], world.relays()[1]);
         let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         let backlog = chat(&mut world, &[writer], 3);
-        // These arrive between its page and its subscription.
-        let mut sent: Vec<_> = (0..missed).map(|_| world.send(writer, &topic(0), b"x").1).collect();
         let before = scans.count();
         let stream = world.command(reader, Command::Resume { topic: topic(0), after });
         let command = Command::More { limit: 10, max_bytes: usize::MAX };
         world.inject(reader, world.now(), Input::Command { call: stream, command });
+        world.run_for(SECOND / 50);
+        // These arrive between its page and its subscription.
+        let mut sent: Vec<_> = (0..missed).map(|_| world.send(writer, &topic(0), b"x").1).collect();
         assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
         let Reply::Page(Ok(page)) = world.wait(stream) else { panic!("no backlog") };
         assert_eq!((ids(&page.messages), page.more), (backlog, false));
