@@ -476,9 +476,7 @@ impl Keeper {
                 self.look_up(Lookup::Replica(ticket), query)
             }
             replica::Action::Copy { record, age, stored_at, latest, occasion } => {
-                // Near the end of its time, most keepers may lack it because it has expired there.
-                let is_news =
-                    occasion == Occasion::News && age < self.retention.expiry().retention / 2;
+                let is_news = occasion == Occasion::News && !self.retention.may_be_gone(age);
                 let latest = if is_news { Stamp::MAX } else { latest };
                 self.writes.copy(
                     now,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::MessageId;
 use mesh::{Core, Cursor, Notice, Start};
-use sim::{Node, World};
+use sim::{Node, Role, World};
 
 use crate::{SECOND, account, ids, lossy, topic};
 
@@ -200,4 +200,33 @@ fn a_cursor_is_told_of_a_retry_that_has_expired_by_the_date_of_its_first_try() {
 #[test]
 fn a_retry_is_kept_for_a_short_retention_after_it_is_acknowledged() {
     assert!(!page_after_a_late_retry().messages.is_empty(), "it is gone before its time");
+}
+
+/// Stores delete at different times, so that uncovers old messages with one or two copies.
+#[test]
+fn a_longer_retention_brings_no_expired_message_back_as_a_new_one() {
+    let replayed = |(seed, joins): (u64, bool)| {
+        let mut world = with_retention(seed, 5, 48 * SECOND);
+        let relay = world.relays()[0];
+        for _ in 0..600 {
+            world.send(relay, &topic(0), b"old");
+            world.run_for(SECOND / 5);
+        }
+        world.run_for(20 * SECOND);
+        let stream = world.subscribe(relay, &topic(0), None).unwrap();
+        let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
+        for store in if joins { vec![world.add(Role::Store)] } else { world.stores() } {
+            if !joins {
+                world.stop(store);
+            }
+            world.setup_mut(store).store.as_mut().unwrap().retention = mesh::RETENTION;
+            world.start(store);
+            world.run_for(2 * SECOND);
+        }
+        world.run_for(30 * SECOND);
+        let paged = world.page(relay, &topic(0), Start::After(cursor), 99).unwrap().messages;
+        paged.len() + world.events(stream).len()
+    };
+    let cases = (0..8).flat_map(|seed| [(seed, true), (seed, false)]);
+    assert_eq!(cases.map(replayed).collect::<Vec<_>>(), [0; 16]);
 }
