@@ -11,3 +11,8 @@
 **Test.** `two_stores_whose_loss_stops_whole_pages_are_named`.
 
 **Cost.** Only a fellow knows that one of the two is excused, so other nodes may warn then too. A relay may notice the two only once it has asked them for something, since its idle links are silent.
+
+## A relay whose stores run and wait
+
+The same tester cut the power of five stores and started four. Those said `503`, and a relay that could serve nothing said `200`: it looked only at its links.
+A store that has taken no publish for 10 s now tells its neighbours, and their health counts it as down (`a_relay_is_not_ready_while_its_stores_run…`). That costs a new frame, two for each link and standstill.

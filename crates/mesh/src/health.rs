@@ -11,6 +11,7 @@ use crate::api::StoreStatus;
 use crate::keeper::Keeper;
 use crate::link::{Link, Links};
 use crate::overlay::twin::Twin;
+use crate::standstill::Standstill;
 
 /// After this long, a node serves with the neighbours that it has, since others may be down.
 const LINKING: Duration = Duration::from_secs(4);
@@ -26,6 +27,7 @@ pub struct Health<'a> {
     pub links: &'a Links,
     /// The overlay lacks no link.
     pub linked: bool,
+    pub standstill: &'a Standstill,
     pub twin: &'a Twin,
     pub keeper: Option<&'a Keeper>,
     pub save_fault: Option<DiskFault>,
@@ -121,7 +123,7 @@ impl Health<'_> {
         (stopped > 0 && stopped == directory.groups().len()).then(|| {
             let stores = directory.len();
             format!(
-                "only {} of the {stores} stores can be reached, and a publish needs {COPIES}; start the others. To vote out any that are given up, stores of {COPIES} operators must run",
+                "only {} of the {stores} stores can be reached and take publishes, and one needs {COPIES}; start the others, or see why they wait. To vote out any that are given up, stores of {COPIES} operators must run",
                 stores - down
             )
         })
@@ -130,7 +132,7 @@ impl Health<'_> {
     fn shortfall(&self) -> Option<String> {
         let (down, stopped) = self.stopped_groups();
         (stopped > 0).then(|| {
-            format!("{down} stores cannot be reached, which leaves some topics too few keepers")
+            format!("{down} stores cannot be reached or take no publishes, which leaves some topics too few keepers")
         })
     }
 
@@ -141,7 +143,7 @@ impl Health<'_> {
             .filter(|(_, down)| down.len() > 1 && !down.iter().any(|id| excused.contains(id)))
             .min_by_key(|(group, _)| group.span)?;
         Some(format!(
-            "the stores {down:?} cannot be reached, so their topics may have only partial pages; start one. If one is lost for good, run `ledgerpost give-up` on a fellow that has this warning"
+            "the stores {down:?} cannot be reached or do not serve, so their topics may have only partial pages; start one. If one is lost for good, run `ledgerpost give-up` on a fellow that has this warning"
         ))
     }
 
@@ -175,7 +177,7 @@ impl Health<'_> {
 
     fn is_down(&self, id: &NodeId) -> bool {
         self.links.keepers().contains(id)
-            && self.links.to(id).is_none()
+            && self.links.to(id).is_none_or(|(link, _)| self.standstill.holds_for(link))
             && self.directory.live_store(id).is_some()
     }
 }

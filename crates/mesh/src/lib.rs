@@ -14,6 +14,7 @@ mod link;
 mod machine;
 mod overlay;
 mod slots;
+mod standstill;
 mod streams;
 mod timers;
 mod transfer;

@@ -9,7 +9,7 @@ use crate::errand::Errands;
 use crate::generation::Generation;
 use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
 use crate::merge::Merge;
-use crate::note::{MAX_LIVES, Role, Standing, Status};
+use crate::note::{Health, MAX_LIVES, Role, Standing, Status};
 use crate::relief::{Relief, Stay};
 use crate::repair::Repair;
 
@@ -313,11 +313,16 @@ impl Share {
     }
 
     /// Whether a store that retires has nothing more to wait for. If too few keepers stay to take
-    /// its place, only its leaving can bring in others.
+    /// its place, only its leaving can bring in others. Those that retire then go in the order of
+    /// their ids, since each must know that the network is still large enough.
     pub fn is_drained(&self, cx: &Context) -> bool {
         let stays = |id: &&NodeId| **id != cx.me && cx.vouches(id) && !cx.is_silent(id);
         let staying = self.memory.keepers.iter().filter(stays).count();
-        self.is_safe_without(cx, &cx.me) || (staying < COPIES && cx.directory.len() > GROUP)
+        let goes_first = |id: &NodeId| {
+            *id < cx.me && cx.fellows.health(id) == Health::Retiring && !cx.is_silent(id)
+        };
+        let is_next = cx.directory.len() > GROUP && !self.memory.keepers.iter().any(goes_first);
+        self.is_safe_without(cx, &cx.me) || (staying < COPIES && is_next)
     }
 
     /// Whether we were a keeper, three of today's have merged from us, and no live one still needs us.

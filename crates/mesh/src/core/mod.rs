@@ -39,6 +39,7 @@ use crate::link::Links;
 use crate::machine::{Input, LinkId, Machine, Output, Setup};
 use crate::overlay::Overlay;
 use crate::overlay::twin::Twin;
+use crate::standstill::Standstill;
 use crate::streams::Streams;
 use crate::transfer::Transfer;
 use crate::wire::frame::Frame;
@@ -66,6 +67,7 @@ pub struct Core {
     overlay: Overlay,
     twin: Twin,
     clocks: Clocks,
+    standstill: Standstill,
     transfer: Transfer,
     keeper: Option<Box<Keeper>>,
     auditor: Auditor,
@@ -178,6 +180,7 @@ impl Core {
             auditor,
             client,
             clocks: Clocks::new(now),
+            standstill: Standstill::default(),
             keys: KeyCache::default(),
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
@@ -262,6 +265,7 @@ impl Core {
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
             Frame::Clock(step) => self.clocks.handle_step(self.now, id, step),
+            Frame::Standstill(turns) => self.standstill.handle_word(id, turns),
             Frame::Place(place) => self.overlay(|overlay, cx| overlay.on_place(cx, id, *place)),
             Frame::Overlay(note) => self.overlay(|overlay, cx| overlay.on_note(cx, id, *note)),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),
@@ -331,6 +335,7 @@ impl Core {
             self.overlay_tick();
             self.twin.tick(self.now.instant);
             self.clocks.tick(self.now, &self.links);
+            self.standstill_tick();
         }
     }
 }

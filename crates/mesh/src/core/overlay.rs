@@ -31,6 +31,7 @@ impl Core {
                 self.transfer_link_down(id, &link);
                 self.streams_link_down(id, &link);
                 self.clocks.handle_link_down(id);
+                self.standstill.handle_link_down(id);
                 self.overlay(|overlay, cx| overlay.on_closed(cx, &link));
                 self.keeper_link_down(link.peer);
             }

@@ -5,8 +5,18 @@ use base::Refusal;
 use super::Core;
 use crate::api::Status;
 use crate::health::Health;
+use crate::wire::frame::Frame;
 
 impl Core {
+    pub(super) fn standstill_tick(&mut self) {
+        let Some(keeper) = &self.keeper else { return };
+        let groups = self.gossip.directory().groups_of(&self.id);
+        let is_refusing = groups.map(|it| keeper.takes_publishes(it)).max() == Some(false);
+        for (link, turns) in self.standstill.tick(self.now.instant, is_refusing, &self.links) {
+            self.send(link, Frame::Standstill(turns));
+        }
+    }
+
     pub(super) fn status(&self) -> Status {
         let mut store = self.keeper.as_ref().map(|it| it.status());
         if let (Some(store), Some(credential)) = (&mut store, &self.credential) {
@@ -24,6 +34,7 @@ impl Core {
             directory: self.gossip.directory(),
             links: &self.links,
             linked: self.overlay.is_linked(&self.links),
+            standstill: &self.standstill,
             twin: &self.twin,
             keeper: self.keeper.as_deref(),
             save_fault: self.save_fault,

@@ -24,6 +24,7 @@ pub struct Position {
     /// It has been caught up for this long.
     pub ready_for: Duration,
     pub reach: Reach,
+    pub owed: Stamp,
     /// For a topic's contents.
     pub pace: Option<Pace>,
     /// Marks up to this one may have been given from another disk, by a twin.
@@ -123,6 +124,7 @@ impl Answering {
             renewed: until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
+            owed: fetch.then_some(at.owed),
             pace: at.pace,
             earliest: if is_back { until } else { Stamp(0) },
             late: Vec::new(),

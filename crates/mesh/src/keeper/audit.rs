@@ -8,7 +8,6 @@ use base::{Instant, Key, Map, NodeId, TopicId};
 use super::inspection::MAX_GRACE as GRACE;
 use crate::api::RETENTION;
 use crate::slots::Slots;
-use crate::wire::cursor::Reach;
 use crate::wire::frame::{Finding, Found};
 
 /// For each home, one message waits for a random time within each of these.
@@ -129,9 +128,10 @@ impl Audits {
         let held = finding.filter(|it| !it.incomplete).map(|finding| {
             matches!(&finding.found, Found::Fetched(it) if it.iter().any(|it| it.0.key() == audit.key))
         });
-        // A witness that is behind with its expiry must not count against a home that is on time.
-        let near_end = |reach: Reach| audit.key.sent_at - reach.sent < (now - audit.sampled) / 8;
-        let doomed = finding.and_then(|it| it.reach).is_some_and(near_end);
+        // A witness that is behind with its expiry, or keeps messages longer for another fellow's
+        // sake, must not count against a home that is on time.
+        let end = finding.and_then(|it| it.reach.map(|reach| reach.sent).max(it.owed));
+        let doomed = end.is_some_and(|end| audit.key.sent_at - end < (now - audit.sampled) / 8);
         let watch = self.watched.entry(audit.home).or_default();
         let again = audit.place == FAILED;
         let mut plan = |watch: &mut Watch, pause, audit: Audit| {

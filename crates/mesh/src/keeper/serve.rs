@@ -52,6 +52,10 @@ pub struct Duty {
 }
 
 impl Keeper {
+    pub fn takes_publishes(&self, group: &membership::Group) -> bool {
+        self.replica.admits(Access::Write, group.span.first, group.view).is_ok()
+    }
+
     /// It ends in one [`Action::Served`]. `queued` is
     /// the queue that a publish will join on its way to subscribers.
     pub fn serve(&mut self, now: Now, host: &mut impl Host, service: &Service, queued: Duration) {
@@ -157,6 +161,7 @@ impl Keeper {
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(clock),
+            owed: self.retention.owed(now).horizon(),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
             given_up: self.replica.given_up_at(read.topic.prefix()),

@@ -120,6 +120,8 @@ pub enum Frame {
     /// All that two processes with one key say to each other.
     Twin(Claim),
     Clock(Step),
+    /// An odd number says that the sender, a store, has long taken no publish.
+    Standstill(u32),
 }
 
 /// The sender's wall clock, which has stepped or was asked for.
@@ -220,6 +222,7 @@ impl Frame {
             | Self::Overlay(_)
             | Self::Gossip(_)
             | Self::Clock(_)
+            | Self::Standstill(_)
             | Self::Twin(_) => Purpose::Overlay,
             _ => Purpose::Subscription,
         }

@@ -102,6 +102,8 @@ pub struct Finding {
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
+    /// For a fetch: a fellow may have let expire what was sent before this, whatever this keeper still has.
+    pub owed: Option<Stamp>,
     /// For a topic's contents.
     pub pace: Option<Pace>,
     /// For a page that is read backwards: none of its messages, nor any that is yet to come, was
@@ -134,6 +136,7 @@ impl Finding {
             given_up: 0,
             has_chapters: false,
             reach: None,
+            owed: None,
             pace: None,
             earliest,
             late,

@@ -111,6 +111,22 @@ fn two_stores_whose_loss_stops_whole_pages_are_named() {
 }
 
 #[test]
+fn a_relay_is_not_ready_while_its_stores_run_and_take_no_publish() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let (relay, stores) = (world.relays()[0], world.stores());
+    world.publish(relay, &topic(0), b"before").unwrap();
+    stores.iter().for_each(|&store| world.power_cut(store));
+    stores[1..].iter().for_each(|&store| world.start(store));
+    world.run_for(40 * SECOND);
+    let said = reason(&mut world, relay);
+    assert!(said.contains("of the 5 stores can be reached and take publishes"), "{said}");
+    assert!(world.publish(relay, &topic(0), b"m").is_err());
+    world.start(stores[0]);
+    world.settle(30 * SECOND).unwrap();
+    assert_eq!(world.status(relay).warning, None);
+}
+
+#[test]
 fn an_idle_relay_knows_of_too_few_stores_before_its_first_publish() {
     for (stores, dead) in [(3, 1), (4, 2), (5, 3)] {
         let mut world = World::running(lossy(1, stores, 1));
