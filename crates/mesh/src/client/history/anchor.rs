@@ -42,7 +42,7 @@ pub fn marks(
     let arrival = |finding: &Finding| {
         finding.late.iter().filter(|it| is_named(cursor.through, it.0)).map(|it| it.1).min()
     };
-    let found = findings.iter().filter_map(|it| arrival(&it.1)).map(original).min();
+    let found = first(findings.iter().filter_map(|it| arrival(&it.1)));
     let earliest = found.or(cursor.anchor()).map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
     let as_published = Stamp(earliest.0 & !7);
     let mark = |(rank, keeper): (usize, &NodeId)| {
@@ -59,6 +59,14 @@ pub fn marks(
         (*keeper, mark)
     };
     (group.iter().enumerate().map(mark).collect(), found)
+}
+
+/// When a message with these arrivals first came. Copies may be dated by when they were made, in any order.
+fn first(arrivals: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
+    let earliest = arrivals.clone().map(original).min()?;
+    let mut published = arrivals.filter(|it| Came::of(*it) == Came::Published);
+    let is_exact = published.any(|it| it - earliest <= LEAST_LAG);
+    Some(if is_exact { earliest } else { earliest - ARRIVAL_SPREAD - store::REARRIVAL })
 }
 
 /// What a round has listed for such `marks`, but for the messages that are surely late.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Key, Set, Stamp, TopicId};
 use mesh::{Command, Cursor, Reply, Start};
-use sim::{Settings, World};
+use sim::{Disk, Settings, World};
 
 use super::{five, publish, read_on};
 use crate::{SECOND, ids, lossy, topic};
@@ -180,6 +180,36 @@ fn what_came_late_before_a_retry_of_the_named_message_is_given() {
         let mut since = Cursor::since(topic(0).id(), named.key());
         let (read, _) = read_on(&mut world, reader, &mut since, 20);
         assert!(read.contains(&late.id()), "it skips one, in chapters of {largest_chapter}");
+    }
+}
+
+/// Keepers that were down copy both messages at once, in the order of their keys. The others then lose
+/// their disks in turn.
+#[test]
+fn what_came_late_is_given_though_only_copies_of_the_named_message_are_left() {
+    let orders = [[0, 1, 4, 3, 2], [0, 3, 4, 2, 1], [1, 4, 3, 2, 0]];
+    for (seed, order) in (0..20).flat_map(|seed| orders.map(|order| (seed, order))) {
+        let (mut world, keepers, [reader, writer]) = five(seed, None);
+        let keepers = order.map(|rank| keepers[rank]);
+        keepers[..2].iter().for_each(|&store| world.kill(store));
+        let late = world.seal(writer, world.now(), &topic(0), b"late");
+        world.run_for(SECOND);
+        let named = world.seal(writer, world.now(), &topic(0), b"named");
+        for record in [&named, &late] {
+            let call = world.command(writer, Command::Publish(record.clone()));
+            assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+            world.run_for(2 * SECOND);
+        }
+        keepers[..2].iter().for_each(|&store| world.start(store));
+        for &store in &keepers[2..] {
+            world.run_for(30 * SECOND);
+            world.kill(store);
+            world.swap_disk(store, Disk::default());
+            world.start(store);
+        }
+        world.run_for(30 * SECOND);
+        let mut since = Cursor::since(topic(0).id(), named.key());
+        assert!(read_on(&mut world, reader, &mut since, 10).0.contains(&late.id()), "seed {seed}");
     }
 }
 
