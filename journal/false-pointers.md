@@ -37,3 +37,13 @@ Both come from reading the code.
 - **A keeper's load** could have each of its chapters left after 4 s. Bytes now take two keepers' word, and one limit counts down to a sixteenth of the next (`one_keeper_cannot_say_that_a_chapter_is_full_and_a_small_one_is_heeded`).
 
 Once reads took four keepers, the planner also counted a spare's room in choosing a place. On a network that was four fifths full, up to 2% of publishes then met a full home. It counts the first three again.
+
+## A second look at the open chapters
+
+Nothing was built, since each of these failed on paper.
+
+| option | why not |
+|---|---|
+| raise the limits, and name no empty chapter in a cursor | An open chapter can take a message at any moment, so each page must read each. The liar writes more. |
+| readers and writers use only the first few, in some fixed order | A writer may have used one before the liar wrote those that come ahead of it. |
+| readers ask who holds a pointer, as writers do | Fellows take the liar's pointers as they take any, and a true one is held only as copies once its keepers have changed. |

@@ -12,3 +12,5 @@ The test reads 80 pages of 50 messages of 20 kB, at 40 ms and 2% loss, in the si
 
 So no way of joining chapters can pass it. A megabyte takes at least five rounds, one after the other, since a keeper's answer holds 256 KiB, and each can lose a packet.
 The rounds would have to overlap, for all pages. The attempt was undone, as it fetches up to three pages for one, and readers pay for them.
+
+A second look sought a needless wait, and found none. With no loss the slowest of the same pages takes 880 ms, so what passes the second is packets that are sent again.
