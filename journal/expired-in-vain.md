@@ -17,6 +17,7 @@
 | the same after its machine had slept (found by a tester of the core) | The monotonic clock stands still then. | A step of the wall clock by 15 s counts too (`expiry/sleep.rs`), at the cost of one read for each stream. |
 | up to two days early, after a step of the arrival clock (also found by the trials, once they forgave nothing) | A keeper went by its next reading of that clock, which lay after the step. | It adds the last reading before each step, and to each save. Newcomers learn those too. |
 | on a fresh stream of a quiet topic, under a retention of minutes (found by a tester) | A stream learnt the retention only from its first check, which may be 20 minutes away. | A node remembers it for all its streams. Until it knows, one that has been quiet for 4 s checks 8 s later. |
+| on one keeper's word, in a group of three | Only two are read, and the later counts. | If they disagree, the page is read from the other two. |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.
@@ -37,7 +38,7 @@ A node reads one page more in its life, and a store saves and tells up to 32 mor
 Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago.
 
 A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.
-Where only two keepers are read, one can make a cursor say it.
+Where only two keepers can be reached, one can make a cursor say it: the reader cannot tell which lies, and silence is the greater harm.
 
 So can a liar that alone answers a partial page, by giving an old mark. That no longer works before anything can have expired (`one_liar_among_three_makes_no_new_cursor_expire`), but does later
 (`nor_does_that_liar_once_the_network_is_older_than_its_retention`). No rule can be right there for a node that has heard no other keeper. Its only other witness is its wall clock. An honest keeper a retention ago,

@@ -165,7 +165,8 @@ impl Spanning {
         let next = unread.or(sample).filter(|_| cut.is_none() || sample.is_some());
 
         // A slow clock may add a sample's worth in the time of each page, which must not be all it gives.
-        let is_long = self.parts.len() >= ENOUGH_PARTS || left < DEADLINE - ENOUGH_TIME;
+        let is_slow = left < DEADLINE - ENOUGH_TIME;
+        let is_long = self.parts.len() >= ENOUGH_PARTS || is_slow;
         let is_weary = left < LAST_MOMENT || is_long && (sample.is_none() || unread.is_some());
         match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
@@ -184,7 +185,8 @@ impl Spanning {
             Some(_) => {}
         }
 
-        // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones.
+        // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones,
+        // but has no time to read them in turn if it is slow and still cannot end.
         let (likeliest, keeps_up) =
             (self.likeliest(book), self.is_onward() && self.from.is_at_end());
         let onward = wanted.first().map(|it| it.1.id).filter(|_| is_first && self.is_onward());
@@ -193,6 +195,7 @@ impl Spanning {
             nearest.is_some_and(|(near, is_open)| {
                 *edge == near
                     || *place < self.voids
+                    || is_slow
                     || is_open && keeps_up && it.terms.closes > book.read_at()
                     || self.must_read(book, it)
             })

@@ -226,7 +226,10 @@ impl Errand {
             let left = |at: Instant| self.task.deadline - at;
             let is_last =
                 !strained && left(now) <= LAST_CALL && left(self.attempted) > 2 * LAST_CALL;
-            if now - self.attempted < least.max(self.attempted - self.started) && !is_last {
+            // Keepers that regroup refuse at no cost, and may be ready only until the next change.
+            let most = if self.is_regrouping() && !strained { 2 * MAX_PAUSE } else { DEADLINE };
+            let pause = (self.attempted - self.started).min(most).max(least);
+            if now - self.attempted < pause && !is_last {
                 return Some(Next::Retry(now + self.pause(now)));
             }
         }

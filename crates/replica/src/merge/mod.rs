@@ -6,6 +6,7 @@
 
 mod claims;
 mod jury;
+mod laggard;
 mod plan;
 mod recount;
 mod review;
@@ -28,6 +29,7 @@ use crate::retries::Doubt;
 use claims::Claims;
 pub(crate) use claims::Contents;
 use jury::Jury;
+use laggard::Delays;
 pub(crate) use plan::Memo;
 use plan::{Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
@@ -58,6 +60,7 @@ pub(crate) struct Merge {
     active_at: Vec<Instant>,
     /// The sources that have been too busy for every fetch since some time.
     busy: Map<usize, Instant>,
+    delays: Delays,
     alive: Sources,
     claims: Claims,
     contents: Map<usize, Contents>,
@@ -128,6 +131,7 @@ impl Merge {
             active_at: vec![cx.now.instant; sources.len()],
             sources,
             busy: Map::default(),
+            delays: Delays::default(),
             alive,
             claims: Claims::default(),
             contents: Map::default(),
@@ -266,6 +270,7 @@ impl Merge {
                 break;
             }
         }
+        self.note_delay(cx.now.instant);
     }
 
     fn push(&mut self, step: Step) {

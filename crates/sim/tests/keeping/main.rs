@@ -4,6 +4,7 @@ mod absence;
 mod arrival_clock;
 mod copies;
 mod full;
+mod laggards;
 mod stops;
 
 use std::time::Duration;

@@ -286,7 +286,9 @@ impl History {
                 }
             }
         }
-        if let Some(keeper) = paging.laggard(&findings).filter(|_| result.is_ok()) {
+        if let Some(keeper) =
+            paging.laggard(&findings).or(paging.mourner(&findings)).filter(|_| result.is_ok())
+        {
             self.actions.push_back(Action::Doubt(keeper));
             paging.cast_out(keeper);
             return self.take_step(at, paging, Step::Scan);
@@ -331,8 +333,9 @@ impl History {
         let is_unsure = has_majority && !is_sure || paging.was_unsure && is_late;
         paging.was_unsure |= is_unsure;
         let cause = |reason: Refusal| {
-            // One busy keeper is as good as silent, unless this node meets queues everywhere.
-            let is_load = reason.is_for_load() && (at.strained || reason.party() != Party::Keeper);
+            // One busy keeper or relay is as good as silent, unless this node meets queues everywhere.
+            let is_anothers = matches!(reason.party(), Party::Keeper | Party::Relay);
+            let is_load = reason.is_for_load() && (at.strained || !is_anothers);
             let is_ours = is_load || reason.is_for_debt() || reason.is_own();
             // A keeper that has no room to catch up is not down, and needs another remedy.
             let is_plain = is_ours || reason == Refusal::Full;

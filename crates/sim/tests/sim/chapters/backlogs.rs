@@ -89,3 +89,19 @@ fn a_stream_is_told_again_when_more_expires_while_it_catches_up() {
         }
     }
 }
+
+/// They have yet to close, as while too few keepers answer, so no page can leave one behind.
+#[test]
+fn a_page_gets_through_many_empty_chapters_in_time() {
+    let mut settings = Settings { stores: 7, ..Settings::default() };
+    settings.wires.rtt = SECOND / 4;
+    let mut world = World::running(settings);
+    let (author, reader) = (keepers(&world)[0], world.relays()[0]);
+    let now = world.wall(author, world.now());
+    for number in 0..40 {
+        let from = now + number * SECOND;
+        point(&mut world, author, (from, from + SECOND, now + 3600 * SECOND, number));
+    }
+    let start = Start::After(mesh::Cursor::at(topic(0).id(), base::Key::MIN));
+    assert_eq!(world.page(reader, &topic(0), start, 50).map(|it| it.more), Ok(false));
+}

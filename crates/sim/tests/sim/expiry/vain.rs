@@ -106,6 +106,23 @@ fn one_keeper_cannot_make_a_fresh_cursor_say_expired() {
 }
 
 #[test]
+fn nor_can_one_of_three_though_only_two_are_read() {
+    for liar in 0..3 {
+        let mut world =
+            World::new(Settings { stores: 3, retention: 60 * SECOND, ..Settings::default() });
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
+        world.set_build(Node(liar), Arc::new(build));
+        start_all(&mut world);
+        world.run_for(100 * SECOND);
+        let relay = world.relays()[0];
+        let cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
+        assert!(!world.page(relay, &topic(0), Start::After(cursor.clone()), 10).unwrap().expired);
+        world.run_for(70 * SECOND);
+        assert!(world.page(relay, &topic(0), Start::After(cursor), 10).unwrap().expired);
+    }
+}
+
+#[test]
 fn a_reader_in_the_midst_of_messages_from_slow_clocks_hears_of_no_expiry() {
     let (mut world, _, [reader, writer]) = five(1);
     start_all(&mut world);
@@ -300,4 +317,26 @@ fn a_cursor_from_a_key_alone_hears_of_no_expiry_where_the_topic_has_had_none() {
     let first = world.history(reader, &topic(0)).unwrap()[0].key;
     let after = Start::After(Cursor::at(topic(0).id(), first));
     assert!(!world.page(reader, &topic(0), after, 9).unwrap().expired, "it says expired");
+}
+
+/// The counts make an outage of all up at once, a retention after it.
+#[test]
+fn making_up_for_an_outage_makes_no_cursor_expire_early() {
+    let (mut world, retention) = (with_retention(1, 5, 400 * SECOND), 400 * SECOND);
+    world.run_for(60 * SECOND);
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    world.run_for(200 * SECOND);
+    start_all(&mut world);
+    world.run_for(150 * SECOND);
+    let reader = world.relays()[0];
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let given = world.now();
+    world.publish(reader, &topic(0), b"unread").unwrap();
+    while world.now() < given + retention + 20 * SECOND {
+        let page = world.page(reader, &topic(0), Start::After(cursor.clone()), 1).unwrap();
+        let age = world.now() - given;
+        assert!(page.expired || page.messages.len() == 1, "it is silent at {age:?}");
+        assert!(!page.expired || age > retention - 3 * SECOND, "it says expired at {age:?}");
+        world.run_for(SECOND);
+    }
 }

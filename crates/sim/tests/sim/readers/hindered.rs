@@ -64,6 +64,11 @@ fn beside_a_dead_keeper(reason: Refusal, lasts: Duration) -> (World, Node, usize
     (world, reader, sent.len())
 }
 
+fn latest() -> Command {
+    let (limit, max_bytes) = (50, usize::MAX);
+    Command::History { topic: topic(0), start: Start::Latest, limit, max_bytes, partial: false }
+}
+
 #[test]
 fn a_page_waits_for_a_fourth_keeper_that_is_catching_up() {
     let (mut world, reader, sent) = beside_a_dead_keeper(Refusal::CatchingUp, 5 * SECOND);
@@ -71,25 +76,39 @@ fn a_page_waits_for_a_fourth_keeper_that_is_catching_up() {
     assert_eq!(page.map(|it| it.messages.len()), Ok(sent));
 }
 
+/// They are more than the budget for retries has tokens.
+#[test]
+fn pages_are_served_soon_after_their_keepers_have_regrouped() {
+    for lasts in (2..7).map(|seconds| seconds * SECOND) {
+        let (mut world, reader, _) = beside_a_dead_keeper(Refusal::CatchingUp, lasts);
+        for call in [(); 10].map(|()| world.command(reader, latest())) {
+            assert!(matches!(world.wait(call), Reply::Page(Ok(_))));
+        }
+        let late = world.now() - (TROUBLE + lasts);
+        assert!(late < 7 * SECOND / 4, "they came {late:?} after {lasts:?}");
+    }
+}
+
 #[test]
 fn an_overloaded_keeper_beside_a_dead_one_costs_no_more_than_two_dead_ones() {
     let (mut world, reader, sent) = beside_a_dead_keeper(Refusal::Overloaded, 60 * SECOND);
-    let (limit, max_bytes) = (50, usize::MAX);
-    let read = || Command::History {
-        topic: topic(0),
-        start: Start::Latest,
-        limit,
-        max_bytes,
-        partial: false,
-    };
     for _ in 0..3 {
-        for call in [(); 10].map(|()| world.command(reader, read())) {
+        for call in [(); 10].map(|()| world.command(reader, latest())) {
             let Reply::Page(page) = world.wait(call) else { panic!("it has asked for a page") };
             assert!(matches!(page, Ok(_) | Err(Refusal::Unconfirmed)), "{page:?}");
         }
         let page = partial_page(&mut world, reader, Start::Latest, 50);
         assert_eq!(page.map(|it| it.messages.len()), Ok(sent));
     }
+}
+
+/// One keeper is dead, and another calls itself too busy to relay.
+#[test]
+fn a_page_that_three_keepers_have_answered_blames_no_relay() {
+    let (mut world, reader, _) = beside_a_dead_keeper(Refusal::RelayBusy, 60 * SECOND);
+    world.run_for(3 * SECOND);
+    let page = world.page(reader, &topic(0), Start::Latest, 50);
+    assert!(matches!(page, Ok(_) | Err(Refusal::Unconfirmed)), "{page:?}");
 }
 
 /// All relays refuse for a moment, and more publishes meet that than the budget for retries has tokens.
