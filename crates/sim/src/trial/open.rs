@@ -92,7 +92,9 @@ impl Open {
         if matches!(reply, Reply::Page(Ok(page)) if !page.complete && !may_be_incomplete) {
             findings.breach(Breach::WrongAnswer, at, format!("{}: an incomplete page", self.node));
         }
-        let is_unsure = refusal == Some(&Refusal::Unconfirmed) && !may_be_incomplete;
+        // It names a fourth keeper's lack of room, which has another remedy.
+        let is_unsure =
+            matches!(refusal, Some(Refusal::Unconfirmed | Refusal::Full)) && !may_be_incomplete;
         let owed = match self.purpose {
             Purpose::Publish { turn: Turn::Untimely, .. } if !duty.had_all_since(self.sent) => {
                 false

@@ -106,7 +106,10 @@ impl Trial {
         // A stopped folder may be an old copy. It takes three fellows, in the group that it was
         // stopped in, to rule that out.
         let has_changed = stores.len() > founders || self.mischief.takes_places && founders > GROUP;
-        let is_as_founded = !keepers.have_changed || !has_changed && departed == &[destroyed];
+        let is_only_loss =
+            departed.iter().all(|it| *it == destroyed || !keepers.stores.contains(it));
+        let is_as_founded =
+            !keepers.have_changed && is_only_loss || !has_changed && departed == &[destroyed];
         let confirmable = fewest == GROUP && is_as_founded;
         let is_doubtful = |store: &&Node| {
             forgetful.contains(*store)
