@@ -16,3 +16,4 @@
 
 The same tester cut the power of five stores and started four. Those said `503`, and a relay that could serve nothing said `200`: it looked only at its links.
 A store that has taken no publish for 10 s now tells its neighbours, and their health counts it as down (`a_relay_is_not_ready_while_its_stores_run…`). That costs a new frame, two for each link and standstill.
+A tester of this fix found that a listed store which had been started as a relay still counted as up. It now says the same (`a_store_that_now_runs_as_a_relay…`).

@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["api"],
     &["machine", "calls"],
     &["link"],
-    &["overlay", "clocks"],
+    &["overlay", "clocks", "standstill"],
     &["transfer"],
     &["keeper", "client"],
     &["streams"],

@@ -9,9 +9,10 @@ use crate::wire::frame::Frame;
 
 impl Core {
     pub(super) fn standstill_tick(&mut self) {
-        let Some(keeper) = &self.keeper else { return };
+        // One that is listed may have been started as a relay.
+        let takes = |group| self.keeper.as_ref().is_some_and(|it| it.takes_publishes(group));
         let groups = self.gossip.directory().groups_of(&self.id);
-        let is_refusing = groups.map(|it| keeper.takes_publishes(it)).max() == Some(false);
+        let is_refusing = groups.map(takes).max() == Some(false);
         for (link, turns) in self.standstill.tick(self.now.instant, is_refusing, &self.links) {
             self.send(link, Frame::Standstill(turns));
         }

@@ -406,7 +406,9 @@ fn a_second_keeper_is_given_up_on_a_second_operators_word() {
     world.power_cut(Node(0));
     world.start(Node(0));
     world.run_for(20 * SECOND);
-    assert_eq!(world.status(Node(0)).not_ready, None, "it remembers its own operator's word");
+    let own = world.status(Node(0)).store.unwrap().replica;
+    assert_eq!(own.not_ready, None, "it remembers its own operator's word");
+    assert!(world.status(Node(0)).not_ready.is_some_and(|it| it.starts_with("only 1 of the 5")));
     let reason = world.status(Node(1)).not_ready.unwrap();
     let named = [Node(3), Node(4)].map(|it| reason.contains(&format!("{:?}", world.id(it))));
     assert!(named == [false, true] && reason.contains("give-up"), "{reason}");

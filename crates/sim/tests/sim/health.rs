@@ -127,6 +127,17 @@ fn a_relay_is_not_ready_while_its_stores_run_and_take_no_publish() {
 }
 
 #[test]
+fn a_store_that_now_runs_as_a_relay_counts_as_down() {
+    let mut world = World::running(lossy(1, 5, 1));
+    [Node(0), Node(1)].into_iter().for_each(|store| world.power_cut(store));
+    world.setup_mut(Node(0)).store = None;
+    world.start(Node(0));
+    world.run_for(30 * SECOND);
+    assert!(world.history(Node(4), &topic(0)).is_err());
+    assert!(world.status(Node(4)).warning.is_some_and(|it| it.contains("only partial pages")));
+}
+
+#[test]
 fn an_idle_relay_knows_of_too_few_stores_before_its_first_publish() {
     for (stores, dead) in [(3, 1), (4, 2), (5, 3)] {
         let mut world = World::running(lossy(1, stores, 1));
