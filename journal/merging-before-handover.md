@@ -27,11 +27,19 @@ The tests are `no_page_is_served_though_that_copying_takes_minutes` and `former_
 
 **Cost.** At the default rate, a member that spends 500 MB of its allowance at a store can have that store's reads refused for eight minutes.
 
-**What is left.** Pages lack what is yet to be copied if the former keepers are over 16 times slower than that, or past their allowance: `…far_slower_than_the_rest` is expected to fail.
-An unbounded wait would let any member stop any topic for good. Pages also lack it until the first comparison. Three restored disks are more losses than a group can see.
+Pages still lacked what was yet to be copied if the former keepers were over 16 times slower than that, or past their allowance. But an acknowledged message has three holders, and the guarantees assume that no three collude.
+So reads now wait without limit while stores of three families show one message, and go on waiting while two of those do. A merge begins again when a further family comes, or it would have seen only the first store.
+The tests are `…far_slower_than_the_rest` and the three after it.
 
-No rule mends that. Up to any moment, three slow stores have sent just what a member's three would that never mean to send the rest. Keepers that serve a page by then give a hole in the first case, and those that never do can be stopped by the second.
-Waiting without end for claimants of three families was only reasoned about. Three members can already take a topic, but this would let them stop all topics at once.
+**Cost.** Three families that collude can stop the reads of all topics until they are revoked (`those_of_three_families_hold…`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
+That was chosen since a refusal that names its cause is better than a hole.
+
+**What is left.** Pages lack those messages until the first comparison, and beyond the old limit if the stores are of one or two families (`nor_if_they_are_all_of_one_family`, expected to fail).
+No rule mends that. Up to any moment, three slow stores have sent just what one member's three would that never mean to send the rest. Keepers that serve a page by then give a hole in the first case,
+and those that never do let one member stop every topic. `former_keepers_that_bring_next_to_nothing…` is that second case.
+
+That limit is only on keepers that are ready. A catch-up merges from every claimant for as long as it keeps sending, even a revoked one (`a_revoked_store_that_trickles…`, expected to fail).
+Leaving it out was not tried: it may be the only one that knows of an earlier group.
 
 ## Anybody could claim to have kept a span
 
@@ -48,7 +56,7 @@ What a claimant brings is now charged to its operator's allowance of the disk, a
 **Found by** a tester of the core, by reading. A ready keeper said at once that it had merged from a revoked store, since its catch-up had. But two keepers can miss a group that comes and goes,
 and never catch up. With one more, they let the guests go while their messages had under three copies.
 
-Such a keeper now first merges from at least two ready fellows, of which one must have caught up. That costs a comparison. The test is `revoked_stores_hand_over_only_once_three_keepers_hold_their_messages`.
+Such a keeper now first merges from at least two ready fellows, of which one must have caught up. That costs a comparison, and has since become [one with the revoked store too](revoked-stores-with-the-last-copy.md#three-that-were-revoked-before-they-met-the-rest). The test is `revoked_stores_hand_over_only_once_three_keepers_hold_their_messages`.
 
 ## One store meets the rest first
 
@@ -86,7 +94,8 @@ Both were **found by** reading, and then shown in the simulator.
 
 The first guess for the lost claimant was to let it go if its merge gave no message up. It failed when that store had come first, and so had had a merge to itself.
 
-Digests are seldom unequal, but a late probe on two of the three is enough: 3 of 40 seeds of that meeting still waited, for the 30 s and the time that had been paid for. `nor_if_that_other_holds_a_message_more`
-is expected to fail. Going by counts would end that wait, and would let any other claimant end one that is needed. The test of the fix was moved from the simulator to the replica's own, which has no probes.
+Digests are seldom unequal, but a late probe on two of the three is enough: 3 of 40 seeds of that meeting still waited, for the 30 s and the time that had been paid for.
+Going by counts would let any other claimant end a wait that is needed. So a keeper now asks each claimant for its earlier groups, and does without it once all the others of those have been merged from.
+Two of them hold whatever it acknowledged. The test is `nor_if_that_other_holds_a_message_more`, and the cost one more question.
 
 **Cost.** A handover that was short of allowance can wait up to an hour longer than it must.

@@ -124,3 +124,10 @@ Most tests that were expected to fail lost only that mark, or gained cases. Thes
 | `nor_does_a_snapshot_of_two_days_ago…` | deleted with [its fix](founding-once.md#a-disk-that-is-rolled-back-whole) | Right: that fix failed the outside check, and `nor_does_a_snapshot_after…` covers any age. |
 | the simulator's readers | take a second `Subscribed` | Right. The trials resume from that cursor, so they check it. |
 | the bench, the store's model, `however_late_a_message_comes…`, `catching_up_by_time…`, `two_members_whose_topics…`, the tests of relays, bursts and bundles | followed their code | As strict, or stricter. |
+
+## Former keepers
+
+| test | change | verdict |
+|---|---|---|
+| `nobody_waits_for_a_former_keeper_that_is_switched_off…` | Its form in the simulator, which asks for a whole page, is restored. The replica's form now also asks for three copies. | Stricter. |
+| `former_keepers_that_bring_next_to_nothing…` | Its stores are of one or two families, where they were of three. The limits are the same. | The old test demanded pages with holes from three honest stores. That case now has the opposite test: see [the cost](merging-before-handover.md#readers-missed-what-was-merged-later). |

@@ -122,6 +122,11 @@ impl Record {
         Self::parse(bytes.into()).expect("the noise is as long as a sealed body")
     }
 
+    /// Whether it has the format whose signature readers check.
+    pub fn is_signed(&self) -> bool {
+        self.bare()[0] == SIGNED
+    }
+
     pub fn id(&self) -> MessageId {
         self.key.id
     }

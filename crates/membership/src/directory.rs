@@ -37,7 +37,7 @@ pub struct Store {
     pub incarnation: u32,
     /// False once it has left, or been voted out or revoked.
     pub live: bool,
-    pub(crate) voted_out: bool,
+    pub voted_out: bool,
     /// False for a further place that has no serial.
     pub(crate) seated: bool,
     pub(crate) slot: u8,

@@ -145,6 +145,9 @@ impl Memory {
                 left_behind: Vec::new(),
             }));
         }
+        if previous.len() < COPIES && old().next().is_none() {
+            history.extend(last_holders(previous, span).filter(|past| past.keepers != [me]));
+        }
         let unheard: Set<_> = old().flat_map(|old| &old.unheard).copied().collect();
         let strangers = group.keepers.iter().filter(|id| previous.ever_listed(id).is_none());
         let whole = old().find(|old| old.epoch.span.covers(&span));
@@ -197,6 +200,20 @@ impl Memory {
     pub fn members(&self) -> impl Iterator<Item = &NodeId> {
         self.keepers.iter().chain(self.history.iter().flat_map(|past| &past.keepers))
     }
+}
+
+/// The stores that have left or been revoked, and have not handed over. If too few are left for a group,
+/// there may be no keeper that remembers them. Each must answer, unless some keeper has been ready.
+fn last_holders(directory: &Directory, span: Span) -> impl Iterator<Item = Past> {
+    let departed = directory.departed().filter(|it| !it.voted_out);
+    let never = Generation::default();
+    departed.filter(|it| !directory.has_handed_over(&it.id)).map(move |it| Past {
+        span,
+        keepers: vec![it.id],
+        generation: never,
+        settled: never,
+        left_behind: Vec::new(),
+    })
 }
 
 /// Tells one state of a log's damage from another. The count alone can start again from zero.

@@ -2,30 +2,32 @@
 //!
 //! That the new keepers are ready does not show that they have what a former one holds. It may have
 //! served apart from them, with others that were restored from old disks. Nothing but its own word
-//! shows that it ever kept the span, so it pays for what it brings, and can stop reads only for
-//! about as long as that takes to copy.
+//! shows that it ever kept the span, so it pays for what it brings, and its [`Hold`] on reads is limited.
 //!
 //! All that holds too for a keeper of an earlier group that is one of today's, and has come late.
+//! A store that is revoked holds no reads up, and brings only what a stranger could have published.
+
+mod hold;
+mod lost;
 
 use std::time::Duration;
 
-use base::{Bucket, COPIES, Instant, Map, NodeId, OperatorId, Rate, Set};
+use base::{Instant, Map, NodeId, Set};
 use serde::{Deserialize, Serialize};
 
-use crate::Action;
+pub(crate) use self::hold::credit;
+use self::hold::{Hold, Party, party};
+use self::lost::Showings;
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::memory::Memory;
-use crate::merge::{Contents, Memo, Merge, Source, Squeeze};
-use crate::note::{MAX_FETCH_BYTES, Role};
+use crate::merge::{Memo, Merge, Source, Squeeze};
+use crate::note::{Reply, Role};
 
 /// The pause after a merge that failed. A spare also waits this long for the homes to go first.
 pub(crate) const RETRY: Duration = Duration::from_secs(3);
-/// How long in a day the stores of one family can have reads refused, beyond what they pay for.
-const FREE_HOLD: Duration = Duration::from_secs(30);
-const DAY: Duration = Duration::from_secs(86_400);
-/// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
-const SLACK: f64 = 16.0;
+/// How long a revoked store can keep us busy at a time.
+const REVOKED_TURN: Duration = Duration::from_secs(60);
 
 /// One stay of one store in an epoch. It takes no more writes for earlier groups, so one merge will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,19 +39,25 @@ pub(crate) struct Stay {
 #[derive(Debug, Default)]
 pub(crate) struct Relief {
     merged: Map<NodeId, Stay>,
-    pass: Option<(Merge, Vec<(NodeId, Stay)>)>,
-    /// The last pass was for revoked stores. They get no more say in what we hold, so it merges from
-    /// our fellows alone. Of any three ready keepers, one has caught up since their group's time.
-    for_revoked: bool,
+    pass: Option<Pass>,
+    /// Revoked stores and the others take turns, so that neither kind can hold the other up.
+    revoked_first: bool,
+    /// The parties that have had a pass begun again for them, since one was last finished.
+    latecomers: Set<Party>,
     memo: Memo,
     due: Option<Instant>,
-    /// What each store that is [ahead](Memory::ahead) held when it last answered.
-    shown: Map<NodeId, Contents>,
-    /// The claimants that were last found to have spent their allowance.
+    /// The claimants that could last not pay for all that they brought, or were revoked and did not finish.
     unpaid: Map<NodeId, Squeeze>,
-    /// The family that we refuse reads for, and up to when that is counted.
-    hold: Option<(OperatorId, Instant)>,
-    held: Map<OperatorId, Bucket>,
+    showings: Showings,
+    hold: Hold,
+}
+
+#[derive(Debug)]
+struct Pass {
+    merge: Merge,
+    claimants: Map<NodeId, Stay>,
+    /// Set if the one claimant is revoked.
+    ends: Option<Instant>,
 }
 
 impl Relief {
@@ -61,12 +69,21 @@ impl Relief {
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
-        self.pass.as_mut().map(|(merge, _)| merge)
+        self.pass.as_mut().map(|pass| &mut pass.merge)
     }
 
     /// Whether we refuse reads for the stores that are [ahead](Memory::ahead).
     pub fn is_holding(&self) -> bool {
-        self.hold.is_some()
+        self.hold.is_on()
+    }
+
+    pub fn awaits(&self, peer: &NodeId, id: u64) -> bool {
+        self.showings.awaits(peer, id)
+    }
+
+    /// Takes the reply that [`Relief::awaits`].
+    pub fn on_standing(&mut self, cx: &Context, peer: NodeId, reply: Reply) {
+        self.showings.on_reply(cx, peer, reply);
     }
 
     /// The former keepers that wait to hear that we have merged from them, where we have.
@@ -80,99 +97,97 @@ impl Relief {
 
     pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory, role: Role) {
         let before = memory.ahead.clone();
-        self.advance_merge(cx, memory, role);
-        self.advance_hold(cx, memory);
+        self.begin_pass(cx, memory, role);
+        self.advance_pass(cx, memory);
+        memory.ahead.retain(|id| !is_cast_out(cx, &memory.unheard, id));
+        let is_there = |id: &&NodeId| cx.fellows.status(id, &memory.epoch).is_some();
+        self.hold.on_owing(cx, self.unpaid.keys().filter(is_there));
+        self.hold.advance(cx, memory);
         if memory.ahead != before {
             cx.saves.request();
         }
     }
 
-    fn advance_merge(&mut self, cx: &mut Context, memory: &mut Memory, role: Role) {
+    fn begin_pass(&mut self, cx: &mut Context, memory: &Memory, role: Role) {
         let now = cx.now.instant;
-        if self.pass.is_none() {
-            let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
-            let waiting =
-                waiting.filter(|it| !self.unpaid.get(&it.0).is_some_and(|it| it.holds(cx)));
-            // One that a catch-up had to do without may hold what no fellow does, revoked or not.
-            let is_needless =
-                |id: &NodeId| cx.directory.is_revoked_store(id) && !memory.unheard.contains(id);
-            let (revoked, waiting): (Vec<_>, Vec<_>) = waiting.partition(|(id, _)| is_needless(id));
-            let delay = if role == Role::Spare { RETRY } else { Duration::ZERO };
-            let is_idle = waiting.is_empty() && revoked.is_empty();
+        let waiting = formers(cx, memory).filter(|(id, it)| self.merged.get(id) != Some(it));
+        let waiting = waiting.filter(|it| !self.unpaid.get(&it.0).is_some_and(|it| it.holds(cx)));
+        let (mut revoked, members): (Map<_, _>, Map<_, _>) =
+            waiting.partition(|(id, _)| is_cast_out(cx, &memory.unheard, id));
+        let for_revoked = if let Some(pass) = &self.pass {
+            // This one may take long, and only one merge from all of them shows what three hold.
+            let is_long = pass.ends.is_some() || !memory.ahead.is_empty();
+            let late = members.keys().filter(|id| is_long && !pass.claimants.contains_key(*id));
+            let known = self.latecomers.len();
+            self.latecomers.extend(late.filter_map(|id| party(cx, id)));
+            if self.latecomers.len() == known {
+                return;
+            }
+            self.showings.note(&pass.merge);
+            false
+        } else {
+            let lets_homes_go_first = role == Role::Spare && memory.ahead.is_empty();
+            let delay = if lets_homes_go_first { RETRY } else { Duration::ZERO };
+            let is_idle = members.is_empty() && revoked.is_empty();
             self.due = (!is_idle).then(|| self.due.unwrap_or(now + delay));
-            if self.due.is_some_and(|due| now >= due) {
-                // They take turns, so that neither kind can hold the other up.
-                self.for_revoked = !revoked.is_empty() && (waiting.is_empty() || !self.for_revoked);
-                self.pass = Some(match self.for_revoked {
-                    true => (merge_from(cx, memory, &[]), revoked),
-                    false => {
-                        let is_claimant = |id: &NodeId| waiting.iter().any(|it| it.0 == *id);
-                        let merge = merge_from(cx, memory, &waiting);
-                        (merge.for_relief(memory.keepers.len(), is_claimant), waiting)
-                    }
-                });
+            if self.due.is_none_or(|due| now < due) {
+                return;
             }
-        }
-        if let Some((merge, _)) = &mut self.pass {
-            // A merge for former keepers passes over what only our fellows hold.
-            let blank = Memo::default();
-            merge.advance(cx, if self.for_revoked { &blank } else { &self.memo });
-            for id in merge.ahead() {
-                if !memory.ahead.contains(&id) {
-                    memory.ahead.push(id);
-                }
-            }
-        }
-        let Some((merge, asked)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
-        self.shown.extend(merge.contents());
-        for id in merge.unpaid() {
-            self.unpaid.insert(id, Squeeze::after(self.unpaid.get(&id).copied(), cx));
-        }
-        let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
-        let is_done = |id: &NodeId| match self.for_revoked {
-            true => merged.len() + 1 >= COPIES,
-            false => merged.contains(id),
+            !revoked.is_empty() && (members.is_empty() || self.revoked_first)
         };
-        self.merged.extend(asked.into_iter().filter(|(id, _)| is_done(id)));
-        // One that was lost on the way is not needed, if another has brought the very same.
-        let brought: Vec<_> = merged.iter().filter_map(|id| self.shown.get(id)).collect();
-        memory.ahead.retain(|id| self.shown.get(id).is_none_or(|it| !brought.contains(&it)));
-        self.shown.retain(|id, _| memory.ahead.contains(id));
-        self.unpaid.retain(|id, _| !merged.contains(id) && cx.fellows.table.contains_key(id));
+        revoked.truncate(1);
+        let claimants = if for_revoked { revoked } else { members };
+        let ids: Vec<_> = claimants.keys().copied().collect();
+        let mut merge =
+            merge_from(cx, memory, &ids).for_relief(memory.keepers.len(), |id| ids.contains(id));
+        match for_revoked {
+            true => merge = merge.for_revoked(cx.now.wall),
+            false => self.showings.ask(cx, memory, &ids),
+        }
+        self.revoked_first = !for_revoked;
+        self.pass = Some(Pass { merge, claimants, ends: for_revoked.then(|| now + REVOKED_TURN) });
+    }
+
+    fn advance_pass(&mut self, cx: &mut Context, memory: &mut Memory) {
+        let Some(Pass { merge, claimants, ends }) = &mut self.pass else { return };
+        let now = cx.now.instant;
+        let is_over = |id: &&NodeId| {
+            ends.map_or_else(|| is_cast_out(cx, &memory.unheard, id), |ends| now >= ends)
+        };
+        claimants.keys().filter(is_over).for_each(|id| merge.lose(id));
+        merge.advance(cx, &self.memo);
+        merge.take_lacking().iter().for_each(|holders| self.hold.on_lacking(cx, holders));
+        for id in merge.ahead() {
+            if !memory.ahead.contains(&id) {
+                memory.ahead.push(id);
+            }
+        }
+        let Some(Pass { merge, claimants, ends }) = self.pass.take_if(|it| it.merge.is_over())
+        else {
+            return;
+        };
+        self.showings.note(&merge);
+        let unpaid: Vec<_> = merge.unpaid().collect();
+        let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
+        for (id, stay) in claimants {
+            if merged.contains(&id) {
+                self.merged.insert(id, stay);
+                self.unpaid.swap_remove(&id);
+            } else if unpaid.contains(&id) || ends.is_some() {
+                self.unpaid.insert(id, Squeeze::after(self.unpaid.get(&id).copied(), cx));
+            }
+        }
+        self.showings.on_merged(cx, memory, &merged);
+        self.unpaid
+            .retain(|id, _| cx.fellows.table.contains_key(id) || cx.directory.is_revoked_store(id));
+        self.latecomers.clear();
         self.due = Some(now + RETRY);
     }
-
-    fn advance_hold(&mut self, cx: &mut Context, memory: &mut Memory) {
-        let (now, before) = (cx.now.instant, self.hold.take());
-        // Nothing is paid for until the first fetch is answered.
-        let free = (FREE_HOLD + time_to_bring(cx, MAX_FETCH_BYTES)).as_secs_f64();
-        let rate = Rate::new(free / DAY.as_secs_f64(), free);
-        if let Some((family, since)) = before {
-            let unpaid = now - since.max(cx.hold_paid_until.min(now));
-            self.held.entry(family).or_default().spend(now, rate, unpaid.as_secs_f64());
-        }
-        self.held.retain(|_, bucket| !bucket.is_full(now, rate));
-        // A hold that has ended begins again only with a second to spend.
-        let least = if before.is_some() { 0.0 } else { 1.0 };
-        let has_time = |it: &_| self.held.get(it).is_none_or(|it| it.left(now, rate) > least);
-        let may_hold = |it: &_| now < cx.hold_paid_until || has_time(it);
-        let family = |id: &_| cx.directory.ever_listed(id).map(|it| it.family).filter(may_hold);
-        // Three keepers have merged from one that has handed over, so every read meets them.
-        memory.ahead.retain(|id| family(id).is_some() && !cx.directory.has_handed_over(id));
-        self.hold = memory.ahead.first().and_then(family).map(|family| (family, now));
-        if self.hold.is_some() != before.is_some() {
-            cx.port.actions.push_back(Action::Changed);
-        }
-    }
 }
 
-/// A former keeper has brought so many `bytes`, and paid for them.
-pub(crate) fn credit(cx: &mut Context, bytes: usize) {
-    cx.hold_paid_until = cx.hold_paid_until.max(cx.now.instant) + time_to_bring(cx, bytes);
-}
-
-fn time_to_bring(cx: &Context, bytes: usize) -> Duration {
-    Duration::from_secs_f64(SLACK * bytes as f64 / cx.config.repair_rate.max(1) as f64)
+/// Whether `id` is revoked. One that a catch-up had to do without counts as a member until it is heard.
+fn is_cast_out(cx: &Context, unheard: &[NodeId], id: &NodeId) -> bool {
+    cx.directory.is_revoked_store(id) && !unheard.contains(id)
 }
 
 /// The stores that say that they have yet to hand the span over, or to be merged from as keepers.
@@ -189,9 +204,9 @@ fn formers<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = (Nod
 }
 
 /// Our fellows take part, so that what three of them hold is not copied.
-pub(crate) fn merge_from(cx: &Context, memory: &Memory, formers: &[(NodeId, Stay)]) -> Merge {
+pub(crate) fn merge_from(cx: &Context, memory: &Memory, formers: &[NodeId]) -> Merge {
     let is_ready = |id: &&NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready);
-    let ids = memory.keepers.iter().filter(is_ready).chain(formers.iter().map(|it| &it.0));
+    let ids = memory.keepers.iter().filter(is_ready).chain(formers);
     let sources = ids.collect::<Set<_>>().into_iter().map(|&id| Source {
         id,
         vouches: memory.keepers.contains(&id) && cx.vouches(&id),

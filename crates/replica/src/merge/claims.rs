@@ -3,11 +3,11 @@
 //! Such a *claimant* is asked for a record only if no other source has it. No reader has had that
 //! record from this group, so its copy counts as new. Nobody has paid for it here either, so the claimant does.
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Stamp};
 use store::Bucket;
 
 use super::Merge;
-use super::plan::Sources;
+use super::plan::{Sources, Step};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Claims {
@@ -17,7 +17,10 @@ pub(super) struct Claims {
     witnesses: Option<u32>,
     /// The claimants that hold such a message.
     ahead: Sources,
-    unpaid: Sources,
+    /// Those that have sent what we may not take.
+    pub unpaid: Sources,
+    /// If they are revoked: the time when the merge began.
+    pub revoked: Option<Stamp>,
 }
 
 /// A digest of all that a store holds of a span.
@@ -44,11 +47,21 @@ impl Claims {
         Some(holders.but(self.by)).filter(|others| !others.is_empty()).unwrap_or(holders)
     }
 
-    /// We lack a message that of the sources which are `alive` only `holders` have.
-    pub fn on_lacking(&mut self, holders: Sources, alive: Sources) {
-        if self.witnesses.is_some_and(|needed| alive.but(self.by).but(holders).len() >= needed) {
-            self.ahead = self.ahead.or(self.by.and(holders));
-        }
+    /// Strikes from a revoked claimant's records those that no stranger may publish. An unsigned one
+    /// could be a false pointer, or bear another node's name.
+    pub fn screen(&mut self, steps: &mut Vec<Step>) {
+        let Some(now) = self.revoked else { return };
+        steps.retain_mut(|step| {
+            let Step::Store { records, count } = step else { return true };
+            records.retain(|(_, it, _)| {
+                let record = &it.record;
+                record.is_signed() && !record.topic().is_contents() && record.sent_at() <= now
+            });
+            if std::mem::replace(count, records.len()) > records.len() {
+                self.unpaid = self.by;
+            }
+            !records.is_empty()
+        });
     }
 }
 
@@ -64,6 +77,28 @@ impl Merge {
     pub fn for_relief(mut self, keepers: usize, is_claimant: impl Fn(&NodeId) -> bool) -> Self {
         self.claims.witnesses = Some(keepers.saturating_sub(COPIES) as u32);
         self.trusting(|id| !is_claimant(id))
+    }
+
+    /// Its claimants are revoked, so they are never ahead, and what they bring is [screened](Claims::screen).
+    pub fn for_revoked(mut self, now: Stamp) -> Self {
+        self.claims.revoked = Some(now);
+        self
+    }
+
+    /// We lack a message that of the sources which are alive only `holders` have.
+    pub(super) fn on_lacking(&mut self, holders: Sources) {
+        let Claims { by, witnesses, revoked, ahead, .. } = &mut self.claims;
+        let others = self.alive.but(*by).but(holders).len();
+        if revoked.is_none() && witnesses.is_some_and(|needed| others >= needed) {
+            *ahead = ahead.or(by.and(holders));
+            self.lacking.insert(by.and(holders));
+        }
+    }
+
+    /// The claimants that hold each such message which has come up since the last call.
+    pub fn take_lacking(&mut self) -> Vec<Vec<NodeId>> {
+        let ids = |holders: Sources| holders.iter().map(|at| self.sources[at].id).collect();
+        std::mem::take(&mut self.lacking).into_iter().map(ids).collect()
     }
 
     /// The claimants that have shown a message which is on fewer than three keepers.

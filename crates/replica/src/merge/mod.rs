@@ -13,7 +13,7 @@ mod review;
 mod squeeze;
 mod thrift;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set, Stamp};
@@ -64,6 +64,8 @@ pub(crate) struct Merge {
     alive: Sources,
     claims: Claims,
     contents: Map<usize, Contents>,
+    /// See [`Merge::take_lacking`].
+    lacking: BTreeSet<Sources>,
     /// By [`Step::rank`], then by age.
     queue: BTreeMap<(u8, u32, u64), Step>,
     queued: u64,
@@ -135,6 +137,7 @@ impl Merge {
             alive,
             claims: Claims::default(),
             contents: Map::default(),
+            lacking: BTreeSet::new(),
             queue: BTreeMap::new(),
             queued: 0,
             running: Vec::new(),
@@ -164,7 +167,8 @@ impl Merge {
         if let Some(error) = self.error {
             return Err(error);
         }
-        let merged: Vec<_> = self.alive.iter().map(|at| self.sources[at].id).collect();
+        let merged = self.alive.but(self.claims.unpaid);
+        let merged: Vec<_> = merged.iter().map(|at| self.sources[at].id).collect();
         memo.absorb(self.learned, &merged);
         Ok(merged)
     }
@@ -216,7 +220,7 @@ impl Merge {
         }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
-            if self.claims.by.contains(at) {
+            if self.claims.by.contains(at) && self.claims.revoked.is_none() {
                 relief::credit(cx, weigh(records));
             }
             self.busy.swap_remove(&at);
@@ -275,7 +279,7 @@ impl Merge {
 
     fn push(&mut self, step: Step) {
         if let Step::Fetch { from, .. } = step {
-            self.claims.on_lacking(from, self.alive);
+            self.on_lacking(from);
         }
         let (kind, holders) = step.rank();
         self.queued += 1;
@@ -393,7 +397,11 @@ impl Merge {
                     None if is_claimed || self.is_unread(it, latest, holders) => Occasion::News,
                     None => Occasion::Lacking,
                 };
-                after_fetch(entries, holders, reply, occasion)
+                let mut next = after_fetch(entries, holders, reply, occasion);
+                if is_claimed {
+                    self.claims.screen(&mut next);
+                }
+                next
             }
             Step::Store { .. } => Vec::new(),
         };

@@ -238,6 +238,9 @@ impl Replica {
             {
                 return catch_up.on_standing(cx, &mut share.memory, peer, losses, reply);
             }
+            if share.relief.awaits(&peer, id) {
+                return share.relief.on_standing(cx, peer, reply);
+            }
             if let Some(merge) = share.merges().find(|merge| merge.awaits(id)) {
                 return merge.on_reply(cx, &peer, id, losses, reply);
             }

@@ -242,10 +242,10 @@ fn assert_ready_without_a_lost_former(more: bool) {
         world.partition(&formers);
         formers.into_iter().for_each(|host| world.depart(host, keepers[2]));
         world.run(secs(30.0));
-        world.plant(&formers);
+        let mut planted = vec![world.plant(&formers)];
         world.run(secs(0.1));
         if more {
-            world.plant(&[second]);
+            planted.push(world.plant(&[second]));
         }
         let (keepers, _) = world.some_group();
         let all_serve = |world: &World| keepers.iter().all(|host| world.is_ready(*host));
@@ -262,6 +262,10 @@ fn assert_ready_without_a_lost_former(more: bool) {
         world.partition(&[]);
         world.run(secs(10.0));
         assert!(all_serve(&world), "they wait for the first");
+        for entry in planted {
+            let holders = keepers.iter().filter(|host| world.held(**host).contains(&entry));
+            assert!(holders.count() >= 3, "a page can lack it");
+        }
     }
 }
 
@@ -270,9 +274,8 @@ fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brough
     assert_ready_without_a_lost_former(false);
 }
 
-/// Digests cannot show that the first held nothing besides.
+/// Digests cannot show that the first held nothing besides. But all others of its group have been heard.
 #[test]
-#[should_panic(expected = "they wait for the first")]
 fn nor_if_that_other_holds_a_message_more() {
     assert_ready_without_a_lost_former(true);
 }

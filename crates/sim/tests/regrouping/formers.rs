@@ -1,18 +1,56 @@
 //! Former keepers that hold what today's have never seen, or that today's have never heard of.
 
-use base::Set;
+use base::{NodeId, Set};
+use membership::Credential;
 use mesh::{Call, Start};
 
 use super::*;
 
-const ISLAND: [Node; 3] = [Node(0), Node(1), Node(2)];
+pub const ISLAND: [Node; 3] = [Node(0), Node(1), Node(2)];
 
 /// Three of 15 stores are restored from the days when they were the whole network, and serve by themselves.
-fn with_an_island(settings: Settings) -> (World, Cut) {
-    let mut world = World::running(settings);
+pub fn with_an_island(settings: Settings) -> (World, Cut) {
+    island_in(World::running(settings))
+}
+
+/// The first three stores have the credentials that `admit` gives for a founder, a number and an id.
+fn run_by(
+    settings: Settings,
+    mut admit: impl FnMut(&mut Invitation, usize, &NodeId) -> Credential,
+) -> World {
+    let mut founder = invitations(settings.seed).0.founder(0).clone();
+    let mut world = World::new(settings);
+    for store in ISLAND {
+        let credential = admit(&mut founder, store.index(), &world.id(store));
+        world.setup_mut(store).credential = Some(credential);
+    }
+    let directory = provision(&world, &ISLAND);
+    world.nodes().for_each(|node| world.setup_mut(node).directory = directory.clone());
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    world
+}
+
+/// Three operators, of so many families.
+fn of_families(settings: Settings, count: usize) -> World {
+    let (seed, mut heads) = (settings.seed, Vec::new());
+    let invite = |by: &mut Invitation, role, n, operators| {
+        let allowance = Allowance { operators, nodes: 8 * operators };
+        by.invite(mint::identity(seed, role, n), allowance, Vec::new()).unwrap()
+    };
+    run_by(settings, |founder, n, id| {
+        if n < count {
+            heads.push(invite(founder, "head", n, 5));
+        }
+        invite(&mut heads[n % count], "guest", n, 1).admit(id).unwrap()
+    })
+}
+
+fn island_in(mut world: World) -> (World, Cut) {
     let old = ISLAND.map(|store| world.disk(store).snapshot());
     for _ in 0..12 {
         let store = world.add(Role::Store);
+        world.setup_mut(store).directory = world.setup(ISLAND[0]).directory.clone();
         world.start(store);
         world.run_for(5 * SECOND);
     }
@@ -26,7 +64,7 @@ fn with_an_island(settings: Settings) -> (World, Cut) {
     (world, cut)
 }
 
-fn publish_apart(world: &mut World) -> Vec<(Topic, MessageId)> {
+pub fn publish_apart(world: &mut World) -> Vec<(Topic, MessageId)> {
     (0..60).map(|n| (topic(n), world.publish(ISLAND[0], &topic(n), b"apart").unwrap().0)).collect()
 }
 
@@ -162,8 +200,12 @@ fn meeting(seed: u64, [own, others]: [u64; 2]) -> Option<(World, Topic, Vec<Mess
 }
 
 fn meeting_under(settings: Settings, own: u64) -> Option<(World, Topic, Vec<MessageId>)> {
-    let others = settings.replica.repair_rate;
-    let (mut world, cut) = with_an_island(settings);
+    meeting_in(World::running(settings), own)
+}
+
+fn meeting_in(world: World, own: u64) -> Option<(World, Topic, Vec<MessageId>)> {
+    let others = world.setup(Node(0)).store.as_ref()?.replica.repair_rate;
+    let (mut world, cut) = island_in(world);
     if own != others {
         for store in ISLAND {
             world.stop(store);
@@ -181,16 +223,20 @@ fn meeting_under(settings: Settings, own: u64) -> Option<(World, Topic, Vec<Mess
     Some((world, topic, sent))
 }
 
-fn joined(world: &World) -> Vec<Node> {
+pub fn joined(world: &World) -> Vec<Node> {
     world.stores().into_iter().filter(|it| !ISLAND.contains(it)).collect()
 }
 
 /// Whether a page lacks any of that once a keeper has begun to copy it, or is never served.
 fn page_is_short_during_the_merge(seed: u64, rates: [u64; 2]) -> Option<bool> {
-    let (mut world, topic, sent) = meeting(seed, rates)?;
-    let joined = joined(&world);
     // Time for the island to give each keeper a copy.
-    for _ in 0..120.max(5 * 2_000_000 / (3 * rates[0])) {
+    page_is_short_within(meeting(seed, rates)?, 120.max(5 * 2_000_000 / (3 * rates[0])))
+}
+
+fn page_is_short_within(met: (World, Topic, Vec<MessageId>), seconds: u64) -> Option<bool> {
+    let (mut world, topic, sent) = met;
+    let joined = joined(&world);
+    for _ in 0..seconds {
         world.run_for(SECOND);
         let has_begun = joined.iter().any(|&it| !world.disk(it).messages().is_empty());
         if has_begun && has_hole(&mut world, &topic, &sent) {
@@ -252,37 +298,139 @@ fn nor_after_all_have_crashed_in_the_midst_of_that() {
     assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, true));
 }
 
-#[test]
-fn pages_wait_a_while_for_former_keepers_that_are_all_switched_off() {
-    assert_none(6, |seed| {
-        let (mut world, topic, _) = meeting(seed, [200_000; 2])?;
-        while joined(&world).iter().all(|&it| world.disk(it).messages().is_empty()) {
-            world.run_for(SECOND);
-        }
-        world.run_for(2 * SECOND);
-        ISLAND.into_iter().for_each(|store| world.kill(store));
-        world.run_for(15 * SECOND);
-        Some(world.history(world.relays()[0], &topic).is_ok())
-    });
+fn run_until_keepers_copy(world: &mut World) {
+    while joined(world).iter().all(|&it| world.disk(it).messages().is_empty()) {
+        world.run_for(SECOND);
+    }
 }
 
-/// Keepers cannot tell such stores from those that only want to stop their reads.
+/// Switches so many of the island off while the keepers copy. Returns whether a page is served, and
+/// whole, once the others would have brought everything.
+fn page_after_switching_off(seed: u64, count: usize, wait: Duration) -> Option<Option<bool>> {
+    let (mut world, topic, sent) = meeting(seed, [200_000; 2])?;
+    run_until_keepers_copy(&mut world);
+    world.run_for(2 * SECOND);
+    ISLAND[..count].iter().for_each(|&store| world.kill(store));
+    world.run_for(wait);
+    Some(world.history(world.relays()[0], &topic).ok().map(|page| page.len() == sent.len()))
+}
+
 #[test]
-#[should_panic(expected = "6 of 6 seeds")]
+fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_the_others_have_brought_its_messages()
+{
+    assert_none(6, |seed| Some(page_after_switching_off(seed, 1, 45 * SECOND)? != Some(true)));
+}
+
+#[test]
+fn pages_wait_a_while_for_former_keepers_that_are_all_switched_off() {
+    assert_none(6, |seed| Some(page_after_switching_off(seed, 3, 15 * SECOND)?.is_some()));
+}
+
+#[test]
 fn no_page_is_served_though_the_former_keepers_are_far_slower_than_the_rest() {
     assert_none(6, |seed| page_is_short_during_the_merge(seed, [10_000, 16 << 20]));
 }
 
-/// Each is of another family, and has its own 30 s.
+#[test]
+fn nor_if_one_of_those_is_switched_off_meanwhile() {
+    assert_none(4, |seed| {
+        let mut met = meeting(seed, [10_000, 16 << 20])?;
+        run_until_keepers_copy(&mut met.0);
+        met.0.run_for(15 * SECOND);
+        met.0.kill(ISLAND[0]);
+        page_is_short_within(met, 500)
+    });
+}
+
+#[test]
+fn nor_if_they_are_a_founders_own() {
+    assert_none(4, |seed| {
+        let world = run_by(lossy(seed, 3), |founder, _, id| founder.admit(id).unwrap());
+        page_is_short_within(meeting_in(world, 10_000)?, 333)
+    });
+}
+
+#[test]
+fn nor_if_they_hold_more_than_their_allowances() {
+    assert_none(4, |seed| {
+        let (mut world, cut) = with_an_island(lossy(seed, 3));
+        let (directory, joined) = (provision(&world, &world.stores()), joined(&world));
+        let is_far =
+            |it: &Topic| keepers(&world, &directory, it).iter().all(|it| joined.contains(it));
+        let topic = (0..100).map(topic).find(is_far)?;
+        let publish = |_| world.publish(ISLAND[0], &topic, &[0; 5000]).unwrap().0;
+        let sent: Vec<_> = (0..400).map(publish).collect();
+        for &store in &joined {
+            world.kill(store);
+            world.log_mut(store).max_bytes = 1_000_000;
+            world.start(store);
+        }
+        world.heal(cut);
+        run_until_keepers_copy(&mut world);
+        let is_short = |_| {
+            world.run_for(10 * SECOND);
+            has_hole(&mut world, &topic, &sent)
+        };
+        Some((0..40).any(is_short))
+    });
+}
+
+/// Keepers cannot tell such stores from one member's that only want to stop their reads. See the next test.
+#[test]
+#[should_panic(expected = "4 of 4 seeds")]
+fn nor_if_they_are_all_of_one_family() {
+    assert_none(4, |seed| {
+        page_is_short_within(meeting_in(of_families(lossy(seed, 3), 1), 10_000)?, 333)
+    });
+}
+
+/// How many of the pages that are asked for every 10 s, for five minutes, are refused.
+fn refused_pages(world: &mut World, topic: &Topic) -> usize {
+    let is_refused = |_: &u32| {
+        world.run_for(10 * SECOND);
+        world.page(world.relays()[0], topic, Start::Latest, 1).is_err()
+    };
+    (0..30).filter(is_refused).count()
+}
+
+/// They are of one family or of two, and each has its own 30 s.
 #[test]
 fn former_keepers_that_bring_next_to_nothing_stop_reads_only_briefly() {
+    assert_none(6, |seed| {
+        let world = of_families(lossy(seed, 3), 1 + seed as usize % 2);
+        let (mut world, topic, _) = meeting_in(world, 1000)?;
+        Some(!(1..=10).contains(&refused_pages(&mut world, &topic)))
+    });
+}
+
+/// The island brings next to nothing for five minutes, and is then revoked.
+fn revoked_for_trickling(seed: u64) -> Option<(World, Topic)> {
+    let (mut world, topic, _) = meeting(seed, [1000, 16 << 20])?;
+    run_until_keepers_copy(&mut world);
+    assert_eq!(refused_pages(&mut world, &topic), 30);
+    super::revoked::revoke_the_island(&mut world, seed);
+    world.run_for(5 * SECOND);
+    Some((world, topic))
+}
+
+#[test]
+fn those_of_three_families_hold_them_up_until_they_are_revoked() {
     assert_none(3, |seed| {
-        let (mut world, topic, _) = meeting(seed, [1000, 16 << 20])?;
-        let is_refused = |_: &u32| {
-            world.run_for(10 * SECOND);
-            world.page(world.relays()[0], &topic, Start::Latest, 1).is_err()
-        };
-        Some(!(1..=10).contains(&(0..30).filter(is_refused).count()))
+        let (mut world, _) = revoked_for_trickling(seed)?;
+        let reasons = world.statuses(&joined(&world)).into_iter().filter_map(|it| it.not_ready);
+        Some(reasons.into_iter().any(|it| it.contains("refusing reads")))
+    });
+}
+
+/// A catch-up merges from every store that claims the span, since it may know of a group that no keeper does.
+#[test]
+#[should_panic(expected = "3 of 3 seeds")]
+fn a_revoked_store_that_trickles_does_not_stop_keepers_that_catch_up() {
+    assert_none(3, |seed| {
+        let (mut world, topic) = revoked_for_trickling(seed)?;
+        joined(&world).into_iter().for_each(|store| world.power_cut(store));
+        joined(&world).into_iter().for_each(|store| world.start(store));
+        Some(refused_pages(&mut world, &topic) > 10)
     });
 }
 
@@ -368,25 +516,6 @@ fn keepers_do_not_fetch_again_and_again_what_a_claimant_cannot_pay_for() {
     assert_none(3, |seed| {
         let (mut world, own, _) = with_claimants(seed)?;
         Some(sent_in_vain(&mut world, own) > 60_000_000)
-    });
-}
-
-/// Nothing tells them from revoked stores that have made those messages up since.
-#[test]
-#[should_panic(expected = "3 of 3 seeds")]
-fn what_was_acknowledged_apart_survives_though_all_three_stores_are_revoked_before_the_meeting() {
-    assert_none(3, |seed| {
-        let ((mut world, cut), (mint, invitations)) =
-            (with_an_island(lossy(seed, 3)), invitations(seed));
-        let (sent, relay) = (publish_apart(&mut world), world.relays()[0]);
-        for n in ISLAND.map(Node::index) {
-            let revocation = mint.founder(n).revoke(invitations[n].chain()).unwrap();
-            world.command(relay, Command::Revoke(Box::new(revocation)));
-        }
-        world.run_for(30 * SECOND);
-        world.heal(cut);
-        world.run_for(60 * SECOND);
-        Some(sent.iter().any(|(topic, id)| has_hole(&mut world, topic, &[*id])))
     });
 }
 

@@ -4,6 +4,7 @@
 
 mod formers;
 mod leavers;
+mod revoked;
 mod upgrades;
 
 use std::time::Duration;

@@ -1,0 +1,98 @@
+//! Refusing reads while claimants hold messages that the group lacks.
+//!
+//! One member must not be able to stop a topic, so a claimant gets only about as long as its messages
+//! take to copy. Three parties that hold the same message are believed for however long they need.
+
+use std::time::Duration;
+
+use base::{Bucket, COPIES, Instant, Map, NodeId, OperatorId, Rate, Set};
+
+use crate::Action;
+use crate::context::Context;
+use crate::memory::Memory;
+use crate::note::MAX_FETCH_BYTES;
+
+/// How long in a day the stores of one family can have reads refused, beyond what they pay for.
+const FREE_HOLD: Duration = Duration::from_secs(30);
+const DAY: Duration = Duration::from_secs(86_400);
+/// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
+const SLACK: f64 = 16.0;
+
+/// A family, or one of a founder's own stores: a founder can make any number of families anyway.
+pub(super) type Party = (OperatorId, Option<NodeId>);
+
+#[derive(Debug, Default)]
+pub(super) struct Hold {
+    /// The family that we refuse reads for, and up to when that is counted.
+    current: Option<(OperatorId, Instant)>,
+    held: Map<OperatorId, Bucket>,
+    /// The claimants that have been among three parties with one message.
+    attested: Set<NodeId>,
+    /// Until then no family's time is counted.
+    believed_until: Instant,
+}
+
+impl Hold {
+    pub fn is_on(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// We are about to ask these claimants, or to ask them again, for messages that they all hold.
+    pub fn on_lacking(&mut self, cx: &Context, holders: &[NodeId]) {
+        if parties(cx, holders.iter()) >= COPIES {
+            self.attested.extend(holders);
+        }
+        self.on_owing(cx, holders.iter());
+    }
+
+    /// These claimants have more to bring. One of three may have been lost since they showed it.
+    pub fn on_owing<'a>(&mut self, cx: &Context, claimants: impl Iterator<Item = &'a NodeId>) {
+        if parties(cx, claimants.filter(|id| self.attested.contains(*id))) >= COPIES - 1 {
+            self.believed_until = cx.now.instant + FREE_HOLD;
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory) {
+        let (now, before) = (cx.now.instant, self.current.take());
+        let paid_until = cx.hold_paid_until.max(self.believed_until);
+        // Nothing is paid for until the first fetch is answered.
+        let free = (FREE_HOLD + time_to_bring(cx, MAX_FETCH_BYTES)).as_secs_f64();
+        let rate = Rate::new(free / DAY.as_secs_f64(), free);
+        if let Some((family, since)) = before {
+            let unpaid = now - since.max(paid_until.min(now));
+            self.held.entry(family).or_default().spend(now, rate, unpaid.as_secs_f64());
+        }
+        self.held.retain(|_, bucket| !bucket.is_full(now, rate));
+        // A hold that has ended begins again only with a second to spend.
+        let least = if before.is_some() { 0.0 } else { 1.0 };
+        let has_time = |it: &_| self.held.get(it).is_none_or(|it| it.left(now, rate) > least);
+        let may_hold = |it: &_| now < paid_until || has_time(it);
+        let family = |id: &_| cx.directory.ever_listed(id).map(|it| it.family).filter(may_hold);
+        // Three keepers have merged from one that has handed over, so every read meets them.
+        memory.ahead.retain(|id| family(id).is_some() && !cx.directory.has_handed_over(id));
+        self.current = memory.ahead.first().and_then(family).map(|family| (family, now));
+        self.attested.retain(|id| memory.ahead.contains(id));
+        if self.current.is_some() != before.is_some() {
+            cx.port.actions.push_back(Action::Changed);
+        }
+    }
+}
+
+/// A former keeper has brought so many `bytes`, and paid for them.
+pub(crate) fn credit(cx: &mut Context, bytes: usize) {
+    cx.hold_paid_until = cx.hold_paid_until.max(cx.now.instant) + time_to_bring(cx, bytes);
+}
+
+fn time_to_bring(cx: &Context, bytes: usize) -> Duration {
+    Duration::from_secs_f64(SLACK * bytes as f64 / cx.config.repair_rate.max(1) as f64)
+}
+
+/// `None` for a store that is revoked, or was never listed.
+pub(super) fn party(cx: &Context, id: &NodeId) -> Option<Party> {
+    let store = cx.directory.ever_listed(id).filter(|_| !cx.directory.is_revoked_store(id))?;
+    Some((store.family, (store.family == store.founder).then_some(*id)))
+}
+
+fn parties<'a>(cx: &Context, stores: impl Iterator<Item = &'a NodeId>) -> usize {
+    stores.filter_map(|id| party(cx, id)).collect::<Set<_>>().len()
+}

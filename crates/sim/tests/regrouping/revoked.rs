@@ -1,0 +1,146 @@
+//! Revoked stores that hold the only copies of messages.
+
+use base::{Draft, Record, Set, Stamp};
+use mesh::{Reply, Start};
+
+use super::formers::{ISLAND, joined, publish_apart, with_an_island};
+use super::*;
+
+/// Revokes the island's operators, through a node of the rest.
+pub fn revoke_the_island(world: &mut World, seed: u64) {
+    let (mint, invitations) = invitations(seed);
+    for n in ISLAND.map(Node::index) {
+        let revocation = mint.founder(n).revoke(invitations[n].chain()).unwrap();
+        world.command(world.relays()[0], Command::Revoke(Box::new(revocation)));
+    }
+}
+
+fn revoke_and_meet(world: &mut World, seed: u64, cut: Cut) {
+    revoke_the_island(world, seed);
+    world.run_for(30 * SECOND);
+    world.heal(cut);
+    world.run_for(60 * SECOND);
+}
+
+fn has_handed_over(world: &mut World, store: Node) -> bool {
+    world.status(store).store.unwrap().replica.handed_over
+}
+
+/// How many of the stores that are not revoked hold it.
+fn copies(world: &World, id: &MessageId) -> usize {
+    joined(world).into_iter().filter(|&it| world.disk(it).messages().contains(id)).count()
+}
+
+#[test]
+fn what_was_acknowledged_apart_survives_though_all_three_stores_are_revoked_before_the_meeting() {
+    assert_none(3, |seed| {
+        let (mut world, cut) = with_an_island(lossy(seed, 3));
+        let sent = publish_apart(&mut world);
+        revoke_and_meet(&mut world, seed, cut);
+        assert!(ISLAND.iter().all(|&store| has_handed_over(&mut world, store)));
+        assert!(sent.iter().all(|(_, id)| copies(&world, id) >= 3) && refused(&mut world) == 0);
+        Some(sent.iter().any(|(topic, id)| has_hole(&mut world, topic, &[*id])))
+    });
+}
+
+/// The island also acknowledges the record that `make` gives for its time. Returns that one's copies.
+fn copies_of_a_made_up_record(seed: u64, make: fn(&mut World, Stamp) -> Record) -> (World, usize) {
+    let (mut world, cut) = with_an_island(lossy(seed, 3));
+    let (sent, now) = (publish_apart(&mut world), world.wall(ISLAND[0], world.now()));
+    let record = make(&mut world, now);
+    let call = world.command(ISLAND[0], Command::Publish(record.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    revoke_and_meet(&mut world, seed, cut);
+    assert!(sent.iter().all(|(_, id)| copies(&world, id) >= 3), "it holds the rest up");
+    let copies = copies(&world, &record.id());
+    (world, copies)
+}
+
+fn unsigned(world: &World, topic: Topic, sent_at: Stamp) -> Record {
+    let draft = Draft { origin: world.id(ISLAND[0]), sent_at, salt: 0, sender: "", payload: b"m" };
+    topic.seal_unsigned(draft).unwrap()
+}
+
+fn pointer(world: &mut World, now: Stamp) -> Record {
+    unsigned(world, Topic::contents(topic(0).id()), now)
+}
+
+/// They keep it, and do not say that they may be switched off.
+#[test]
+fn revoked_stores_bring_no_pointer_and_nothing_unsigned_or_from_the_future() {
+    let records: [fn(&mut World, Stamp) -> Record; 3] = [
+        pointer,
+        |world, now| unsigned(world, topic(0), now),
+        |world, _| world.seal(ISLAND[0], world.now() + 600 * SECOND, &topic(0), b"m"),
+    ];
+    for (seed, make) in (0..).zip(records) {
+        let (mut world, copies) = copies_of_a_made_up_record(seed, make);
+        assert_eq!(copies, 0, "seed {seed}");
+        assert!(ISLAND.iter().all(|&store| !has_handed_over(&mut world, store)), "seed {seed}");
+    }
+}
+
+/// Nothing tells it from the made-up pointer of the test above.
+#[test]
+#[should_panic(expected = "its chapter cannot be found")]
+fn a_pointer_that_was_acknowledged_apart_survives_their_revocation_too() {
+    assert!(copies_of_a_made_up_record(0, pointer).1 >= 3, "its chapter cannot be found");
+}
+
+#[test]
+fn revoked_stores_get_the_strangers_allowance_and_hold_no_read_up() {
+    assert_none(3, |seed| {
+        let mut settings = lossy(seed, 3);
+        (settings.log.max_bytes, settings.replica.repair_rate) = (40 << 20, 200_000);
+        let (mut world, cut) = with_an_island(settings);
+        let publish = |_| world.publish(ISLAND[0], &topic(0), &[0; 10_000]).unwrap().0;
+        let sent: Set<_> = (0..600).map(publish).collect();
+        revoke_the_island(&mut world, seed);
+        world.run_for(30 * SECOND);
+        world.heal(cut);
+        for _ in 0..120 {
+            world.run_for(SECOND);
+            world.page(world.relays()[0], &topic(0), Start::Latest, 1).unwrap();
+        }
+        let taken = |it| world.disk(it).messages().iter().filter(|id| sent.contains(*id)).count();
+        let most = joined(&world).into_iter().map(taken).max()?;
+        println!("seed {seed}: {most} of {} are on one store", sent.len());
+        // Each of five keepers grants a fortieth, and they copy from one another.
+        Some(!(1..=525).contains(&most) || has_handed_over(&mut world, ISLAND[0]))
+    });
+}
+
+/// Each half of the stores is revoked through a node that knows nothing of the other half's revocation.
+#[test]
+fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
+    assert_none(4, |seed| {
+        let mut world = filled(Settings { relays: 2, ..lossy(seed, 6) });
+        let (old, relays, (mint, invitations)) =
+            (world.stores(), world.relays(), invitations(seed));
+        let cut = world.partition(&relays[1..], Blocks::Both);
+        for n in 0..6 {
+            let revocation = mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
+            world.command(relays[n / 3], Command::Revoke(Box::new(revocation)));
+        }
+        // The first three have handed over by then, or have not.
+        world.run_for(seed as u32 % 2 * 30 * SECOND);
+        world.heal(cut);
+        world.run_for(30 * SECOND);
+        assert!(relays.iter().all(|&it| world.status(it).stores == 0));
+
+        old.iter().for_each(|&store| world.stop(store));
+        let new = [(); 3].map(|()| world.add(Role::Store));
+        for store in new {
+            world.setup_mut(store).bootstrap = vec![relays[0].address()];
+            world.start(store);
+        }
+        world.run_for(30 * SECOND);
+        assert_eq!(world.status(new[0]).stores, 3);
+        assert_eq!(refused(&mut world), TOPICS, "empty pages are served");
+        old.iter().for_each(|&store| world.start(store));
+        world.run_for(60 * SECOND);
+        assert!(old.iter().all(|&store| has_handed_over(&mut world, store)));
+        old.iter().for_each(|&store| world.kill(store));
+        Some((0..TOPICS).any(|n| world.history(new[0], &topic(n)).unwrap().len() != 1))
+    });
+}
