@@ -34,6 +34,11 @@ impl Readings {
         }
     }
 
+    /// Moves those from the count `since` on to counts that are later `by` so much.
+    pub fn postpone(&mut self, since: Stamp, by: Duration) {
+        self.0.iter_mut().filter(|it| it.0 >= since).for_each(|it| it.0 = it.0 + by);
+    }
+
     /// For one more than the regular ones. Any fellow can make the clock step.
     fn has_room(&self) -> bool {
         self.0.len() < MAX_TOLD - PER_RETENTION as usize

@@ -436,15 +436,16 @@ impl Retention {
         // What went by a count that was too high had its time all the same.
         self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
         // A restart must not bring back a count that was too high.
-        if self.count.is_some_and(|old| old - count > TOLERANCE) {
-            (self.readings, self.last_reading) = Default::default();
-            self.next_save = now.instant;
+        if let Some(old) = self.count.filter(|old| *old - count > TOLERANCE) {
+            self.readings = Readings::from_ages(&self.readings.to_ages(old), count);
+            (self.last_reading, self.next_save) = (None, now.instant);
         }
 
         let retention = self.agree();
         if wall >= self.peak(now.instant) || now.instant - self.peak.1 > retention {
             self.peak = (wall, now.instant);
         }
+        let led = self.lead;
         self.lead = Some(wall - count).filter(|lead| *lead > TOLERANCE).map(|least| {
             // A long outage must not wait for a short one to be made up first.
             self.lead.filter(|lead| least < 2 * lead.least).map_or(
@@ -457,6 +458,11 @@ impl Retention {
         });
         if let Some(lead) = self.lead.take_if(|lead| lead.lasted >= retention) {
             (count, self.next_save) = (count + lead.least, now.instant);
+        }
+        // What came while the wall clocks led was dated by them, and is no older for catching up with them.
+        if let Some(Lead { least, lasted }) = led {
+            let made_up = (count - before).min(least.saturating_sub(wall - count));
+            self.readings.postpone(before - lasted, made_up);
         }
         // One fellow's word must not have new messages kept for ever. But that is all there is to
         // date them by, if our own clock is plainly behind.

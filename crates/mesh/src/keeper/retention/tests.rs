@@ -592,3 +592,16 @@ fn a_store_whose_count_is_ahead_learns_readings_by_its_fellows_counts() {
     store.note_clock(now.instant, clock + DAY, true);
     assert_eq!(store.readings.at(behind - 10 * SECOND), clock);
 }
+
+#[test]
+fn a_count_that_is_set_back_takes_its_readings_along() {
+    let mut group = Group::new(&[SHORT; 5]);
+    let (now, clock) = (group.now(0), EPOCH + DAY);
+    let store = group.stores[0].running.as_mut().unwrap();
+    store.count = store.count.map(|count| count + SHORT / 2);
+    store.note_clock(now.instant, clock, true);
+    group.run(10 * SECOND);
+    let store = group.of(0);
+    assert!(store.count.unwrap() < now.wall + 11 * SECOND);
+    assert_eq!(store.readings.at(now.wall - SECOND), clock - SECOND);
+}

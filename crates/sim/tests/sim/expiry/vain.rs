@@ -319,7 +319,7 @@ fn a_cursor_from_a_key_alone_hears_of_no_expiry_where_the_topic_has_had_none() {
     assert!(!world.page(reader, &topic(0), after, 9).unwrap().expired, "it says expired");
 }
 
-/// The counts make an outage of all up at once, a retention after it.
+/// The counts make an outage of all up at once, a retention after it. The arrival clock has stepped meanwhile.
 #[test]
 fn making_up_for_an_outage_makes_no_cursor_expire_early() {
     let (mut world, retention) = (with_retention(1, 5, 400 * SECOND), 400 * SECOND);
@@ -332,7 +332,9 @@ fn making_up_for_an_outage_makes_no_cursor_expire_early() {
     let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
     let given = world.now();
     world.publish(reader, &topic(0), b"unread").unwrap();
-    while world.now() < given + retention + 20 * SECOND {
+    world.run_for(60 * SECOND);
+    restart_all(&mut world);
+    while world.now() < given + retention + 60 * SECOND {
         let page = world.page(reader, &topic(0), Start::After(cursor.clone()), 1).unwrap();
         let age = world.now() - given;
         assert!(page.expired || page.messages.len() == 1, "it is silent at {age:?}");
