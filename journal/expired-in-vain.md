@@ -18,6 +18,7 @@
 | up to two days early, after a step of the arrival clock (also found by the trials, once they forgave nothing) | A keeper went by its next reading of that clock, which lay after the step. | It adds the last reading before each step, and to each save. Newcomers learn those too. |
 | on a fresh stream of a quiet topic, under a retention of minutes (found by a tester) | A stream learnt the retention only from its first check, which may be 20 minutes away. | A node remembers it for all its streams. Until it knows, one that has been quiet for 4 s checks 8 s later. |
 | on one keeper's word, in a group of three | Only two are read, and the later counts. | If they disagree, the page is read from the other two. |
+| early by the length of an outage of all, if the clock had stepped since (found by a tester of the core) | The count made the outage up, and left its readings behind. One that was set back dropped them. | They move with it, as far as messages were dated by the wall clocks. |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.

@@ -131,3 +131,13 @@ Most tests that were expected to fail lost only that mark, or gained cases. Thes
 |---|---|---|
 | `nobody_waits_for_a_former_keeper_that_is_switched_off…` | Its form in the simulator, which asks for a whole page, is restored. The replica's form now also asks for three copies. | Stricter. |
 | `former_keepers_that_bring_next_to_nothing…` | Its stores are of one or two families, where they were of three. The limits are the same. | The old test demanded pages with holes from three honest stores. That case now has the opposite test: see [the cost](merging-before-handover.md#readers-missed-what-was-merged-later). |
+
+## Changes that came with the last failing seeds
+
+| test | change | verdict |
+|---|---|---|
+| the trials' check of `expired` | It no longer excuses wrong clocks or a restart under a short retention. | Stricter. |
+| the trials' check that no operator is needed | Only faults of stores that have kept one place with the dead one and the waiting one count. | Stricter. |
+| the trials' operator | also gives up a dead store of four beside a liar, if the network has not settled in 45 s | Looser: the liar could keep silent, and two of four serve no page. |
+| the trials' check of refusals | With two keepers out, a page may say `Full` as well as `Unconfirmed`. | Looser: that is the cause which a page gives for a full fourth keeper. |
+| the rig of `streams::tests` | Its nodes start out knowing the retention. | It answers no read, and a node now [makes one](expired-in-vain.md) to learn that. The tests still allow none. |
