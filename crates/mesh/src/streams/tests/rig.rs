@@ -82,7 +82,7 @@ impl Rig {
             let (unlinked, reserved, earned, owed) = Default::default();
             // As on a node that has read a page. Any other reads one to learn it.
             let mut streams = Streams::default();
-            streams.followers.retention = Some(crate::RETENTION);
+            streams.followers.retention = Some(crate::api::RETENTION);
             (
                 streams,
                 Node {
