@@ -38,3 +38,13 @@ Most of the rest follow a lost packet of the handshake. Joining then takes 4 to 
 **Cost.** A cheat's users hear `overloaded` for up to 128 more requests on each link.
 
 **A wrong guess.** The `429` was sought in the probes again. It was the signature.
+
+## A long path was taken for a queue
+
+**Found by** rerunning the tester's case on real processes at 700 ms. A third of the first publishes were refused as too many, also after the health check had passed. The simulator, with its own transport, showed none.
+
+**Cause.** A handshake's round trip was believed up to 500 ms, and that figure then stood as the link's shortest for 15 s or more. So every packet seemed 200 ms late, and the node shed its own load.
+
+**Fix.** The cap holds only until the link's first sample. Test: `a_long_path_is_not_taken_for_a_queue`.
+
+**Cost.** A link that is made while its line holds a queue of over half a second takes all of that for its path, until one trip is shorter. Before, it did so with the first 500 ms.

@@ -19,8 +19,6 @@ use crate::load::Meter;
 
 /// How long the frames of a closed link get to arrive.
 const LINGER: Duration = Duration::from_secs(1);
-/// A handshake's round trip may have waited for a starting machine, or be a lie.
-const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
 /// What the last message of the handshake takes in a head, besides itself.
 const FINISH_LENGTH: usize = 2;
 
@@ -85,7 +83,7 @@ impl Link {
             id,
             peer: peer.id,
             route,
-            channel: Channel::new(now, peer.trip.min(LONGEST_FIRST_TRIP), room, keep_alive),
+            channel: Channel::new(now, peer.trip, room, keep_alive),
             phase: Phase::Up,
             rank: NEWCOMER,
             queued: Queued::default(),

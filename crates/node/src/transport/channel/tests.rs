@@ -167,6 +167,21 @@ fn a_request_and_its_answer_take_two_packets_and_leave_silence() {
 }
 
 #[test]
+fn a_long_path_is_not_taken_for_a_queue() {
+    let mut pair = Pair { one_way: 400 * MS, answering: true, ..Pair::new(|_| false) };
+    for end in &mut pair.ends {
+        end.channel =
+            Channel { voice: Some(voice()), ..Channel::new(pair.now, 800 * MS, ROOM, None) };
+    }
+    for number in 0..100 {
+        pair.send(0, request(), number, 300);
+        pair.run(50 * MS);
+    }
+    assert!(pair.ends[0].frames.len() > 80);
+    assert_eq!(pair.ends.each_ref().map(|it| it.node.crowding(pair.now)), [Duration::ZERO; 2]);
+}
+
+#[test]
 fn any_one_lost_packet_of_an_exchange_costs_less_than_two_round_trips() {
     for (length, packets) in [(300, 2), (3000, 6), (20_000, 36)] {
         for lost in 1..=packets {

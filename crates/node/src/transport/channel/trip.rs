@@ -10,6 +10,9 @@ use crate::transport::lateness::{Estimate, Lateness};
 /// and for this many samples.
 const EPOCH: Duration = Duration::from_secs(15);
 const EPOCH_SAMPLES: u8 = 8;
+/// A handshake's round trip may have waited for a starting machine, or be a lie. So no longer one is
+/// believed until a sample bears it out.
+const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
 /// Older samples say less of a link than the node's others say.
 const FRESH: Duration = Duration::from_secs(2);
 /// For the timers at both ends.
@@ -29,14 +32,18 @@ pub struct Trip {
     /// Of this epoch and the one before.
     shortest: [Duration; 2],
     epoch: (Instant, u8),
+    /// Its round trip, until the first sample.
+    handshake: Option<Duration>,
     /// Of how much longer than that a trip takes.
     excess: Estimate,
     latest: (Instant, Duration),
 }
 
 impl Trip {
-    pub fn new(now: Instant, first: Duration) -> Self {
+    pub fn new(now: Instant, handshake: Duration) -> Self {
+        let first = handshake.min(LONGEST_FIRST_TRIP);
         Self {
+            handshake: Some(handshake),
             shortest: [first; 2],
             epoch: (now, 0),
             excess: Estimate::default(),
@@ -53,6 +60,9 @@ impl Trip {
     }
 
     pub fn sample(&mut self, now: Instant, trip: Duration) {
+        if let Some(handshake) = self.handshake.take() {
+            self.shortest = [handshake.min(trip); 2];
+        }
         let (began, samples) = self.epoch;
         self.epoch.1 = samples.saturating_add(1);
         if now - began > EPOCH && samples >= EPOCH_SAMPLES {
