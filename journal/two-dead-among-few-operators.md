@@ -32,10 +32,13 @@ At first it named none at all, and a tester showed that a join then stopped page
 
 | why no vote came | fix | test |
 |---|---|---|
-| One of three survivors was retiring, so there were never three homes. It could not go before the replacement came. | A retiring keeper no longer counts among those that repair could fill. | `a_survivor_that_is_leaving_does_not_block_the_vote` |
-| The survivors were full, and the room that they needed was the replacement's. | One vote of a live store now frees a serial, and one fellow casts it at `give-up`. | `replacements_take_the_serials_of_dead_stores_among_full_ones` |
+| One of three survivors was retiring, so there were never three homes. It could not go before the replacement came. | One vote of a live store now frees a serial, and the first fellow that is not silent casts it at `give-up`. | `a_survivor_that_is_leaving_keeps_no_replacement_out` |
+| The survivors were full, and the room that they needed was the replacement's. | The same. | `replacements_take_the_serials_of_dead_stores_among_full_ones` |
 
-**Cost.** A second store that was given a used serial by mistake displaces the first after one vote, where it took three. The first then hands over as any former keeper does.
+**Wrong at first,** as a tester of the fix showed. All voted at once beside a retiring survivor, which left full stores unready. That is undone (`full_stores_stay_ready_after_give_up…`).
+And the one voter could be a store that was down (`they_do_so_whichever_other_store_is_down`).
+
+**Cost.** A replacement that brings too little room leaves full keepers unready, as any such newcomer does. A second store that was given a used serial by mistake displaces the first after one vote, where it took three. The first then hands over as any former keeper does.
 Voting out a store that is given up takes two votes that wait for safety, not three.
 
 ## What is left

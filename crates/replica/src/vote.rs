@@ -12,7 +12,7 @@ use membership::{Group, Store};
 use crate::Action;
 use crate::context::Context;
 use crate::memory::Epoch;
-use crate::note::{Health, Role};
+use crate::note::Role;
 use crate::share::Share;
 
 const PERIOD: Duration = Duration::from_secs(60);
@@ -25,7 +25,8 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
     for id in gone {
         let shared = || shares.iter().filter(|it| it.is_kept() && it.memory.keepers.contains(&id));
         // No repair can make three copies there until the dead have gone.
-        let is_short = |it: &Share| cx.is_dead(&id) && is_short(cx, &it.memory.keepers);
+        let is_short =
+            |it: &Share| cx.is_dead(&id) && left(cx, &it.memory.keepers).count() < COPIES;
         let is_spared = shared().next().is_some()
             && shared().all(|share| share.is_safe_without(cx, &id) || is_short(share));
         if ((is_spared && is_safe_to_vote(cx, shares, id)) || frees_serial(cx, &id))
@@ -38,12 +39,13 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
 }
 
 /// Whether we cast the one vote that lets a successor take the serial of `id`, which is given up. Its
-/// fellows may lack the room to vote it out until that successor brings some.
+/// fellows may have too few homes to vote it out until that successor comes.
 fn frees_serial(cx: &Context, id: &NodeId) -> bool {
     let is_held = |it: &&Store| cx.is_dead(id) && !cx.directory.may_succeed(it);
     cx.directory.live_store(id).filter(is_held).is_some()
-        && (cx.directory.groups_of(id).next())
-            .is_some_and(|group| left(cx, &group.keepers).next() == Some(&cx.me))
+        && (cx.directory.groups_of(id).next()).is_some_and(|group| {
+            left(cx, &group.keepers).find(|it| !cx.is_silent(it)) == Some(&cx.me)
+        })
 }
 
 /// Whether `id` can go by itself, and stops nothing along with those that others may vote out now.
@@ -85,14 +87,7 @@ fn can_spare(cx: &Context, shares: &[Share], group: &Group, gone: &[NodeId]) -> 
     };
     let (keepers, is_home) = (&group.keepers, |it: &&NodeId| role(it) == Some(Role::Home));
     keepers.iter().filter(|keeper| !gone.contains(keeper)).filter(is_home).count() >= COPIES
-        || (is_short(cx, keepers) && left(cx, keepers).all(|it| role(it).is_some()))
-}
-
-/// Whether keepers are given up, and fewer than three of the rest will stay.
-fn is_short(cx: &Context, keepers: &[NodeId]) -> bool {
-    let health = |id: &NodeId| if *id == cx.me { cx.health } else { cx.fellows.health(id) };
-    keepers.iter().any(|id| cx.is_dead(id))
-        && left(cx, keepers).filter(|id| health(id) != Health::Retiring).count() < COPIES
+        || (left(cx, keepers).count() < COPIES && left(cx, keepers).all(|it| role(it).is_some()))
 }
 
 /// Those that have not been given up.

@@ -70,8 +70,11 @@ impl State {
                     %error, moved_to = %aside.display(),
                     "the saved state is damaged; starting without it"
                 );
-                std::fs::rename(&state.path, aside)
-                    .with_context(|| format!("cannot move {name}"))?;
+                match std::fs::rename(&state.path, aside) {
+                    // The first save will then overwrite it.
+                    Err(error) if store::is_refusal(&error) => {}
+                    moved => moved.with_context(|| format!("cannot move {name}"))?,
+                }
                 Ok((Self { unmade: true, ..state }, Saved::new()))
             }
             Err(error) => Err(error).with_context(|| format!("cannot read {name}")),

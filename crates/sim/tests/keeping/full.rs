@@ -241,20 +241,52 @@ fn replacements_take_the_serials_of_dead_stores_among_full_ones() {
     for (seed, count) in (0..4).zip([1, 2].into_iter().cycle()) {
         let (mut world, sent, dead) = with_dead_among_full(seed, count);
         assert_eq!(world.status(Node(0)).not_ready, None);
-        let mut mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
-        let mut invitations =
-            [(); 5].map(|()| mint.operator_with(Allowance { operators: 1, nodes: 8 }));
-        for store in dead {
-            let successor = world.add(Role::Store);
-            let credential = invitations[store.index()].admit_nth(&world.id(successor), 0);
-            world.setup_mut(successor).credential = credential.ok();
-            world.log_mut(successor).max_bytes = 4_000_000;
-            world.start(successor);
-            world.run_for(60 * SECOND);
-            let status = world.status(successor);
-            assert!(status.store.unwrap().replica.spans > 0, "{:?}", status.not_ready);
-            assert_eq!(status.stores, 5);
+        dead.into_iter().for_each(|store| replace(&mut world, seed, store));
+        assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
+    }
+}
+
+/// Starts a larger store on the serial of one of five, and asserts that it is listed.
+fn replace(world: &mut World, seed: u64, store: Node) {
+    let mut mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
+    let mut invitations =
+        [(); 5].map(|()| mint.operator_with(Allowance { operators: 1, nodes: 8 }));
+    let successor = world.add(Role::Store);
+    let credential = invitations[store.index()].admit_nth(&world.id(successor), 0);
+    world.setup_mut(successor).credential = credential.ok();
+    world.log_mut(successor).max_bytes = 4_000_000;
+    world.start(successor);
+    world.run_for(60 * SECOND);
+    let status = world.status(successor);
+    assert!(status.store.unwrap().replica.spans > 0, "{:?}", status.not_ready);
+    assert_eq!(status.stores, 5);
+}
+
+#[test]
+fn they_do_so_whichever_other_store_is_down() {
+    for down in (0..4).map(Node) {
+        let (mut world, _) = filled_to(0, 110);
+        [down, Node(4)].into_iter().for_each(|store| world.kill(store));
+        world.run_for(30 * SECOND);
+        assert!(world.give_up(Node((down.0 + 1) % 4), Node(4)));
+        replace(&mut world, 0, Node(4));
+    }
+}
+
+#[test]
+fn full_stores_stay_ready_after_give_up_though_one_of_them_is_leaving() {
+    for seed in 0..4 {
+        let (mut world, sent) = filled_to(seed, 110);
+        let dead = [Node(3), Node(4)];
+        dead.into_iter().for_each(|store| world.kill(store));
+        world.command(Node(2), mesh::Command::Leave);
+        world.run_for(30 * SECOND);
+        for store in (0..3).map(Node) {
+            assert!(dead.iter().all(|&gone| world.give_up(store, gone)));
         }
+        world.run_for(60 * SECOND);
+        let replica = world.status(Node(0)).store.unwrap().replica;
+        assert_eq!(replica.not_ready, None, "seed {seed}");
         assert_eq!(refusals(&mut world, &sent), [], "seed {seed}");
     }
 }

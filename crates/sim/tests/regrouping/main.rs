@@ -612,7 +612,7 @@ fn a_store_of_a_third_operator_ends_that_as_the_health_check_says() {
 
 /// It is no home any more, and cannot go before a replacement has taken a dead store's serial.
 #[test]
-fn a_survivor_that_is_leaving_does_not_block_the_vote() {
+fn a_survivor_that_is_leaving_keeps_no_replacement_out() {
     assert_none(4, |seed| {
         let mut world = filled(lossy(seed, 4 + seed as usize % 2));
         let dead = world.stores().split_off(3);
@@ -622,10 +622,10 @@ fn a_survivor_that_is_leaving_does_not_block_the_vote() {
             assert!(world.give_up(Node(0), store) && world.give_up(Node(1), store));
         }
         world.run_for(30 * SECOND);
-        assert_eq!(world.status(Node(0)).stores, 3, "the dead are still listed");
         let successor = add_store(&mut world, &mut invitations(seed).1[3], 0);
         world.start(successor);
         world.run_for(60 * SECOND);
+        assert_eq!(world.status(Node(0)).stores, 3, "the dead are still listed");
         let is_whole = |world: &mut World, n| world.history(Node(0), &topic(n)).unwrap().len() == 1;
         let has_left = world.status(Node(2)).store?.replica.handed_over;
         Some(!has_left || !(0..TOPICS).all(|n| is_whole(&mut world, n)))
