@@ -38,6 +38,9 @@ A node reads one page more in its life, and a store saves and tells up to 32 mor
 **What is left.** A cursor that is made from a key alone has no such time, so its key decides (`a_cursor_from_a_key_alone…`). Keepers hold the same bytes whether or not a message after that key has come and gone.
 Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago.
 
+A store takes readings only on two fellows' word, or one liar could hide an expiry. So a step makes cursors say it that much early where most keepers have lost theirs (`two_new_disks_of_three…`), or have yet to hear their fellows.
+So do counts that began further apart than a retention. The trials excuse neither, and meet them in under 1% of seeds that have only such faults.
+
 A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.
 Where only two keepers can be reached, one can make a cursor say it: the reader cannot tell which lies, and silence is the greater harm.
 

@@ -13,3 +13,9 @@ It changes what readers are told, and not what is deleted. The first try went by
 **Test.** `a_new_disk_knows_what_has_expired_though_a_fellow_never_tells_its_setting`.
 
 **Cost.** A store's answer about the time is 8 bytes longer.
+
+## After the retention is lengthened
+
+**Found by** a tester of the cursors. A new store believed what its fellows had let go only as far as their settings bore it out, and those were all long by then. Once most keepers were new, cursors skipped what had expired, and said nothing.
+
+It now also believes what two fellows tell, whatever the settings. The test is `new_disks_tell_of_what_expired_before…`. Two lying fellows can thus make a store say `expired` in vain.

@@ -474,6 +474,7 @@ impl Retention {
         self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
+        self.gone = self.gone.max(self.gone_before(count));
         // Not by the count, which one wrong clock may have begun.
         self.dawn.update(|dawn| dawn.min(self.latest(now)));
     }
@@ -502,6 +503,15 @@ impl Retention {
         claimed
             .unwrap_or_default()
             .min(Expiry { now: now - retention / MARGIN, retention }.horizon())
+    }
+
+    /// How far two fellows have let messages go, perhaps under a shorter retention than any has now.
+    /// Their counts may be ahead of our `count`.
+    fn gone_before(&self, count: Stamp) -> Stamp {
+        let heard = self.fellows.values().filter_map(|it| it.heard.as_ref());
+        let told =
+            heard.filter_map(|it| Some(it.gone - (it.count? - (count - (self.ran.0 - it.ran)))));
+        second(told).unwrap_or_default()
     }
 }
 

@@ -6,9 +6,9 @@ use base::{Now, Stamp};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::keeping::KeeperNote;
 use mesh::{Core, Frame, Input, Output, Start};
-use sim::{Build, EPOCH, Node, Role, Settings, World};
+use sim::{Build, Disk, EPOCH, Node, Role, Settings, World};
 
-use super::{FORTY_DAYS_MS, publish_some};
+use super::{FORTY_DAYS_MS, publish_some, with_retention};
 use crate::{SECOND, topic};
 
 /// Hears the counts of only so many fellows, and notes the dates that its store gives.
@@ -104,4 +104,31 @@ fn a_store_that_restarts_minutes_behind_dates_its_first_publishes_by_the_arrival
     (0..20).for_each(|number| _ = world.publish(store, &topic(number), b"m").unwrap());
     let earliest = *dates.lock().unwrap().iter().min().unwrap();
     assert!(earliest + SECOND >= began, "{:?} early", began - earliest);
+}
+
+#[test]
+fn new_disks_tell_of_what_expired_before_the_retention_was_lengthened() {
+    for stores in [3, 5] {
+        let mut world = with_retention(1, stores, 20 * SECOND);
+        let relay = world.relays()[0];
+        let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
+        publish_some(&mut world, relay);
+        world.run_for(40 * SECOND);
+        for is_emptied in [false, true] {
+            for store in world.stores() {
+                world.stop(store);
+                world.setup_mut(store).store.as_mut().unwrap().retention = mesh::RETENTION;
+                if is_emptied {
+                    world.swap_disk(store, Disk::default());
+                }
+                world.start(store);
+                world.run_for(15 * SECOND);
+            }
+            let page = world.page(relay, &topic(0), Start::After(cursor.clone()), 50).unwrap();
+            assert!(page.messages.is_empty() && page.expired, "{stores} stores, {is_emptied}");
+        }
+        let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
+        world.run_for(3000 * SECOND);
+        assert!(!world.page(relay, &topic(0), Start::After(cursor), 50).unwrap().expired);
+    }
 }

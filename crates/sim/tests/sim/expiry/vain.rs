@@ -342,3 +342,19 @@ fn making_up_for_an_outage_makes_no_cursor_expire_early() {
         world.run_for(SECOND);
     }
 }
+
+/// Only the third knows that the clock has stepped, and on its word alone a liar could hide an expiry.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn two_new_disks_of_three_make_no_cursor_expire_after_a_step() {
+    let mut world = with_retention(1, 3, 100 * SECOND);
+    world.run_for(200 * SECOND);
+    let reader = world.relays()[0];
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.run_for(10 * SECOND);
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    [Node(0), Node(1)].into_iter().for_each(|store| _ = world.swap_disk(store, Disk::default()));
+    start_all(&mut world);
+    let page = world.page(reader, &topic(0), Start::After(cursor), 1).unwrap();
+    assert!(!page.expired, "it says expired");
+}
