@@ -179,7 +179,7 @@ impl Streams {
         let topic = record.topic();
         self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
         if Came::of(arrived) != Came::Backdated {
-            self.tips.hear(now, topic, std::iter::once(Print::of(record.key())));
+            self.tips.on_stored(now, topic, Print::of(record.key()));
         }
     }
 

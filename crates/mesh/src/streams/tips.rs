@@ -1,14 +1,15 @@
 //! Word of a topic's new messages that does not come through its root, which could keep quiet.
 //!
-//! A subscriber *overhears* its topic at another home, or at an entry that does so for it. A home
-//! sends a *tip* with the prints of what it has stored: at once, and then after a pause. Nobody takes
-//! a tip on trust. A subscriber that still lacks the message reads history.
+//! A subscriber *overhears* its topic at another home and at the spares, or at an entry that does so
+//! for it. What that home misses is on a spare. A keeper sends a *tip* with the prints of what it has
+//! stored: at once, and then after a pause. Nobody takes a tip on trust. A subscriber that still lacks
+//! the message reads history.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, Instant, Map, TopicId};
+use base::{COPIES, GROUP, Instant, Map, TopicId};
 
 use super::channel::keepers_in_turn;
 use super::host::Cx;
@@ -32,11 +33,15 @@ const OVERHEAD: usize = 20;
 #[derive(Default)]
 pub struct Tips {
     ears: Map<TopicId, Box<Ear>>,
+    /// Those for listeners that want only what this keeper stores. They ask nobody, so no tip can go
+    /// round in a circle.
+    direct: Map<TopicId, Box<Ear>>,
     /// How many of them each link listens at.
     taken: Map<LinkId, usize>,
     /// Those that may need other informants, and from when.
     unsettled: Timers<TopicId>,
-    pauses: Timers<TopicId>,
+    /// Each with whether its ear is a direct one.
+    pauses: Timers<(TopicId, bool)>,
     numbers: u64,
     /// For this node's followers.
     news: VecDeque<(TopicId, Vec<Print>)>,
@@ -77,16 +82,18 @@ impl Tips {
         (topic, interest): (TopicId, Interest),
         lately: Vec<Print>,
     ) {
-        let old = self.ears.get(&topic).and_then(|it| it.listeners.iter().find(|it| it.0 == link));
-        if old.is_some_and(|it| it.1.number >= interest.number) {
+        let ears = [&self.ears, &self.direct].map(|ears| ears.get(&topic));
+        let is_newer = |it: &(LinkId, Interest)| it.0 == link && it.1.number >= interest.number;
+        if ears.into_iter().flatten().any(|ear| ear.listeners.iter().any(is_newer)) {
             return;
         }
         self.drop_listener(link, topic, interest.number);
         let taken = self.taken.get(&link).copied().unwrap_or(0);
-        if cx.host.room().has_channel_for_neighbour(self.ears.len(), taken)
+        let ears = if interest.is_direct { &mut self.direct } else { &mut self.ears };
+        if cx.host.room().has_channel_for_neighbour(ears.len(), taken)
             && cx.host.may_overhear(link, taken)
         {
-            let listeners = &mut self.ears.entry(topic).or_default().listeners;
+            let listeners = &mut ears.entry(topic).or_default().listeners;
             listeners.reserve_exact(base::growth(listeners.len(), listeners.capacity()));
             listeners.push((link, interest));
             self.taken.insert(link, taken + 1);
@@ -109,17 +116,27 @@ impl Tips {
     ) {
         match self.ears.get(&topic).is_some_and(|ear| ear.informants.iter().any(|it| it.0 == link))
         {
-            true => self.hear(cx.now, topic, prints.into_iter().take(MAX_PRINTS)),
+            true => self.hear(cx.now, (topic, false), prints.into_iter().take(MAX_PRINTS)),
             // That may have overtaken our request.
             false => cx.out.send_later(cx.now, link, Frame::Enough { topic, number }),
         }
     }
 
-    /// These messages have reached a keeper, which may be this one.
-    pub fn hear(&mut self, now: Instant, topic: TopicId, prints: impl Iterator<Item = Print>) {
-        let Some(ear) = self.ears.get_mut(&topic) else { return };
+    pub fn on_stored(&mut self, now: Instant, topic: TopicId, print: Print) {
+        [false, true].into_iter().for_each(|it| self.hear(now, (topic, it), [print].into_iter()));
+    }
+
+    /// These messages have reached a keeper.
+    fn hear(
+        &mut self,
+        now: Instant,
+        (topic, is_direct): (TopicId, bool),
+        prints: impl Iterator<Item = Print>,
+    ) {
+        let ears = if is_direct { &mut self.direct } else { &mut self.ears };
+        let Some(ear) = ears.get_mut(&topic) else { return };
         let (heard, told) = ear.pause.get_or_insert_with(|| {
-            self.pauses.set(now, topic);
+            self.pauses.set(now, (topic, is_direct));
             Default::default()
         });
         for print in prints {
@@ -137,8 +154,9 @@ impl Tips {
 
     /// Sends the tips of one topic that are due. Returns whether there was such a topic.
     pub fn step(&mut self, cx: &mut Cx) -> bool {
-        let Some((_, topic)) = self.pauses.pop_due(cx.now) else { return false };
-        let Some(ear) = self.ears.get_mut(&topic) else { return true };
+        let Some((_, (topic, is_direct))) = self.pauses.pop_due(cx.now) else { return false };
+        let ears = if is_direct { &mut self.direct } else { &mut self.ears };
+        let Some(ear) = ears.get_mut(&topic) else { return true };
         let Some((mut prints, told)) = ear.pause.take().filter(|it| it.0.len() > it.1) else {
             return true;
         };
@@ -146,7 +164,7 @@ impl Tips {
         ear.listeners.iter().for_each(|&listener| tell(cx, topic, listener, &prints));
         self.news.extend(ear.own.map(|_| (topic, prints.clone())));
         let pause = PAUSE_PER_LISTENER.saturating_mul(ear.listeners.len() as u32);
-        self.pauses.set(cx.now + pause.clamp(PAUSE, LONGEST_PAUSE), topic);
+        self.pauses.set(cx.now + pause.clamp(PAUSE, LONGEST_PAUSE), (topic, is_direct));
         let told = prints.len();
         ear.pause = Some((prints, told));
         true
@@ -154,6 +172,10 @@ impl Tips {
 
     pub fn on_link_down(&mut self, now: Instant, link: LinkId) {
         self.taken.swap_remove(&link);
+        self.direct.retain(|_, ear| {
+            ear.listeners.retain(|it| it.0 != link);
+            !ear.is_unused()
+        });
         for (&topic, ear) in &mut self.ears {
             let before = ear.listeners.len() + ear.informants.len();
             ear.listeners.retain(|it| it.0 != link);
@@ -180,18 +202,24 @@ impl Tips {
     }
 
     fn drop_listener(&mut self, link: LinkId, topic: TopicId, number: u64) {
-        let Some(ear) = self.ears.get_mut(&topic) else { return };
         let is_old = |it: &mut (LinkId, Interest)| it.0 == link && it.1.number <= number;
-        ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
+        for ear in [&mut self.ears, &mut self.direct].into_iter().flat_map(|it| it.get_mut(&topic)) {
+            ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
+        }
+        if self.direct.get(&topic).is_some_and(|ear| ear.is_unused()) {
+            self.direct.swap_remove(&topic);
+        }
     }
 
     /// Gives an ear the informants that it needs, or removes it.
     fn settle(&mut self, cx: &mut Cx, topic: TopicId) {
         let Some(ear) = self.ears.get_mut(&topic) else { return };
-        let (wanted, is_short) = ear.choose(cx, topic);
+        let is_far = ear.listeners.is_empty() && cx.host.distance(topic) > 0;
+        let (wanted, is_short) = ear.choose(cx, topic, is_far);
         let interest = Interest {
             number: 0,
-            is_from_first_home: ear.is_from_first_home(),
+            is_from_first_home: is_far && ear.is_from_first_home(),
+            is_direct: !is_far,
             relayed: ear.own.is_none(),
         };
         for (link, old) in std::mem::take(&mut ear.informants) {
@@ -236,12 +264,12 @@ impl Ear {
         }
     }
 
-    /// Whom to ask, and whether those are too few. Where a stream's root is not known, one of two
-    /// homes is another.
-    fn choose(&self, cx: &mut Cx, topic: TopicId) -> (ArrayVec<LinkId, 2>, bool) {
-        let keepers = keepers_in_turn(cx.host, topic).unwrap_or_default();
-        let homes = &keepers[..COPIES.min(keepers.len())];
-        if self.is_unused() || homes.contains(&cx.host.id()) {
+    /// Whom to ask, and whether those are too few: keepers, or entries if it `is_far`. Where a stream's
+    /// root is not known, one of two homes is another.
+    fn choose(&self, cx: &mut Cx, topic: TopicId, is_far: bool) -> (ArrayVec<LinkId, GROUP>, bool) {
+        let (me, keepers) = (cx.host.id(), keepers_in_turn(cx.host, topic).unwrap_or_default());
+        let (homes, spares) = keepers.split_at(COPIES.min(keepers.len()));
+        if self.is_unused() {
             return (ArrayVec::new(), false);
         }
         let is_first = self.is_from_first_home();
@@ -249,28 +277,28 @@ impl Ear {
             true => (homes.get(1..), homes.get(..1)),
             false => (Some(homes), Some(homes)),
         };
-        let links = |homes: Option<&[_]>| -> Vec<_> {
-            homes.into_iter().flatten().filter_map(|it| cx.host.link_to(it)).collect()
+        let links = |keepers: Option<&[_]>| -> Vec<_> {
+            keepers.into_iter().flatten().filter_map(|it| cx.host.link_to(it)).collect()
         };
-        let (others, mut avoid, needed) = (links(others), links(roots), 2 - usize::from(is_first));
-        match self.own.filter(|_| cx.host.distance(topic) > 0 && self.listeners.is_empty()) {
-            None => {
-                let wanted: ArrayVec<_, 2> = others.into_iter().rev().take(needed).collect();
-                let is_short = wanted.len() < needed;
-                (wanted, is_short)
-            }
-            Some(Supply { source, .. }) => {
-                avoid.push(source);
-                let mut other_than = |avoid: &[LinkId]| {
-                    let present =
-                        self.informants.iter().map(|it| it.0).find(|it| !avoid.contains(it));
-                    present.or_else(|| cx.host.next_hop(topic, 1, avoid))
-                };
-                // A home that may be its root is better than none.
-                let entry = other_than(&avoid).or_else(|| other_than(&[source]));
-                (entry.into_iter().collect(), entry.is_none())
-            }
-        }
+        let Some(Supply { source, .. }) = self.own.filter(|_| is_far) else {
+            let needed = if homes.contains(&me) { 0 } else { 2 - usize::from(is_first) };
+            let homes = links(others).into_iter().rev().take(needed);
+            let wanted: ArrayVec<_, GROUP> = homes.chain(links(Some(spares))).collect();
+            let is_short = wanted.len() < needed + spares.iter().filter(|it| **it != me).count();
+            return (wanted, is_short);
+        };
+        let avoid = [links(roots), vec![source]].concat();
+        let mut other_than = |avoid: &[LinkId]| {
+            let present = self.informants.iter().map(|it| it.0).find(|it| !avoid.contains(it));
+            present.or_else(|| cx.host.next_hop(topic, 1, avoid))
+        };
+        let wanted: ArrayVec<_, GROUP> = match other_than(&avoid) {
+            Some(entry) => [entry].into_iter().collect(),
+            // That is a home, and may be the root. If it keeps quiet, the source is not the liar.
+            None => other_than(&[source]).into_iter().flat_map(|home| [home, source]).collect(),
+        };
+        let is_short = wanted.is_empty();
+        (wanted, is_short)
     }
 }
 

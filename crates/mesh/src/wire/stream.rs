@@ -34,6 +34,8 @@ pub struct Interest {
     pub number: u64,
     /// The streams that it is for all have the first home in turn as their root.
     pub is_from_first_home: bool,
+    /// It wants only what the receiver stores itself.
+    pub is_direct: bool,
     /// It is for others, and not for the sender's own users.
     pub relayed: bool,
 }

@@ -2,7 +2,7 @@
 
 use base::Refusal;
 use mesh::Notice;
-use sim::{Blocks, Settings, World};
+use sim::{Blocks, Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
 
@@ -72,4 +72,41 @@ fn a_stream_whose_node_loses_most_packets_has_a_large_message_soon_or_says_so() 
         world.events(stream).is_empty() && world.notices(stream).is_empty()
     };
     assert_eq!((0..300).filter(is_silent).collect::<Vec<_>>(), [0; 0]);
+}
+
+/// The longest that any stream of a crowd goes with no message and no notice, while some homes, stores
+/// and subscribers are cut off together.
+fn longest_silence(seed: u64) -> u32 {
+    let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 40, 40) });
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).clone();
+    let keepers: Vec<_> = group.keepers.iter().map(|it| world.node(*it).unwrap()).collect();
+    let (users, mut rng) = (world.relays(), fastrand::Rng::with_seed(seed));
+    let listen = |&user: &Node| world.subscribe(user, &topic(0), None).unwrap();
+    let streams: Vec<_> = users[1..].iter().map(listen).collect();
+    let others = world.stores().into_iter().filter(|it| !keepers.contains(it) && rng.u8(..4) == 0);
+    let apart: Vec<_> = others.chain(keepers[..2].iter().copied()).chain(users[20..].iter().copied()).collect();
+    let (mut silences, mut longest) = (vec![Some(0); streams.len()], 0);
+    for turn in 0..2 * 50 {
+        if turn == 2 * 20 {
+            world.partition(&apart, Blocks::Both);
+        }
+        world.send(keepers[2], &topic(0), b"m");
+        world.run_for(SECOND / 2);
+        for (stream, silence) in streams.iter().zip(&mut silences) {
+            let has_message = !world.events(*stream).is_empty();
+            *silence = match world.notices(*stream).last() {
+                Some(Notice::Interrupted(_)) => None,
+                Some(_) => Some(0),
+                None => silence.map(|it| if has_message { 0 } else { it + 1 }),
+            };
+            longest = longest.max(silence.unwrap_or(0));
+        }
+    }
+    longest / 2
+}
+
+#[test]
+fn a_crowd_that_is_cut_off_with_its_sources_is_told_within_ten_seconds() {
+    let longest: Vec<_> = (0..12).map(longest_silence).collect();
+    assert!(longest.iter().all(|it| *it < 10), "{longest:?}");
 }

@@ -232,21 +232,9 @@ fn one_keeper_cannot_withhold_a_message() {
 #[test]
 fn nor_from_a_far_subscriber_or_a_crowd_though_the_next_home_has_restarted() {
     for (readers, mute) in [(3, 0), (40, 0), (40, 1), (40, 2)] {
-        let mut world = World::new(Settings { cells: Some(4), ..lossy(7, 40, readers) });
-        let id = topic(0).id();
-        let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
-        let homes = [0, 1, 2].map(|turn| group.keepers[(usize::from(id.0[15]) + turn) % 3]);
-        let homes = homes.map(|home| world.node(home).unwrap());
-        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);
-        world.set_build(homes[mute], Arc::new(build));
-        world.nodes().for_each(|node| world.start(node));
-        world.settle(60 * SECOND).unwrap();
+        let (mut world, homes) = beside_a_mute_home(7, readers, mute);
         let users = world.relays();
-        // The last of so many is checked too rarely for that to find it.
-        let mut listen = |&user: &Node| {
-            (0..20).rev().map(|n| world.subscribe(user, &topic(n), None).unwrap()).last().unwrap()
-        };
-        let streams: Vec<_> = users.iter().map(&mut listen).collect();
+        let streams: Vec<_> = users.iter().map(|&user| listen(&mut world, user)).collect();
         if mute == 0 {
             world.kill(homes[2]);
             world.start(homes[2]);
@@ -259,9 +247,8 @@ fn nor_from_a_far_subscriber_or_a_crowd_though_the_next_home_has_restarted() {
     }
 }
 
-/// An idle link sends nothing, so the subscriber does not see that its tips have stopped.
+/// An idle link sends nothing, so the subscriber does not see that those tips have stopped.
 #[test]
-#[should_panic(expected = "is withheld")]
 fn nor_while_the_home_that_gives_tips_is_dead() {
     let (mut world, id) = (World::new(lossy(6, 5, 2)), topic(0).id());
     let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
@@ -277,4 +264,42 @@ fn nor_while_the_home_that_gives_tips_is_dead() {
     world.publish(writer, &topic(0), b"live").unwrap();
     world.run_for(5 * SECOND);
     assert_eq!(world.events(stream).len(), 1, "the message is withheld");
+}
+
+/// A world of several cells whose `mute` home, by its turn as the root, sends no live message.
+fn beside_a_mute_home(seed: u64, relays: usize, mute: usize) -> (World, [Node; 3]) {
+    let mut world = World::new(Settings { cells: Some(4), ..lossy(seed, 40, relays) });
+    let id = topic(0).id();
+    let group = world.setup(Node(0)).directory.group(id.prefix()).clone();
+    let homes = [0, 1, 2].map(|turn| group.keepers[(usize::from(id.0[15]) + turn) % 3]);
+    let homes = homes.map(|home| world.node(home).unwrap());
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mute);
+    world.set_build(homes[mute], Arc::new(build));
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    (world, homes)
+}
+
+/// The last of so many streams is checked too rarely for that to find a message.
+fn listen(world: &mut World, user: Node) -> Call {
+    (0..20).rev().map(|n| world.subscribe(user, &topic(n), None).unwrap()).last().unwrap()
+}
+
+/// In some of these crowds the root is an entry, and so is a subscriber's source.
+#[test]
+fn nor_from_anybody_in_any_crowd_with_or_without_that_home() {
+    let lacking = |(seed, is_dead): (u64, bool)| {
+        let (mut world, homes) = beside_a_mute_home(seed, 40, 0);
+        let users = world.relays();
+        let streams: Vec<_> = users.iter().map(|&user| listen(&mut world, user)).collect();
+        world.run_for(20 * SECOND);
+        if is_dead {
+            world.kill(homes[2]);
+        }
+        world.publish(users[0], &topic(0), b"live").unwrap();
+        world.run_for(9 * SECOND);
+        streams.into_iter().filter(|it| world.events(*it).is_empty()).count()
+    };
+    let cases = (0..24).flat_map(|seed| [(seed, false), (seed, true)]);
+    assert_eq!(cases.map(lacking).collect::<Vec<_>>(), [0; 48]);
 }
