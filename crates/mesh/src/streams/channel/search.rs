@@ -372,6 +372,8 @@ impl Channel {
 
     pub(super) fn lose(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, reason: Refusal) {
         let (now, was_live) = (cx.now, self.search.is_over());
+        let has_given_up = self.source(link).is_some_and(|it| it.started && it.has_ended)
+            && matches!(reason, Refusal::Unreachable | Refusal::Relinking);
         // When the group changes, the other sources are ending too, and nobody is at fault.
         let regrouping = self.search.view != cx.host.group(self.topic).view;
         self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);
@@ -382,6 +384,10 @@ impl Channel {
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
         let outage = self.search.outage(now);
         outage.over_quota = outage.over_quota.or(Some(reason).filter(|it| it.is_over_quota()));
+        // Its sinks have waited along with that source, and a deep tree must not wait at each level.
+        if was_live && has_given_up {
+            outage.began = now - SINK_PATIENCE;
+        }
         outage.lacks_room |= !was_live && reason.is_for_load();
         if pauses {
             // A debtor's pause is shorter, as it hears of its hard limit only when it asks.
