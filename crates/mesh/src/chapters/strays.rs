@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::book::{Book, arrival, is_timely};
 use super::calls::{Action, Calls, Purpose};
 use super::{Chapters, Context};
-use crate::api::{self, Call, MAX_BEHIND};
+use crate::api::{Call, MAX_AHEAD, MAX_BEHIND};
 use crate::wire::arrival::Came;
 use crate::wire::chapter::{GRACE, MARGIN};
 use crate::wire::frame::{Finding, Question};
@@ -117,7 +117,7 @@ impl Chapters {
         let Some(record) = record.out_of_chapter() else { return };
         let known = self.books.get(&record.topic()).and_then(|book| book.closes(chapter));
         let closes = match known {
-            _ if !api::is_timely(record.sent_at(), now.wall) => return,
+            _ if record.sent_at() > now.wall + MAX_AHEAD => return,
             Some(closes) if is_timely(arrived, closes) => return,
             Some(closes) => Closing::At(closes),
             None => Closing::Unknown { arrived },

@@ -6,7 +6,7 @@
 use base::{Now, Rate, Refusal};
 
 use super::{Host, Keeper};
-use crate::api::is_timely;
+use crate::api::MAX_AHEAD;
 use crate::wire::bundle::Bundle;
 
 impl Keeper {
@@ -29,8 +29,7 @@ impl Keeper {
         {
             return Err(Refusal::Invalid);
         }
-        // Only its origin may retry a message whose time has passed.
-        if !is_own && !is_timely(record.sent_at(), now.wall) {
+        if !is_own && record.sent_at() > now.wall + MAX_AHEAD {
             return Err(Refusal::BadClock);
         }
         let is_full = self.condition.full || self.condition.crowding == Some(topic);

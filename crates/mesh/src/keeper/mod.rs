@@ -43,6 +43,7 @@ use crate::machine::StoreSetup;
 use crate::slots::Slots;
 use crate::transfer::{Served, Wrote};
 use crate::wire::arrival::original;
+use crate::wire::bundle::Bundle;
 use crate::wire::frame::KeeperNote;
 
 pub enum Action {
@@ -127,7 +128,7 @@ pub struct Keeper {
 enum Lookup {
     Read(Box<Answering>),
     /// Whether we hold a record that we would not take now.
-    Untimely(Box<(Duty, Record)>),
+    Untimely(Box<(Duty, Bundle)>),
     Replica(u64),
     /// One of the replica's that has failed since this tick, to see whether it still does.
     Retry(u64),

@@ -3,8 +3,11 @@
 //!
 //! A lone record is therefore refused for its time only if we lack it, and no chapter was named for
 //! that time by a clock as wrong. Such a chapter may hold it, and may have closed.
+//!
+//! A chapter's keeper may also [carry](super::carried) home any record of that chapter's time, since it
+//! could show that in history anyway.
 
-use base::{Key, Now, Record, Refusal, Topic, codec};
+use base::{Key, Now, Refusal, Topic, codec};
 use ledger::Standing;
 use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
@@ -13,7 +16,7 @@ use super::serve::{Duty, MAX_WAITING, refusal_for};
 use super::{Keeper, Lookup};
 use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::wire::bundle::Bundle;
-use crate::wire::chapter::{Pointer, longest_lease};
+use crate::wire::chapter::{GRACE, Pointer, longest_lease};
 
 /// Wrong clocks do not last for more chapters than this.
 const MAX_POINTERS: usize = 64;
@@ -25,34 +28,33 @@ impl Keeper {
             return Err(Refusal::Overloaded);
         }
         let query = Query::Locate { topic: record.topic(), keys: vec![record.key()] };
-        self.look_up(Lookup::Untimely(Box::new((duty, record.clone()))), query);
+        self.look_up(Lookup::Untimely(Box::new((duty, bundle.clone()))), query);
         Ok(())
     }
 
     pub(super) fn on_untimely(
         &mut self,
         now: Now,
-        (duty, record): (Duty, Record),
+        (duty, bundle): (Duty, Bundle),
         result: Result<Answer, StoreError>,
     ) {
+        let record = &bundle[0];
         let (topic, key) = (record.topic(), record.key());
         let is_home = !topic.is_chapter() && !topic.is_contents();
         let result = match self.still_admits(&duty, topic).and(result.map_err(refusal_for)) {
             Ok(Answer::Arrivals { arrivals, .. }) if !arrivals.is_empty() => {
                 // The homes must hold it too, for a retry to be acknowledged.
                 self.replica.spread(now, Entry { topic, key });
-                self.write_untimely(now, duty, record)
+                self.write_untimely(now, duty, &bundle)
             }
             Ok(Answer::Arrivals { .. }) if is_home => {
-                let query = self.pointers_near(&record);
-                return self.look_up(Lookup::Untimely(Box::new((duty, record))), query);
+                let query = self.pointers_near(&bundle);
+                return self.look_up(Lookup::Untimely(Box::new((duty, bundle))), query);
             }
             Ok(Answer::Records { records, .. })
-                if records
-                    .iter()
-                    .any(|pointer| self.is_wild_pointer_for(now, pointer, &record)) =>
+                if records.iter().any(|pointer| self.admits_by(now, pointer, &bundle)) =>
             {
-                self.write_untimely(now, duty, record)
+                self.write_untimely(now, duty, &bundle)
             }
             Ok(_) => Err(Refusal::BadClock),
             Err(reason) => Err(reason),
@@ -60,17 +62,21 @@ impl Keeper {
         result.unwrap_or_else(|reason| self.refuse(duty.owner, duty.leg, reason));
     }
 
-    fn write_untimely(&mut self, now: Now, duty: Duty, record: Record) -> Result<(), Refusal> {
+    fn write_untimely(&mut self, now: Now, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
         let line = Line { class: Standing::Contributor.rank(), party: Party::HotTopics };
-        self.write(now, duty, &record.into(), || line)
+        self.write(now, duty, bundle, || line)
     }
 
-    fn pointers_near(&self, record: &Record) -> Query {
-        let lease = longest_lease(self.retention.expiry().retention);
+    fn pointers_near(&self, bundle: &Bundle) -> Query {
+        let (record, lease) = (&bundle[0], longest_lease(self.retention.expiry().retention));
+        let (from, direction) = match bundle.sender() == record.origin() {
+            true => (record.sent_at() - lease, Direction::Newer),
+            false => (record.sent_at() + GRACE, Direction::Older),
+        };
         Query::Page(Scan {
             topic: record.topic().contents(),
-            from: Key::first_at(record.sent_at() - lease),
-            direction: Direction::Newer,
+            from: Key::first_at(from),
+            direction,
             until: base::Stamp::MAX,
             had: None,
             limit: MAX_POINTERS,
@@ -78,13 +84,19 @@ impl Keeper {
         })
     }
 
-    /// An ordinary pointer will not do, or anybody could date a message into a topic's past.
-    fn is_wild_pointer_for(&self, now: Now, pointer: &Stored, record: &Record) -> bool {
+    /// For its origin an ordinary pointer will not do, or anybody could date a message into a topic's past.
+    fn admits_by(&self, now: Now, pointer: &Stored, bundle: &Bundle) -> bool {
+        let (record, sender) = (&bundle[0], bundle.sender());
         let (named, contents) = (pointer.record.sent_at(), pointer.record.topic());
         let stored = pointer.stored_at - self.retention.head_start(contents);
+        let is_wild = named > now.wall + MAX_AHEAD || named < stored - MAX_BEHIND;
         let message = Topic::contents(record.topic()).open(&pointer.record);
-        let terms = message.and_then(|it| codec::decode::<Pointer>(&it.payload).ok());
-        (named > now.wall + MAX_AHEAD || named < stored - MAX_BEHIND)
-            && terms.is_some_and(|it| it.terms.covers(record.sent_at()))
+        let Some(Pointer { terms, .. }) = message.and_then(|it| codec::decode(&it.payload).ok())
+        else {
+            return false;
+        };
+        let may_carry = || self.replica.is_keeper(&sender, terms.id(record.topic()).prefix());
+        terms.covers(record.sent_at())
+            && if sender == record.origin() { is_wild } else { may_carry() }
     }
 }

@@ -203,7 +203,8 @@ impl Tips {
 
     fn drop_listener(&mut self, link: LinkId, topic: TopicId, number: u64) {
         let is_old = |it: &mut (LinkId, Interest)| it.0 == link && it.1.number <= number;
-        for ear in [&mut self.ears, &mut self.direct].into_iter().flat_map(|it| it.get_mut(&topic)) {
+        for ear in [&mut self.ears, &mut self.direct].into_iter().flat_map(|it| it.get_mut(&topic))
+        {
             ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
         }
         if self.direct.get(&topic).is_some_and(|ear| ear.is_unused()) {

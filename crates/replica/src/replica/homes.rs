@@ -11,6 +11,11 @@ use crate::repair::is_acting_home;
 use crate::share::{Share, State};
 
 impl Replica {
+    /// Whether `store` keeps the span at `position`, which need not be one of ours.
+    pub fn is_keeper(&self, store: &NodeId, position: u64) -> bool {
+        self.cx.directory.group(position).keepers.contains(store)
+    }
+
     /// Where the arrival clock of our last life ended, if we know.
     pub fn left_off(&self) -> Option<base::Stamp> {
         self.cx.left_off.map(store::in_range)

@@ -84,7 +84,8 @@ fn longest_silence(seed: u64) -> u32 {
     let listen = |&user: &Node| world.subscribe(user, &topic(0), None).unwrap();
     let streams: Vec<_> = users[1..].iter().map(listen).collect();
     let others = world.stores().into_iter().filter(|it| !keepers.contains(it) && rng.u8(..4) == 0);
-    let apart: Vec<_> = others.chain(keepers[..2].iter().copied()).chain(users[20..].iter().copied()).collect();
+    let apart: Vec<_> =
+        others.chain(keepers[..2].iter().copied()).chain(users[20..].iter().copied()).collect();
     let (mut silences, mut longest) = (vec![Some(0); streams.len()], 0);
     for turn in 0..2 * 50 {
         if turn == 2 * 20 {

@@ -2,7 +2,7 @@
 
 use base::{MessageId, TopicId, codec};
 use mesh::{Call, Command, Cursor, Reply, Start};
-use sim::{Node, Settings};
+use sim::{Blocks, Node, Settings};
 
 use crate::chapters::liars::keepers;
 use crate::chapters::readers::{point, read_on};
@@ -101,15 +101,33 @@ fn it_does_so_though_the_home_is_full() {
     assert_eq!(closed.count(&late), [1; 3]);
 }
 
-/// Only its origin can vouch for a time that has passed.
 #[test]
-#[should_panic(expected = "only history has it")]
 fn it_does_so_though_it_is_a_day_old_by_then() {
     let mut closed = Closed::new(small_chapters(45));
     let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
     let world = &mut closed.busy.world;
     world.nodes().for_each(|node| world.set_clock(node, 25 * 3600 * 1000));
     assert_eq!(closed.count(&late), [1; 3], "only history has it");
+}
+
+/// Its one keeper takes it in time by its own clock, and so makes no note.
+#[test]
+fn so_does_one_that_leaves_its_only_keeper_after_a_day() {
+    let mut closed = Closed::new(small_chapters(45));
+    let (world, chapter) = (&mut closed.busy.world, closed.chapter);
+    let lone = world.setup(Node(0)).directory.group(chapter.prefix()).keepers[0];
+    let (lone, writer) = (world.node(lone).unwrap(), world.relays()[1]);
+    let record = world.seal(writer, closed.opened, &topic(0), b"late");
+    let cut = world.partition(&[lone, writer], Blocks::Both);
+    world.set_clock(lone, -((world.now() - closed.opened).as_millis() as i64));
+    let call = world.command(writer, Command::Publish(record.in_chapter(chapter)));
+    assert!(matches!(world.wait(call), Reply::Published(Err(_))));
+    world.kill(writer);
+    world.run_for(30 * SECOND);
+    world.nodes().for_each(|node| world.set_clock(node, 25 * 3600 * 1000));
+    world.heal(cut);
+    world.run_for(30 * SECOND);
+    assert_eq!(closed.count(&[record.id()]), [1; 3], "only history has it");
 }
 
 /// It goes on their operators' allowances. Each of three may carry two of these in a day.
