@@ -260,4 +260,6 @@ pub(crate) struct Aged {
     pub record: Record,
     pub age: Duration,
     pub stored_at: Stamp,
+    /// It was published at the source while that was cut off from its group.
+    pub is_from_apart: bool,
 }

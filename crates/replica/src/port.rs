@@ -57,7 +57,7 @@ impl Port {
         let bytes = weigh(records.iter().map(|it| &it.1));
         let batch = Batch { id, since: now, messages, bytes, unfinished: messages, result: Ok(()) };
         self.batches.push_back(batch);
-        for (occasion, Aged { record, age, stored_at }, latest) in records {
+        for (occasion, Aged { record, age, stored_at, .. }, latest) in records {
             self.actions.push_back(Action::Copy { record, age, stored_at, latest, occasion });
         }
         id

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Bucket, Instant, Map, NodeId, Rate, Span, Stamp};
-use store::{Answer, Query, StoreError};
+use store::{Answer, Query, StoreError, Stored};
 
 use crate::context::Context;
 use crate::note::{Aged, Body, Question, Reply, SHIFTS, Standing};
@@ -114,6 +114,7 @@ impl Server {
         clock: Stamp,
         ticket: u64,
         result: Result<Answer, StoreError>,
+        is_from_apart: impl Fn(&Stored) -> bool,
     ) {
         let Some(Some(asker)) = self.running.swap_remove(&ticket) else { return };
         let reply = match result {
@@ -124,6 +125,7 @@ impl Server {
             Ok(Answer::Entries { entries, more }) => Reply::Entries { entries, more },
             Ok(Answer::Records { records, more }) => {
                 let aged = records.into_iter().map(|stored| Aged {
+                    is_from_apart: is_from_apart(&stored),
                     record: stored.record,
                     age: clock - stored.arrived,
                     stored_at: stored.stored_at,

@@ -80,6 +80,7 @@ impl Merge {
         let lacks = |it: Bench| it.members.and(self.alive).but(holders).len() >= it.needed;
         let juries = self.juries.iter().filter(|it| it.span.contains(copy.record.topic().prefix()));
         latest < self.whole_until
+            || copy.is_from_apart && holders.len() == 1
             || juries.take_while(|it| lacks(it.sound)).any(|it| lacks(it.ready))
     }
 }

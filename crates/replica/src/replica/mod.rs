@@ -177,7 +177,8 @@ impl Replica {
         }
         if self.server.awaits(ticket) {
             let clock = self.clock.read(now.instant).time;
-            self.server.answered(&mut self.cx, clock, ticket, result);
+            let is_from_apart = |it: &_| whole::is_from_apart(&self.shares, it, clock);
+            self.server.answered(&mut self.cx, clock, ticket, result, is_from_apart);
         } else {
             self.on_local(ticket, result.map(Some));
         }

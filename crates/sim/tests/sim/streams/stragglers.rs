@@ -177,6 +177,45 @@ fn so_does_one_that_spreads_while_two_keepers_are_down() {
     assert_eq!(missed.sum::<usize>(), 0, "only history has them");
 }
 
+/// Only the lone keeper can still tell it from an acknowledged one, though it `restarts`.
+#[test]
+fn so_does_one_that_spreads_after_both_other_homes_have_lost_their_disks() {
+    for (seed, restarts) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::running(Settings { seed, ..Settings::default() });
+        let (mut homes, reader) = (keepers(&world)[..3].to_vec(), world.relays()[0]);
+        let lone = homes.remove(seed as usize);
+        world.publish(reader, &topic(0), b"before").unwrap();
+        world.run_for(30 * SECOND);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let cut = world.partition(&[lone], Blocks::Both);
+        assert!(world.publish(lone, &topic(0), b"typed while cut off").is_err());
+        world.run_for(60 * SECOND);
+        world.publish(reader, &topic(0), b"meanwhile").unwrap();
+        world.run_for(30 * SECOND);
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        if restarts {
+            world.power_cut(lone);
+            world.start(lone);
+        }
+        for home in homes {
+            world.kill(home);
+            world.swap_disk(home, <_>::default());
+            world.start(home);
+        }
+        world.heal(cut);
+        world.run_for(90 * SECOND);
+        let paged = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap().messages;
+        let streamed: Vec<_> = world.events(stream).into_iter().map(|it| it.message).collect();
+        for given in [paged, streamed] {
+            let has = |payload: &[u8]| given.iter().any(|it| it.payload == payload);
+            assert!(
+                has(b"typed while cut off") && !has(b"before"),
+                "{seed}, {restarts}: {given:?}"
+            );
+        }
+    }
+}
+
 /// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
 fn skips_a_retry(seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
     skips_a_retry_past(Away::Paused, seed, rank, turns)
