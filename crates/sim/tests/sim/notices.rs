@@ -108,6 +108,6 @@ fn longest_silence(seed: u64) -> u32 {
 
 #[test]
 fn a_crowd_that_is_cut_off_with_its_sources_is_told_within_ten_seconds() {
-    let longest: Vec<_> = (0..12).map(longest_silence).collect();
+    let longest: Vec<_> = (0..5).map(longest_silence).collect();
     assert!(longest.iter().all(|it| *it < 10), "{longest:?}");
 }

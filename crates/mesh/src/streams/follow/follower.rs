@@ -45,6 +45,8 @@ pub struct Follower {
     told: Option<Refusal>,
     /// When it was last set to sweep once more. Earlier times no longer count.
     pub reads_again: Instant,
+    /// When it is to check after the last full tip.
+    pub burst_ends: Instant,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When the user last got a cursor, and a message.
@@ -97,6 +99,7 @@ impl Follower {
             outage,
             told,
             reads_again,
+            burst_ends: Instant::MAX,
             began,
             moved: cx.now,
             fed: None,

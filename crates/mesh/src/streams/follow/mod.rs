@@ -20,6 +20,7 @@ use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
+use super::tips::MAX_PRINTS;
 use super::{Archivist, HELD_UP};
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Reader};
@@ -36,6 +37,9 @@ const LARGE_SWEEP: usize = 32;
 const STRAINED_SWEEPS: usize = 4;
 /// The weight of the live messages that all sweeps together hold back.
 const MAX_ALL_HELD: usize = 64 << 20;
+/// A full tip may have left messages out, and no later one may show that they were withheld. So a
+/// follower checks once it has had no such tip for this long, which is over the longest pause.
+const AFTER_BURST: Duration = Duration::from_secs(45);
 
 /// How a subscription starts.
 pub enum Manner {
@@ -83,6 +87,8 @@ pub struct Queue {
     failed: Vec<Call>,
     /// Those that will read history once more, and when.
     again: VecDeque<(Instant, Call)>,
+    /// Those that will check, unless another full tip comes, and when.
+    bursts: VecDeque<(Instant, Call)>,
     /// Those that should have had a page, and by when.
     overdue: VecDeque<(Instant, Call)>,
     held: usize,
@@ -223,6 +229,10 @@ impl Followers {
 
     pub fn on_tip(&mut self, now: Instant, topic: TopicId, prints: &[Print]) {
         for &call in self.audiences.get(&topic).into_iter().flatten() {
+            if prints.len() == MAX_PRINTS {
+                self.all[&call].burst_ends = now + AFTER_BURST;
+                self.queue.bursts.push_back((now + AFTER_BURST, call));
+            }
             self.all[&call].on_tip(now, prints).inspect(|&at| self.suspicions.set(at, call));
         }
     }
@@ -325,6 +335,12 @@ impl Followers {
         while let Some((at, call)) = self.queue.again.pop_front_if(|(at, _)| *at <= cx.now) {
             if let Some(follower) = self.all.get_mut(&call).filter(|it| it.reads_again == at) {
                 follower.read_again(cx.now, &mut self.queue);
+            }
+        }
+        while let Some((at, call)) = self.queue.bursts.pop_front_if(|(at, _)| *at <= cx.now) {
+            if let Some(follower) = self.all.get_mut(&call).filter(|it| it.burst_ends == at) {
+                follower.watch.due = cx.now;
+                self.checks.set(cx.now, call);
             }
         }
         while let Some((at, call)) = self.queue.overdue.pop_front_if(|(at, _)| *at <= cx.now) {
