@@ -89,7 +89,21 @@ Fewer than three could speak, and the copy looked just like an acknowledged mess
 
 **Test.** `so_does_one_that_spreads_while_two_keepers_are_down`.
 
+## After both other homes have lost their disks
+
+Then only the holder knows. **Fix.** A keeper notes when it last heard under two fellows, and for an hour says so of what was published there then. If nobody else has that, it is new.
+
+**Test.** `so_does_one_that_spreads_after_both_other_homes_have_lost_their_disks`. **Cost.** After two such losses, cursors can get the 15 s before the cut again. A fetched record is a byte longer.
+
+## In a chapter, after a day
+
+A home took no message over a day old from a carrier. **Fix.** It does if it has a pointer to a chapter of that time, and the carrier keeps that chapter. Such a store could show the message in history anyway.
+
+**Tests.** `it_does_so_though_it_is_a_day_old_by_then` and `so_does_one_that_leaves_its_only_keeper_after_a_day`. **Cost.** A modified keeper can have cursors repeat a message of its chapter at any age.
+
 ## What is left
 
-In a chapter, the miss remains if the outage lasts a day, or past the limits above and 16,384 failed publishes or 16 MiB of them.
-Anywhere, it remains if both other homes lose their disks before the copy spreads. A reader that had read the lone copy may get it again.
+A copy that first spreads after half a retention is never new, since keepers may lack it because it has expired. In a chapter, the miss remains past the limits above and 16,384 failed publishes or 16 MiB of them.
+
+A cursor can miss one whose keeper was never cut off, if it did not read that keeper, and both other homes lose their disks before the next comparison. Every disk is then just as if the three homes had acknowledged it.
+A reader that had read the lone copy may get it again.

@@ -16,7 +16,20 @@ A new source now ends a check and reads again, and so does the message that it w
 **Cost.** Simulated, `harborline-calm.toml` on 1,000 nodes for 30 s, one run each: the median relay sends 6.3 frames a second, not 4.9, and the median store 90, not 70. Bytes rose by 1%, and the delivery p99 from 331 to 336 ms.
 Each subscription takes some hundreds of bytes more, on its node and on one or two others. A second entry learns what a node follows.
 
-**What is left.** A root that also leaves a message out of its reports, and hides its witnesses', can hide one of over 32 in a burst until the next message or check. So can any root while the second home is dead unnoticed, or too full to copy, or from a far subscriber in a crowd whose only other entry is that root.
+## While the second home was dead
+
+**Found by** reading the code, as were the next two. An idle link sends nothing, so a subscriber did not see its tips stop. A home that was too full to copy gave none either.
+
+**Fix.** A subscriber overhears the spares too, since whatever one home misses is on a spare. **Rejected: word that the home has died.** That takes 5 to 8 s, and does nothing for a full one.
+A keeper tells such listeners only of what it stores itself, or two spares that follow a topic would pass one tip round for ever.
+
+A tip names 32 messages at most, so a root could hide one in a burst. A check now follows the last full tip. And a far subscriber whose only other entry may be the root now asks its source too.
+
+**Tests.** `nor_while_the_home_that_gives_tips_is_dead`, `nor_from_anybody_in_any_crowd…` and `one_that_it_hides_in_a_burst…`. None is known to set up the last case.
+
+**Cost.** Two more small frames for each subscription, and some hundreds of bytes on each spare, which sends tips only for what a home missed. One read after each burst. `Overhear` is a byte longer.
+
+**What is left.** A root can hold a message back from a far subscriber whose entry is dead unnoticed (`nor_while_the_entry_that_passes_tips_on_is_dead`). Asking both entries would double the tips.
 
 ## A throttled listener waited too long
 

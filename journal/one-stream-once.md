@@ -28,3 +28,10 @@ A clock that is an hour slow ends none. The fault trials used to count repeats w
 by themselves. An IRC client has no cursor, so the gateway resumes for it, with the same kind of memory: one for each topic, since one for each
 user would cost up to 14 MB a head on a busy channel. There a message in doubt is shown. Real processes on one starved core did not show the repeat before the
 fix either: they lagged by 72 s, but held no request for long enough.
+
+## Why a message beyond the archive must end a stream
+
+Take two runs. In one, a failed publish leaves one copy, the stream gives it, and that keeper loses its disk. In the other it leaves none. In both, a retry is acknowledged once the archive has dropped that time.
+Every keeper is then alike in both runs, and the stream must give the message in only one. So only its own memory can tell, and that takes at least a bit for each message that it has ever given.
+
+Asking the keepers therefore cannot close this, and no memory of a fixed size can. A stream that ends loses nothing, since its client resumes from its cursor. `a_message_that_is_later_than_the_archive…` stays as expected to fail.

@@ -13,3 +13,9 @@ The hard limit is a refusal, and 0.1.0 already said that a node may end a stream
 
 A notice waits until three sources have failed, or every change of relay would give one. Once a neighbour has said `over_quota`, that stays the reason for the outage: the last
 source to fail is often just unreachable.
+
+## A crowd that was cut off took up to 19 s to hear of it
+
+**Found by** the outside check, which cut off two homes with part of their crowd. **Cause.** Each relay waited 2 s before it ended the streams below it, and those first moved to relays that had yet to hear.
+
+**Fix.** A relay whose source has given up does not wait again. In 28 simulated seeds the longest silence is now 7 s (`a_crowd_that_is_cut_off_with_its_sources…`). **Cost.** Its streams may move where they could have stayed.
