@@ -19,7 +19,7 @@ use crate::wire::frame::{Frame, Interest, Print};
 
 /// A tip names the latest of so many messages.
 pub const MAX_PRINTS: usize = 32;
-/// Between a topic's tips. It is longer for a crowd, up to a limit.
+/// Between a topic's tips. It is longer for a crowd or under strain, up to a limit.
 const PAUSE: Duration = Duration::from_secs(4);
 const PAUSE_PER_LISTENER: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(40);
@@ -164,6 +164,7 @@ impl Tips {
         ear.listeners.iter().for_each(|&listener| tell(cx, topic, listener, &prints));
         self.news.extend(ear.own.map(|_| (topic, prints.clone())));
         let pause = PAUSE_PER_LISTENER.saturating_mul(ear.listeners.len() as u32);
+        let pause = if cx.host.is_strained() { LONGEST_PAUSE } else { pause };
         self.pauses.set(cx.now + pause.clamp(PAUSE, LONGEST_PAUSE), (topic, is_direct));
         let told = prints.len();
         ear.pause = Some((prints, told));
