@@ -1,6 +1,7 @@
 //! Messages are kept for the network's time, whatever clocks and operators say.
 
 mod newcomers;
+mod quiet;
 mod retries;
 mod sleep;
 mod vain;

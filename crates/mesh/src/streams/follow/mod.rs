@@ -277,7 +277,7 @@ impl Followers {
         let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
         if let Ok((page, _)) = &page
             && let Some(reach) = page.signs.reach.filter(|_| page.complete)
-            && self.retention.replace(reach.age).is_none()
+            && self.retention.replace(reach.age).is_none_or(|old| reach.age < old / 2)
         {
             self.outrun(cx.now, reach.age, 0..self.all.len());
         }
@@ -359,6 +359,8 @@ impl Followers {
                 continue;
             };
             let verdict = follower.watch.on_due(cx.now, usual);
+            // This check may be skipped, or fail.
+            self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
             self.checks.set(follower.watch.due, call);
             if verdict == Verdict::Withheld {
                 self.wishes.push_back(Wish::Doubt(follower.topic.id()));

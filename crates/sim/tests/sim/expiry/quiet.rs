@@ -1,0 +1,56 @@
+//! Quiet streams go on getting new cursors, well within the retention.
+
+use base::Map;
+use mesh::{Call, Reply, Start};
+use sim::{Blocks, World};
+
+use super::with_retention;
+use crate::{SECOND, topic};
+
+/// Of 25 streams, how many hold an expired cursor 100 s after a cut of so many `seconds`.
+fn expired_after(world: &mut World, seconds: u32) -> usize {
+    let reader = world.relays()[0];
+    let streams: Vec<Call> = (0..25)
+        .map(|_| world.command(reader, mesh::Command::Subscribe { topic: topic(0), after: None }))
+        .collect();
+    world.run_for(20 * SECOND);
+    if seconds > 0 {
+        let cut = world.partition(&[reader], Blocks::Both);
+        world.run_for(seconds * SECOND);
+        world.heal(cut);
+    }
+    world.run_for(100 * SECOND);
+    let mut cursors = Map::default();
+    for heard in world.replies() {
+        if let Reply::Subscribed(Ok(cursor)) = heard.reply {
+            cursors.insert(heard.call, *cursor);
+        }
+    }
+    let is_expired = |it: &&Call| {
+        world.page(reader, &topic(0), Start::After(cursors[*it].clone()), 1).unwrap().expired
+    };
+    streams.iter().filter(is_expired).count()
+}
+
+#[test]
+fn they_do_so_though_a_check_falls_into_a_short_outage() {
+    let expired =
+        [7, 9, 11, 13].map(|cut| expired_after(&mut with_retention(1, 5, 40 * SECOND), cut));
+    assert_eq!(expired, [0; 4]);
+}
+
+#[test]
+fn they_do_so_once_the_retention_has_become_shorter() {
+    let mut world = with_retention(1, 5, mesh::RETENTION);
+    let earlier = world.subscribe(world.relays()[0], &topic(1), None).unwrap();
+    world.run_for(70 * SECOND);
+    let unsubscribe = mesh::Input::Command { call: earlier, command: mesh::Command::Unsubscribe };
+    world.inject(world.relays()[0], world.now(), unsubscribe);
+    for store in world.stores() {
+        world.stop(store);
+        world.setup_mut(store).store.as_mut().unwrap().retention = 40 * SECOND;
+        world.start(store);
+    }
+    world.run_for(10 * SECOND);
+    assert_eq!(expired_after(&mut world, 0), 0);
+}
