@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
 use membership::{Credential, Directory, Gossip, View};
-use replica::{Access, Occasion, Replica};
+use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError, Synced};
 
 use self::answer::Answering;
@@ -477,16 +477,7 @@ impl Keeper {
                 self.look_up(Lookup::Replica(ticket), query)
             }
             replica::Action::Copy { record, age, stored_at, latest, occasion } => {
-                let is_news = occasion == Occasion::News && !self.retention.may_be_gone(age);
-                let latest = if is_news { Stamp::MAX } else { latest };
-                self.writes.copy(
-                    now,
-                    &self.retention,
-                    record,
-                    (age, latest),
-                    stored_at,
-                    occasion == Occasion::Retry,
-                )
+                self.writes.copy(now, &self.retention, record, (age, latest), stored_at, occasion)
             }
             other => {
                 if matches!(other, replica::Action::Changed) {

@@ -225,13 +225,12 @@ impl Retention {
         self.count.unwrap_or_default() - age.saturating_add(MAX_AHEAD)
     }
 
-    /// Whether keepers may lack a message of this `age` because it has expired there. That goes by
-    /// what has been deleted, since the retention may have been shorter then.
-    pub fn may_be_gone(&self, age: Duration) -> bool {
+    /// How far back no keeper has deleted anything. That is less than the retention, if that was shorter
+    /// then. A new store must first hear two fellows.
+    pub fn kept(&self, now: Now) -> Option<Duration> {
         let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
         let gone = second(heard.map(|it| it.gone)).unwrap_or_default().max(self.gone);
-        let kept = self.count.map_or(Duration::MAX, |count| count - gone);
-        age >= kept.min(self.expiry.retention) / 2
+        Some((self.count.or_else(|| self.seconded(now))? - gone).min(self.expiry.retention))
     }
 
     /// How much later than a message a record of `topic` counts as stored. A pointer must outlast its chapter.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Record, Refusal, Stamp};
 use ledger::Standing;
+use replica::Occasion;
 use store::{Added, Append, StoreError, Synced};
 
 use super::Duty;
@@ -50,8 +51,7 @@ enum Task {
         seen: Instant,
         stored_at: Stamp,
         latest: Stamp,
-        /// It arrives anew though it is held.
-        is_retry: bool,
+        occasion: Occasion,
     },
 }
 
@@ -164,7 +164,7 @@ impl Writes {
         record: Record,
         (age, latest): (Duration, Stamp),
         stored_at: Stamp,
-        is_retry: bool,
+        occasion: Occasion,
     ) {
         self.undated.push_back(Task::Copy {
             record,
@@ -172,7 +172,7 @@ impl Writes {
             seen: now.instant,
             stored_at,
             latest,
-            is_retry,
+            occasion,
         });
         self.admit_copies(now, retention);
     }
@@ -189,9 +189,10 @@ impl Writes {
 
     fn admit_copies(&mut self, now: Now, retention: &Retention) {
         let line = Line { class: Standing::Contributor.rank(), party: Party::Repair };
-        while let Some(Task::Copy { record, stored_at, .. }) = self.undated.front() {
+        while let Some(Task::Copy { record, stored_at, occasion, .. }) = self.undated.front() {
             let date = record.sent_at().max(*stored_at - retention.head_start(record.topic()));
-            if !retention.can_date(now, self.clock.read(now.instant), date) {
+            let can_judge = *occasion != Occasion::News || retention.kept(now).is_some();
+            if !can_judge || !retention.can_date(now, self.clock.read(now.instant), date) {
                 break;
             }
             let bytes = record.bytes().len();
@@ -265,8 +266,12 @@ impl Writes {
         {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
-                Task::Copy { record, age, seen, stored_at, latest, is_retry } => {
+                Task::Copy { record, age, seen, stored_at, latest, occasion } => {
                     let age = age.saturating_add(now.instant - seen);
+                    // Near the end of its time, most keepers may lack it because it has expired there.
+                    let is_young = || retention.kept(now).is_some_and(|kept| age < kept / 2);
+                    let latest =
+                        if occasion == Occasion::News && is_young() { Stamp::MAX } else { latest };
                     let clock = self.clock.read(now.instant);
                     let arrived = self.clock.for_copy(now.instant, age.min(clock - latest));
                     let ahead = retention.head_start(record.topic());
@@ -280,7 +285,7 @@ impl Writes {
                             + ahead;
                     self.begin(
                         now.instant,
-                        Append { record, arrived, stored_at, copy: !is_retry },
+                        Append { record, arrived, stored_at, copy: occasion != Occasion::Retry },
                         None,
                     );
                 }
