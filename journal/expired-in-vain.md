@@ -41,6 +41,9 @@ Only a note on every topic that ever was could tell, and no store can keep those
 A store takes readings only on two fellows' word, or one liar could hide an expiry. So a step makes cursors say it that much early where most keepers have lost theirs (`two_new_disks_of_three…`), or have yet to hear their fellows.
 So do counts that began further apart than a retention. The trials excuse neither, and meet them in under 1% of seeds that have only such faults.
 
+A page over chapters samples parts that add nothing to it, and their old messages dated its cursors, as a tester of operations found. They count no more (`nor_does_it_hear_of_old_messages…`).
+A part that adds a few still dates them by all of its sample, since keepers name only the earliest arrival.
+
 A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.
 Where only two keepers can be reached, one can make a cursor say it: the reader cannot tell which lies, and silence is the greater harm.
 

@@ -384,7 +384,7 @@ impl Spanning {
             let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
             let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
             let past = self.past(book, cut);
-            let since = self.earliest(book);
+            let since = self.earliest(book, entries);
             let older = |cut| self.boundary(book, (cursor::previous(cut), past), false);
             page.older = cut.map(|cut| older(cut).caught_up(since).cursor());
             let newer = self.boundary(book, (newest, past), true).caught_up(since);
@@ -438,14 +438,19 @@ impl Spanning {
     }
 
     /// Reading backwards: no message of the page, nor any beyond it, arrived before this.
-    fn earliest(&self, book: &Book) -> Stamp {
+    fn earliest(&self, book: &Book, entries: &[Entry]) -> Stamp {
         let beyond = match self.request.start {
             _ if !self.is_complete() => Stamp(0),
             Start::Before(_) => self.from.unread_since().min(book.read_at()),
             _ => book.read_at(),
         };
-        let parts = self.parts.values().map(|it| it.signs.earliest.unwrap_or_default());
-        parts.fold(beyond, Stamp::min)
+        let of = |(part, page): (usize, &Page)| {
+            // What a part has shown only before the page may be far older.
+            let is_unused = entries.iter().all(|it| it.1 != part);
+            let read = if is_unused { clock_of(page) } else { Stamp(0) };
+            page.signs.earliest.unwrap_or_default().max(read)
+        };
+        self.parts.values().enumerate().map(of).fold(beyond, Stamp::min)
     }
 
     /// The page's `newer` cursor.

@@ -43,6 +43,18 @@ fn a_reader_that_goes_on_from_an_older_page_hears_of_none_either() {
     assert_eq!([is_told(u64::MAX), is_told(40_000)], [false, false]);
 }
 
+/// The home's last messages are from before the chapters, and expire long before the page's.
+#[test]
+fn nor_does_it_hear_of_old_messages_that_its_page_has_only_sampled() {
+    let mut busy = Busy::new(Settings { retention: 120 * SECOND, ..small_chapters(25) });
+    let reader = busy.world.relays()[0];
+    busy.publish(100, 10, 300);
+    let older = busy.world.page(reader, &topic(0), Start::Latest, 5).unwrap().older.unwrap();
+    let mut cursor = busy.world.page(reader, &topic(0), Start::Before(older), 5).unwrap().newer;
+    busy.publish(60, 10, 300);
+    assert!(!read_on(&mut busy.world, reader, &mut cursor).1, "it hears `expired` in vain");
+}
+
 /// "A reader that reads to the end, and comes back within the retention, never hears it."
 #[test]
 fn a_reader_that_keeps_up_with_a_topic_that_falls_silent_never_hears_expired() {
