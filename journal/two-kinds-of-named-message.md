@@ -14,8 +14,9 @@ for the margin in every answer. So the margin could not grow.
 
 If that is over 500 messages, or eight pages, the answer falls back to a second and warns. So repeats crowd out no message that a second would have given.
 
-Three more causes showed on the way:
+Four more causes showed on the way:
 
+- A named message that a home had missed overtook what all three homes had taken before it. Presumably it came round by a spare; that was not traced. What such a home took in the 5 s before now counts as late, if that home answers.
 - A read leaves out one keeper, which may be the home that missed the message. A silent home now counts as having missed whatever went to a spare.
 - A part took another message of the same millisecond for the named one, and so got no margin.
 - Parts that lack the named message asked for it a second time. Without that round, 38 of 1,000 such reads run out of time at 600 ms, where 335 of 962 did.

@@ -1,13 +1,10 @@
 //! Noticing pages that promise more, and bring their reader no further, or too slowly.
 
-use std::time::Duration;
-
 use base::{Instant, Key};
 
 use crate::api::Page;
+pub use crate::wire::cursor::HELD_UP;
 
-/// A stream that has waited so long for one page says that it is held up.
-pub const HELD_UP: Duration = Duration::from_secs(5);
 /// A reader that has lost its keepers may need a few to find its place again.
 const MOST_FRUITLESS: u8 = 8;
 

@@ -24,7 +24,6 @@ use store::Had;
 
 use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
-use crate::streams::HELD_UP;
 
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
@@ -45,6 +44,8 @@ const SECOND: u64 = 1_000_000;
 /// How far before a cursor's marks a keeper without one is read.
 pub(crate) const LOOK_BACK: Duration = Duration::from_secs(13);
 
+/// A stream that has waited so long for one page says that it is held up.
+pub const HELD_UP: Duration = Duration::from_secs(5);
 /// What [`Cursor::lag`] allows for a reader that keeps step.
 pub(crate) const LEAST_LAG: Duration = Duration::from_secs(1);
 
@@ -113,7 +114,7 @@ impl Cursor {
     /// The same in one part of a topic, when another part has shown when that message `arrived`.
     pub(crate) fn since_arrival(topic: TopicId, through: Key, arrived: Stamp) -> Self {
         let marks = Marks { floor: NonZeroU64::new(arrived.0), ..Marks::default() };
-        Self { marks, ..Self::since(topic, through) }
+        Self { marks, ..Self::since_read(topic, through) }
     }
 
     /// How far a message that came another way may have fallen behind the one that its reader has named,

@@ -31,9 +31,9 @@ fn is_named(through: Key, key: Key) -> bool {
     key == through || is_tied && through.id == Key::MAX.id
 }
 
-/// A home that lacks the message, or had it from a fellow, gets the earliest arrival, marked as a
-/// copy's. That arrival is returned too. In a part that has been told when it arrived, there are no
-/// `findings`.
+/// A spare, and a home that lacks the message or had it from a fellow, is read from a
+/// [lag](Cursor::lag) before its first arrival, and that mark is a copy's. The arrival is returned too.
+/// In a part that has been told when it was, there are no `findings`.
 pub fn marks(
     cursor: &Cursor,
     group: &[NodeId],
@@ -48,13 +48,14 @@ pub fn marks(
     let mark = |(rank, keeper): (usize, &NodeId)| {
         let own = findings.iter().find(|it| it.0 == *keeper).map(|it| arrival(&it.1));
         let mark = match own {
-            _ if found.is_none() => earliest,
+            _ if earliest == Stamp::MAX => earliest,
+            _ if found.is_none() => as_published,
             _ if rank >= COPIES => earliest - cursor.lag(),
-            Some(Some(at)) if Came::of(at) != Came::Published => earliest,
+            Some(None) => earliest - cursor.lag(),
+            Some(Some(at)) if Came::of(at) != Came::Published => earliest - cursor.lag(),
             Some(Some(at)) if at - earliest <= LEAST_LAG => at,
             // Only a retry has reached it, or it has not answered, and so may have fed the reader.
             Some(Some(_)) | None => as_published,
-            Some(None) => earliest,
         };
         (*keeper, mark)
     };
@@ -81,10 +82,12 @@ pub struct Sifted {
 
 /// One that went to a spare just before the named message is late if a home, which may have fed the
 /// reader's stream, took the named message without it, or if it is too early to tell, or that home is silent.
+/// So is one that a home took shortly before it missed the named message, which then came round by a spare.
 pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> Sifted {
     let is_published = |arrival: Stamp| Came::of(arrival) == Came::Published;
     let homes = || group.iter().take(COPIES).filter_map(|it| Some((*it, cursor.marks.get(*it)?)));
-    let named = homes().map(|it| it.1).min().unwrap_or_default();
+    let arrival = |mark: Stamp| if is_published(mark) { mark } else { mark + cursor.lag() };
+    let named = homes().map(|it| arrival(it.1)).min().unwrap_or_default();
     let is_unread = |(home, mark)| is_published(mark) && findings.iter().all(|it| it.0 != home);
     let is_young = findings.iter().any(|it| it.1.position - named < ARRIVAL_SPREAD);
     let is_unsure = is_young || homes().any(is_unread);
@@ -92,7 +95,9 @@ pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -
         let listed = findings.iter().flat_map(|(id, it)| it.late.iter().map(move |it| (*id, it)));
         listed.filter(|(id, it)| holds(*id, it.0, it.1)).map(|(_, it)| it.0).collect()
     };
-    let late = keys_where(&|_, _, arrived| is_published(arrived) && (is_unsure || arrived > named));
+    let late = keys_where(&|keeper, _, arrived| {
+        is_published(arrived) && (is_unsure || arrived > named || homes().any(|it| it.0 == keeper))
+    });
     let missed = keys_where(&|keeper, _, arrived| {
         !is_published(arrived) && cursor.marks.get(keeper).is_some_and(is_published)
     });
