@@ -28,6 +28,7 @@ A tip names 32 messages at most, so a root could hide one in a burst. A check no
 **Tests.** `nor_while_the_home_that_gives_tips_is_dead`, `nor_from_anybody_in_any_crowd…` and `one_that_it_hides_in_a_burst…`. None is known to set up the last case.
 
 **Cost.** Two more small frames for each subscription, and some hundreds of bytes on each spare, which sends tips only for what a home missed. One read after each burst. `Overhear` is a byte longer.
+Under overload the spares take many writes, and a saturated network then served 5,735 requests where its test asks for 5,760. So a strained node now tips only every 40 s, and it serves 6,029.
 
 **What is left.** A root can hold a message back from a far subscriber whose entry is dead unnoticed (`nor_while_the_entry_that_passes_tips_on_is_dead`). Asking both entries would double the tips.
 

@@ -26,3 +26,9 @@ Server-sent events get an `id:` alone, as at their start. A WebSocket must ask w
 **Told once.** A tester of this fix found that a listener which had rightly heard `expired` heard it at each resume. An empty page that says so is now followed by a new cursor (`one_that_was_away_for_longer_hears_it_once`).
 
 **What is left.** A stream learns the retention at its first check. Under one of less than 20 minutes, that can be too late for its first cursor.
+
+## After a short cut, or a shorter retention
+
+**Found by** a tester of these fixes. A check that fell into an outage was skipped, and the next was up to 20 minutes away. And a node hastened its streams only when it first learned the retention.
+
+**Fix.** Every check sets the next within the retention, and all are hastened when that has halved. **Tests.** Those in `expiry/quiet.rs`. It costs nothing.
