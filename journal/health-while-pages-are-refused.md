@@ -15,5 +15,7 @@
 ## A relay whose stores run and wait
 
 The same tester cut the power of five stores and started four. Those said `503`, and a relay that could serve nothing said `200`: it looked only at its links.
-A store that has taken no publish for 10 s now tells its neighbours, and their health counts it as down (`a_relay_is_not_ready_while_its_stores_run…`). That costs a new frame, two for each link and standstill.
+A store that has refused a span's publishes or reads for 10 s now tells its neighbours, and their health counts it as down there (`a_relay_is_not_ready_while_its_stores_run…`). That costs a new frame on each link, at each change.
+
+**Wrong guess: that one word for the whole store is enough.** A tester of that fix added a sixth store. Each then served some span, and none said anything (`a_relay_warns_while_only_some_topics…`).
 A tester of this fix found that a listed store which had been started as a relay still counted as up. It now says the same (`a_store_that_now_runs_as_a_relay…`).

@@ -6,6 +6,8 @@
 
 **Cause.** It begins with a page, and a whole page has since come to [need four keepers](reading-four-keepers.md). The stream that follows needs three.
 
-**Fix.** It takes a partial page, and warns if that is incomplete. Its cursor skips nothing.
+**Fix.** If no whole page comes, it subscribes from now, takes a partial page, and warns if that is incomplete.
 
-**Test.** `tail_starts_while_two_of_five_keepers_are_down`. **Cost.** None.
+**Wrong guess: that it can ask for a partial page at once, and follow its cursor.** A tester of that fix started it while three stores restarted. Such a cursor leads far back, so old messages were printed as new.
+
+**Tests.** `tail_starts_while_two_of_five_keepers_are_down` and `tail_prints_no_old_message_as_new…`. **Cost.** It starts 8 s late in such an outage.

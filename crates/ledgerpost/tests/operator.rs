@@ -2,6 +2,8 @@
 
 #[path = "operator/founding.rs"]
 mod founding;
+#[path = "operator/tailing.rs"]
+mod tailing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

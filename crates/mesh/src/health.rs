@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, NodeId, Now, Set};
+use base::{COPIES, Instant, Map, NodeId, Now, Set, Span};
 use membership::{Credential, Directory, Group};
 use store::DiskFault;
 
@@ -12,6 +12,7 @@ use crate::keeper::Keeper;
 use crate::link::{Link, Links};
 use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
+use crate::wire::frame::Halt;
 
 /// After this long, a node serves with the neighbours that it has, since others may be down.
 const LINKING: Duration = Duration::from_secs(4);
@@ -136,14 +137,13 @@ impl Health<'_> {
         })
     }
 
-    /// Names two of a group of five that are down, unless we know that one is `excused`.
+    /// Names two of a group that answer no reads, unless we know that one is `excused`.
     fn thin_group(&self, excused: &[NodeId]) -> Option<String> {
-        let lacking = self.down_by_group().filter(|(group, _)| group.keepers.len() == GROUP);
-        let (_, down) = lacking
+        let (_, down) = (self.down_by_group(Halt::Reads).into_values())
             .filter(|(_, down)| down.len() > 1 && !down.iter().any(|id| excused.contains(id)))
             .min_by_key(|(group, _)| group.span)?;
         Some(format!(
-            "the stores {down:?} cannot be reached or do not serve, so their topics may have only partial pages; start one. If one is lost for good, run `ledgerpost give-up` on a fellow that has this warning"
+            "the stores {down:?} cannot be reached or do not serve, so their topics may have only partial pages; start one, or see why it waits. If one is lost for good, run `ledgerpost give-up` on a fellow that has this warning"
         ))
     }
 
@@ -158,26 +158,28 @@ impl Health<'_> {
         })
     }
 
-    /// How many of the stores that we should link to are down, and how many groups that stops.
+    /// How many of the stores that we should link to take no publishes somewhere, and how many groups that stops.
     fn stopped_groups(&self) -> (usize, usize) {
-        let stopped =
-            self.down_by_group().filter(|(it, down)| it.keepers.len() - down.len() < COPIES);
-        (self.down().count(), stopped.map(|(group, _)| group.span).collect::<Set<_>>().len())
+        let groups = self.down_by_group(Halt::Publishes);
+        let down: Set<_> = groups.values().flat_map(|(_, down)| down).collect();
+        let stopped = groups.values().filter(|(it, down)| it.keepers.len() - down.len() < COPIES);
+        (down.len(), stopped.count())
     }
 
-    /// Each group that has keepers down, once for each of them, and who they are.
-    fn down_by_group(&self) -> impl Iterator<Item = (&Group, Vec<NodeId>)> {
-        let groups = self.down().flat_map(|id| self.directory.groups_of(id));
-        groups.map(|it| (it, it.keepers.iter().copied().filter(|id| self.is_down(id)).collect()))
-    }
-
-    fn down(&self) -> impl Iterator<Item = &NodeId> {
-        self.links.keepers().iter().filter(|id| self.is_down(id))
-    }
-
-    fn is_down(&self, id: &NodeId) -> bool {
-        self.links.keepers().contains(id)
-            && self.links.to(id).is_none_or(|(link, _)| self.standstill.holds_for(link))
-            && self.directory.live_store(id).is_some()
+    /// Each group with keepers that are out of reach or at such a `halt`, and who they are.
+    fn down_by_group(&self, halt: fn(u64) -> Halt) -> Map<Span, (&Group, Vec<NodeId>)> {
+        let mut groups = Map::default();
+        for id in self.links.keepers().iter().filter(|id| self.directory.live_store(id).is_some()) {
+            let halts = self.links.to(id).map(|(link, _)| self.standstill.of(link));
+            if halts.is_some_and(<[_]>::is_empty) {
+                continue;
+            }
+            for group in self.directory.groups_of(id) {
+                if halts.is_none_or(|all| all.contains(&halt(group.span.first))) {
+                    groups.entry(group.span).or_insert((group, Vec::new())).1.push(*id);
+                }
+            }
+        }
+        groups
     }
 }

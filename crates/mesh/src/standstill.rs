@@ -1,4 +1,4 @@
-//! Which neighbours are stores that run, and have long taken no publish for any topic.
+//! The spans that neighbouring stores have long refused to serve, though they run.
 //!
 //! A store says so itself, since a node that asks it for nothing cannot tell. The word goes only into health.
 
@@ -8,41 +8,45 @@ use base::{Instant, Map, Set};
 
 use crate::link::Links;
 use crate::machine::LinkId;
+use crate::wire::frame::{Halt, Halts};
 
 /// A start or a change of group is over by then.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// How often a store has come to a standstill or out of one. Frames may overtake each other, and the highest counts.
-pub type Turns = u32;
+/// Both kinds, for all spans of a store with the most places.
+const MAX_HALTS: usize = 512;
 
 #[derive(Default)]
 pub struct Standstill {
-    refusing_since: Option<Instant>,
-    own: Turns,
-    told: Set<LinkId>,
-    heard: Map<LinkId, Turns>,
-}
-
-fn stands_still(turns: Turns) -> bool {
-    turns % 2 == 1
+    since: Map<Halt, Instant>,
+    own: Halts,
+    /// The links that were last told of some halt, and the number of that word.
+    told: Map<LinkId, u32>,
+    heard: Map<LinkId, Halts>,
 }
 
 impl Standstill {
-    /// Returns what to tell whom.
-    pub fn tick(&mut self, now: Instant, is_refusing: bool, links: &Links) -> Vec<(LinkId, Turns)> {
-        self.refusing_since = is_refusing.then(|| self.refusing_since.unwrap_or(now));
-        let is_still = self.refusing_since.is_some_and(|since| now - since >= PATIENCE);
-        self.own += Turns::from(is_still != stands_still(self.own));
-        if !is_still {
-            return self.told.drain(..).map(|link| (link, self.own)).collect();
+    /// Takes what this store refuses now. Returns what to tell whom.
+    pub fn tick(&mut self, now: Instant, halts: Set<Halt>, links: &Links) -> Vec<(LinkId, Halts)> {
+        self.since.retain(|halt, _| halts.contains(halt));
+        halts.into_iter().for_each(|halt| _ = self.since.entry(halt).or_insert(now));
+        let long = self.since.iter().filter(|(_, since)| now - **since >= PATIENCE);
+        let all: Vec<_> = long.map(|(halt, _)| *halt).take(MAX_HALTS).collect();
+        if all != self.own.all {
+            self.own = Halts { number: self.own.number + 1, all };
         }
-        let untold = links.iter().filter(|(id, _)| self.told.insert(*id));
-        untold.map(|(id, _)| (id, self.own)).collect()
+        if self.own.all.is_empty() {
+            return self.told.drain(..).map(|(link, _)| (link, self.own.clone())).collect();
+        }
+        let number = self.own.number;
+        let untold = links.iter().filter(|(id, _)| self.told.insert(*id, number) != Some(number));
+        untold.map(|(id, _)| (id, self.own.clone())).collect()
     }
 
-    pub fn handle_word(&mut self, link: LinkId, turns: Turns) {
-        let known = self.heard.entry(link).or_default();
-        *known = turns.max(*known);
+    pub fn handle_word(&mut self, link: LinkId, word: Halts) {
+        let is_newer = self.heard.get(&link).is_none_or(|known| known.number < word.number);
+        if is_newer && word.all.len() <= MAX_HALTS {
+            self.heard.insert(link, word);
+        }
     }
 
     pub fn handle_link_down(&mut self, link: LinkId) {
@@ -50,7 +54,7 @@ impl Standstill {
         self.heard.swap_remove(&link);
     }
 
-    pub fn holds_for(&self, link: LinkId) -> bool {
-        self.heard.get(&link).copied().is_some_and(stands_still)
+    pub fn of(&self, link: LinkId) -> &[Halt] {
+        self.heard.get(&link).map_or(&[], |word| &word.all)
     }
 }

@@ -77,7 +77,7 @@ pub fn warn_if_incomplete(pages: &VecDeque<Page>) {
     }
 }
 
-fn is_unavailable(error: &anyhow::Error) -> bool {
+pub fn is_unavailable(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(client::Error::Refused(it)) if it.code == Code::Unavailable)
 }
 

@@ -1,11 +1,11 @@
 //! `ledgerpost tail`.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 
 use anyhow::Result;
-use client::{Event, Notice, Start};
+use client::{Client, Event, Notice, Page, Start, Subscription};
 
-use super::history::{EXPIRED, read, warn_if_incomplete};
+use super::history::{EXPIRED, is_unavailable, read, warn_if_incomplete};
 use super::print::{self, Format, safe};
 use super::target::Target;
 
@@ -26,20 +26,13 @@ pub struct Args {
 
 pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()> {
     let client = target.client().await?.retry_for(mesh::DEADLINE);
-    let (mut shown, mut cursor) = (HashSet::new(), None);
-    if last > 0 {
-        // A stream needs fewer keepers than a whole page, and must not wait for one.
-        let pages = read(&client, &topic, Start::Latest, last, true).await?;
-        warn_if_incomplete(&pages);
-        for page in pages {
-            for message in &page.messages {
-                print::message(&topic, message, format)?;
-                shown.insert(message.id);
-            }
-            cursor = Some(page.newer);
-        }
+    let (pages, mut subscription) = begin(&client, &topic, last).await?;
+    warn_if_incomplete(&pages);
+    let mut shown = HashSet::new();
+    for message in pages.iter().flat_map(|page| &page.messages) {
+        print::message(&topic, message, format)?;
+        shown.insert(message.id);
     }
-    let mut subscription = client.subscribe(&topic, cursor.as_deref()).await?;
     let mut printed = 0;
     while count != Some(printed) {
         match subscription.next_event().await? {
@@ -53,6 +46,26 @@ pub async fn run(Args { topic, last, count, format, target }: Args) -> Result<()
         }
     }
     Ok(())
+}
+
+/// The `last` messages, and a stream of those that follow.
+async fn begin(
+    client: &Client,
+    topic: &str,
+    last: usize,
+) -> Result<(VecDeque<Page>, Subscription)> {
+    let pages = match last {
+        0 => Ok(VecDeque::new()),
+        _ => read(client, topic, Start::Latest, last, false).await,
+    };
+    // A stream needs fewer keepers than a whole page. A partial page's cursor may lead far back.
+    if pages.as_ref().is_err_and(is_unavailable) {
+        let subscription = client.subscribe(topic, None).await?;
+        return Ok((read(client, topic, Start::Latest, last, true).await?, subscription));
+    }
+    let pages = pages?;
+    let subscription = client.subscribe(topic, pages.back().map(|page| &*page.newer)).await?;
+    Ok((pages, subscription))
 }
 
 fn describe(notice: &Notice) -> String {

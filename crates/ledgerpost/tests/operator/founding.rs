@@ -7,7 +7,7 @@ use std::process::Command;
 use super::{Network, at, config, succeed};
 
 impl Network {
-    fn await_stores(&self, n: usize, stores: usize) {
+    pub fn await_stores(&self, n: usize, stores: usize) {
         let known = format!(r#""stores":{stores},"#);
         self.await_output(&at(n, "status --json"), |it| it.contains(&known));
     }
@@ -157,15 +157,4 @@ fn only_one_node_is_ever_set_up_as_the_first() {
     fs::copy(network.path("backup"), network.path("founder.json")).unwrap();
     assert!(!join(2, 0, ""), "it replaces the first node");
     assert!(join(3, 0, " --first"));
-}
-
-#[test]
-fn tail_starts_while_two_of_five_keepers_are_down() {
-    let mut network = Network::running();
-    (3..5).for_each(|n| network.add_store(n));
-    (0..5).for_each(|n| network.await_stores(n, 5));
-    (0..5).for_each(|n| network.await_ready(n));
-    network.ok(&at(0, "publish t first"));
-    network.running.retain(|n, _| *n < 3);
-    network.await_output(&at(0, "tail t --count 0"), |it| it.contains("first"));
 }

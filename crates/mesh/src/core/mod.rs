@@ -265,7 +265,7 @@ impl Core {
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
             Frame::Clock(step) => self.clocks.handle_step(self.now, id, step),
-            Frame::Standstill(turns) => self.standstill.handle_word(id, turns),
+            Frame::Standstill(word) => self.standstill.handle_word(id, *word),
             Frame::Place(place) => self.overlay(|overlay, cx| overlay.on_place(cx, id, *place)),
             Frame::Overlay(note) => self.overlay(|overlay, cx| overlay.on_note(cx, id, *note)),
             Frame::Ledger(note) => self.on_ledger_note(id, *note),

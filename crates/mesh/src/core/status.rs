@@ -1,20 +1,24 @@
 //! Gathers each part's word on itself.
 
-use base::Refusal;
+use base::{Refusal, Set};
+use replica::Access;
 
 use super::Core;
 use crate::api::Status;
 use crate::health::Health;
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Halt};
 
 impl Core {
     pub(super) fn standstill_tick(&mut self) {
-        // One that is listed may have been started as a relay.
-        let takes = |group| self.keeper.as_ref().is_some_and(|it| it.takes_publishes(group));
-        let groups = self.gossip.directory().groups_of(&self.id);
-        let is_refusing = groups.map(takes).max() == Some(false);
-        for (link, turns) in self.standstill.tick(self.now.instant, is_refusing, &self.links) {
-            self.send(link, Frame::Standstill(turns));
+        let mut halts = Set::default();
+        for group in self.gossip.directory().groups_of(&self.id) {
+            // One that is listed may have been started as a relay.
+            let refuses = |access| self.keeper.as_ref().is_none_or(|it| !it.admits(access, group));
+            halts.extend(refuses(Access::Write).then_some(Halt::Publishes(group.span.first)));
+            halts.extend(refuses(Access::Incomplete).then_some(Halt::Reads(group.span.first)));
+        }
+        for (link, word) in self.standstill.tick(self.now.instant, halts, &self.links) {
+            self.send(link, Frame::Standstill(word.into()));
         }
     }
 

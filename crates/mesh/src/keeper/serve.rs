@@ -52,8 +52,8 @@ pub struct Duty {
 }
 
 impl Keeper {
-    pub fn takes_publishes(&self, group: &membership::Group) -> bool {
-        self.replica.admits(Access::Write, group.span.first, group.view).is_ok()
+    pub fn admits(&self, access: Access, group: &membership::Group) -> bool {
+        self.replica.admits(access, group.span.first, group.view).is_ok()
     }
 
     /// It ends in one [`Action::Served`]. `queued` is

@@ -120,8 +120,21 @@ pub enum Frame {
     /// All that two processes with one key say to each other.
     Twin(Claim),
     Clock(Step),
-    /// An odd number says that the sender, a store, has long taken no publish.
-    Standstill(u32),
+    Standstill(Box<Halts>),
+}
+
+/// All that the sender, a store, has long refused. Frames may overtake each other, so the highest number counts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Halts {
+    pub number: u32,
+    pub all: Vec<Halt>,
+}
+
+/// With the start of its span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Halt {
+    Publishes(u64),
+    Reads(u64),
 }
 
 /// The sender's wall clock, which has stepped or was asked for.

@@ -127,6 +127,18 @@ fn a_relay_is_not_ready_while_its_stores_run_and_take_no_publish() {
 }
 
 #[test]
+fn a_relay_warns_while_only_some_topics_wait_for_a_store() {
+    let mut world = World::running(lossy(1, 8, 1));
+    let (relay, stores) = (world.relays()[0], world.stores());
+    stores.iter().for_each(|&store| world.power_cut(store));
+    stores[1..].iter().for_each(|&store| world.start(store));
+    world.run_for(40 * SECOND);
+    assert!((0..10).any(|n| world.publish(relay, &topic(n), b"m").is_err()));
+    let status = world.status(relay);
+    assert!(status.not_ready.is_none() && status.warning.unwrap().contains("too few keepers"));
+}
+
+#[test]
 fn a_store_that_now_runs_as_a_relay_counts_as_down() {
     let mut world = World::running(lossy(1, 5, 1));
     [Node(0), Node(1)].into_iter().for_each(|store| world.power_cut(store));
