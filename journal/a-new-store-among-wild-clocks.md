@@ -27,3 +27,6 @@ The test is `a_store_with_a_slow_clock_dates_by_its_fellows_after_a_pause…`.
 
 **A restart or a pause after an outage of all** (the trials, with only faults of clocks, stops and expiry). The counts were behind by the outage, and a store with a slow clock dated by the first two that it heard. They later made the outage up, so its copy went that much early.
 Until it has heard most clocks, a store now dates by the latest that two fellows show, up to 30 days ahead. Two fast clocks can thus have a moment's messages kept longer. The test is `a_store_with_a_slow_clock_dates_by_its_fellows_clocks_after…`.
+
+**A count and two clocks that were weeks behind** (seed 6010455). A store had begun its count by a wrong clock, and heard one fellow, whose count was right and whose clock was not. One fellow's word moves a date by at most a retention, so the copy was still dated early.
+While the arrival clock bears such a word out, the store now takes no publish until it has heard more. That can refuse publishes beside one wild count, if about half of the fellows are silent. The test is `a_store_whose_count_and_clock_are_weeks_behind…`.

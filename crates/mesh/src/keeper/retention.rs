@@ -48,6 +48,8 @@ pub struct Retention {
     /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
     /// tick at which most had been heard.
     group: Option<(Stamp, Stamp)>,
+    /// Most may have counted further than that, but only one fellow says so.
+    is_disputed: bool,
     /// When most of the group's wall clocks last went into that.
     witnessed_at: Option<Instant>,
     /// The furthest ahead that the middle wall clock has been within a retention, and when.
@@ -127,6 +129,7 @@ impl Retention {
             fellows: saved.settings.into_iter().map(|(id, it)| (id, fellow(it))).collect(),
             ran: (Duration::ZERO, now.instant),
             group: None,
+            is_disputed: false,
             witnessed_at: None,
             peak: (Stamp(0), now.instant),
             vouched: None,
@@ -172,9 +175,11 @@ impl Retention {
 
     /// Whether it has nothing to date a message by: it has yet to hear its fellows, and its wall clock
     /// is plainly behind the arrival `clock`, or behind a count that has stood still while it was down.
+    /// Or that `clock` bears out a fellow whose count is too far ahead to date by.
     pub fn is_lost(&self, now: Now, clock: Stamp) -> bool {
         let mut signs = self.count.into_iter().chain(self.vouched.is_none().then_some(clock));
         self.group.is_none() && signs.any(|time| now.wall + MAX_AHEAD < time)
+            || self.is_disputed && self.latest(now) + MAX_AHEAD < clock
     }
 
     /// When a message that is published now counts as stored. That is never before `sent_at`, so
@@ -465,11 +470,12 @@ impl Retention {
         }
         // One fellow's word must not have new messages kept for ever. But that is all there is to
         // date them by, if our own clock is plainly behind.
-        let most = match now.wall + MAX_AHEAD < count {
+        let believed = match now.wall + MAX_AHEAD < count {
             true => walls.into_iter().fold(most, Stamp::max),
             false => most.min(count.max(wall) + retention).max(least),
         };
-        (self.count, self.group) = (Some(count), Some((most, wall)));
+        (self.count, self.group) = (Some(count), Some((believed, wall)));
+        self.is_disputed = believed < most;
         self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));

@@ -605,3 +605,18 @@ fn a_count_that_is_set_back_takes_its_readings_along() {
     assert!(store.count.unwrap() < now.wall + 11 * SECOND);
     assert_eq!(store.readings.at(now.wall - SECOND), clock - SECOND);
 }
+
+/// It has begun its count by that clock, and one fellow's is wrong too. The other is not heard.
+#[test]
+fn a_store_whose_count_and_clock_are_weeks_behind_dates_nothing_early_beside_one_fellow() {
+    let mut group = Group::new(&[RETENTION; 3]);
+    group.stores[1].running = None;
+    [0, 2].into_iter().for_each(|at| group.stores[at].skew = -micros(40 * DAY));
+    let saved = Saved { count: Some(group.now(2).wall), ..Saved::default() };
+    group.stores[2].saved = Some(codec::encode(&saved));
+    group.start(2);
+    group.run(4 * SECOND);
+    let (store, now, time) = (group.of(2), group.now(2), group.now(1).wall);
+    let early = time - store.stamp(now, time, now.wall);
+    assert!(store.is_lost(now, time) || early <= SECOND, "{early:?} early");
+}
