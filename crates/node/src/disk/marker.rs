@@ -66,8 +66,8 @@ impl Marker {
         let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
         let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
         let notes = [in_memory.as_ref(), Some(&in_folder)].map(|path| take(path?, owner?));
-        let is_old =
-            notes[0].as_ref().is_some_and(|it| found.last_arrival < it.position.last_arrival);
+        let noted = notes[0].as_ref().map(|it| it.position.last_arrival).unwrap_or_default();
+        let is_old = found.last_arrival < noted;
         let intact = match notes.map(|note| note.filter(|it| found.has_reached(&it.position))) {
             _ if is_old => Intact::Refuted,
             // A marker may have been copied, so the life that left one must end.
@@ -89,7 +89,12 @@ impl Marker {
             );
         }
         let note = Mutex::new((Note { position: own, clock: None }, file));
-        (Self { in_folder, in_memory, note }, intact)
+        let marker = Self { in_folder, in_memory, note };
+        // This start may fail before it has saved that, so the note says it until the next append.
+        if is_old {
+            marker.note(|position| position.last_arrival = noted);
+        }
+        (marker, intact)
     }
 
     pub fn note(&self, change: impl FnOnce(&mut Position)) {
@@ -199,7 +204,9 @@ mod tests {
                         assert!(found == left && crash && clock > Some(Stamp(1 << 50)))
                     }
                 }
-                assert_eq!(intact(4), Intact::Unknown, "the last process saved nothing");
+                let is_old = shared && found.last_arrival < left.last_arrival;
+                let next = if is_old { Intact::Refuted } else { Intact::Unknown };
+                assert_eq!(intact(4), next, "the last process saved nothing");
             }
         }
     }
