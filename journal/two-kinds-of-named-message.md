@@ -16,14 +16,14 @@ If that is over 500 messages, or eight pages, the answer falls back to a second 
 
 Four more causes showed on the way:
 
-- A named message that a home had missed overtook what all three homes had taken before it. Presumably it came round by a spare; that was not traced. What such a home took in the 5 s before now counts as late, if that home answers.
+- A named message that a home had missed overtook what all three homes had taken before it. Presumably it came round by a spare; that was not traced. What such a home took in the 5 s before now counts as late, if that home answers. So does what it missed, which may have come by another spare.
 - A read leaves out one keeper, which may be the home that missed the message. A silent home now counts as having missed whatever went to a spare.
 - A part took another message of the same millisecond for the named one, and so got no margin.
 - Parts that lack the named message asked for it a second time. Without that round, 38 of 1,000 such reads run out of time at 600 ms, where 335 of 962 did.
 
 **Tests.** That one, `a_reader_that_names_a_message_gets_what_a_cut_off…`, `what_a_channel_may_have_had_yet_to_show…` and `too_much_of_that…`.
 
-**Cost.** The first `AFTER` repeats up to 15 s of the other parts. That is little unless the topic has just moved, or the named message lies at the home. It repeats up to 5 s while a home is down or has just returned.
+**Cost.** The first `AFTER` repeats up to 15 s of the other parts. That is little unless the topic has just moved, or the named message lies at the home. It repeats up to 5 s while a home is down, or if one was down for the named message.
 Either can bring `LATE_MESSAGES` on a fast topic.
 
 ## What is left

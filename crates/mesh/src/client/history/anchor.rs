@@ -88,7 +88,9 @@ pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -
     let homes = || group.iter().take(COPIES).filter_map(|it| Some((*it, cursor.marks.get(*it)?)));
     let arrival = |mark: Stamp| if is_published(mark) { mark } else { mark + cursor.lag() };
     let named = homes().map(|it| arrival(it.1)).min().unwrap_or_default();
-    let is_unread = |(home, mark)| is_published(mark) && findings.iter().all(|it| it.0 != home);
+    // One that has missed the named message too may have passed on both, from two spares.
+    let may_have_fed = |mark| is_published(mark) || !cursor.is_in_step;
+    let is_unread = |(home, mark)| may_have_fed(mark) && findings.iter().all(|it| it.0 != home);
     let is_young = findings.iter().any(|it| it.1.position - named < ARRIVAL_SPREAD);
     let is_unsure = is_young || homes().any(is_unread);
     let keys_where = |holds: &dyn Fn(NodeId, Key, Stamp) -> bool| -> Set<Key> {
@@ -99,7 +101,7 @@ pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -
         is_published(arrived) && (is_unsure || arrived > named || homes().any(|it| it.0 == keeper))
     });
     let missed = keys_where(&|keeper, _, arrived| {
-        !is_published(arrived) && cursor.marks.get(keeper).is_some_and(is_published)
+        !is_published(arrived) && cursor.marks.get(keeper).is_some_and(may_have_fed)
     });
     // The spare that took it may not have been read.
     let near = keys_where(&|_, key, arrived| {

@@ -22,7 +22,7 @@ fn copies_that_a_home_has_made_since_the_named_message_are_not_late() {
         world.run_for(away_s * SECOND);
         world.start(home);
         world.run_for(30 * SECOND);
-        let since = || Cursor::since(topic(0).id(), last);
+        let since = || Cursor::since_read(topic(0).id(), last);
         let (read, ended) = read_on(&mut world, reader, &mut since(), 10);
         assert!(ended && read.is_empty(), "{} are late after {away_s} s", read.len());
 
