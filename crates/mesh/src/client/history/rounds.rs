@@ -179,6 +179,8 @@ impl Paging {
         given: impl Fn(Key) -> bool,
         copied: &Set<Key>,
     ) -> Step {
+        self.signs.note(findings);
+        self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
             self.from = Cursor { unread_since: self.from.unread_since, ..back };
@@ -187,8 +189,6 @@ impl Paging {
         }
         // Where every keeper was to send records, a bare key is a lie.
         merged.entries.retain(|entry| self.thrifty || self.listing.is_some() || entry.1.is_ok());
-        self.signs.note(findings);
-        self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
         let passed = self.from.through;
         let read: Marks = findings.iter().map(|(keeper, it)| (*keeper, it.position)).collect();
         self.failed = false;
@@ -411,7 +411,10 @@ impl Paging {
                 let unread_since = earliest.min(self.beyond_since);
                 let dated = |through| Cursor { unread_since, ..boundary(through) };
                 let older = more.then(|| dated(cursor::previous(at.through)));
-                let newest = newest.unwrap_or(Key::MIN);
+                // The very start of history would say nothing of what can have expired since.
+                let start = cursor::previous(self.began.1);
+                let is_dated = complete && !self.topic.is_part() && start.sent_at < signs.clock;
+                let newest = newest.unwrap_or(if is_dated { start } else { Key::MIN });
                 let newer = if self.latest { boundary(newest) } else { dated(newest) };
                 (older, Cursor { lone: self.lone, rewind, ..newer })
             }

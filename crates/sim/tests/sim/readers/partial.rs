@@ -171,3 +171,32 @@ fn cuts() -> impl ParallelIterator<Item = (u64, usize, i32)> {
     let cases = (0..12).flat_map(|seed| times().flat_map(move |ms| [(seed, 1, ms), (seed, 2, ms)]));
     Vec::from_iter(cases).into_par_iter()
 }
+
+/// The reader pages back to the start while two stores are down, or to an empty page before it.
+#[test]
+fn a_cursor_from_the_start_of_history_is_told_of_what_has_expired_since() {
+    let is_told = |is_partial: bool| {
+        let retention = 60 * SECOND;
+        let mut world =
+            World::running(Settings { stores: 5, relays: 1, retention, ..Settings::default() });
+        let (keepers, reader) = (keepers(&world), world.relays()[0]);
+        let beginning = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        publish(&mut world, reader, 10);
+        let start = if is_partial { Start::Latest } else { Start::After(beginning) };
+        let older = world.page(reader, &topic(0), start, 5).unwrap().older.unwrap();
+        world.run_for(40 * SECOND);
+        let down = &keepers[..if is_partial { 2 } else { 0 }];
+        down.iter().for_each(|&store| world.kill(store));
+        let page = super::partial_page(&mut world, reader, Start::Before(older), 50).unwrap();
+        assert_eq!(
+            (page.complete, page.messages.len()),
+            (!is_partial, if is_partial { 5 } else { 0 })
+        );
+        down.iter().for_each(|&store| world.start(store));
+        world.run_for(40 * SECOND);
+        let next = world.page(reader, &topic(0), Start::After(page.newer), 50).unwrap();
+        assert!(next.messages.is_empty());
+        next.expired
+    };
+    assert_eq!([true, false].map(is_told), [true; 2]);
+}
