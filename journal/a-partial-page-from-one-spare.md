@@ -16,4 +16,15 @@
 **Test.** `a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes`, in which 20 of 480 cases failed.
 
 **Cost.** While a majority needs a keeper that is catching up for long, a partial page takes 6 s, not 4.
-A page over chapters still waits only 4 s for each part, since it has further reads to make. So it can be incomplete in such a moment, and says so. `so_is_one_over_chapters` is expected to fail.
+
+## Over chapters
+
+Each part waits only 4 s, since the page has further reads to make. So such a page could still lack messages (`so_is_one_over_chapters`).
+
+**Fix.** Once it has read all its parts, it reads again those that had no majority, if over 2 s are left. If that runs out of time, it gives what it had.
+
+**Wrong guesses.** That the whole page could be read again: that was too slow, and cut many pages short. And that only keepers that were getting ready were worth it: three pages still lacked messages, after a chapter had failed outright or the home had been silent for 2 s.
+
+**The test was wrong in one way.** It counted a page that ends early and says `more`, which a slow page over chapters may do. Such a page must now have exactly the newest messages.
+
+**Cost.** While a part has no majority, a partial page over chapters takes 2 to 4 s longer, within its 8 s, and reads that part twice. So does each page of a stream's backlog.

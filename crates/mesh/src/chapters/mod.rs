@@ -33,7 +33,7 @@ use self::book::Book;
 pub use self::calls::Action;
 use self::calls::{Calls, Purpose};
 use self::contents::Reading;
-use self::page::{Request, Spanning, Step};
+use self::page::{Contents, Request, Spanning, Step};
 use self::planner::{Desk, Planner};
 use self::stream::{Outcome, Stream};
 use self::writes::Writes;
@@ -452,7 +452,9 @@ impl Chapters {
         book.readers += 1;
         let (reading, command) = Reading::onward(now, book, page.request.partial);
         self.page_numbers += 1;
-        self.calls.ask(call, Purpose::Contents { page: self.page_numbers, reading }, command);
+        if !page.has_contents() {
+            self.calls.ask(call, Purpose::Contents { page: self.page_numbers, reading }, command);
+        }
         self.pages.insert(self.page_numbers, (reader, page));
         self.advance_page(now, self.page_numbers);
     }
@@ -476,7 +478,8 @@ impl Chapters {
         if !self.take_contents(now, topic, reading, &contents) {
             self.finish(now, number, Err(Refusal::Overloaded));
         } else if !contents.more {
-            self.pages[&number].1.on_contents(reading.is_whole);
+            let (is_whole, is_early) = (reading.is_whole, contents.signs.is_early);
+            self.pages[&number].1.on_contents(Contents { is_whole, is_early });
             self.advance_page(now, number);
         } else if let Some(command) = reading.next(now, &contents) {
             self.calls.ask(call, Purpose::Contents { page: number, reading }, command);
@@ -509,8 +512,12 @@ impl Chapters {
     }
 
     fn finish(&mut self, now: Instant, number: u64, result: Result<Page, Refusal>) {
-        let Some((reader, page)) = self.pages.swap_remove(&number) else { return };
-        self.books[&page.request.topic.id()].readers -= 1;
+        let Some((reader, mut page)) = self.pages.swap_remove(&number) else { return };
+        let book = &mut self.books[&page.request.topic.id()];
+        book.readers -= 1;
+        let Some(result) = page.conclude(now, book, result) else {
+            return self.span(now, reader, page);
+        };
         match reader {
             Reader::User(call) => self.calls.reply(call, Reply::Page(result.map(Box::new))),
             Reader::Stream(call) => {

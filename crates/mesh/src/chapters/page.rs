@@ -13,7 +13,7 @@ use super::anchor::Search;
 use super::book::{Book, Chapter};
 use super::place::{Place, edge, unread};
 use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
-use crate::wire::chapter::MAX_NAMED;
+use crate::wire::chapter::{MAX_NAMED, Signs};
 use crate::wire::cursor::{self, Cursor, Marks};
 
 /// With so many parts, or after so long, a short page is better than a further round.
@@ -23,6 +23,8 @@ const ENOUGH_TIME: Duration = Duration::from_secs(3);
 const MANY_PARTS: usize = 64;
 /// With so little time left, it waits for no part that a short page can do without.
 const LAST_MOMENT: Duration = Duration::from_secs(2);
+/// Nothing else notices that a page's time is up.
+const TICK: Duration = Duration::from_millis(500);
 /// The messages and bytes of a sample.
 const SAMPLE: (usize, usize) = (4, 16 << 10);
 /// Chapters that are begun at once.
@@ -56,11 +58,13 @@ pub struct Spanning {
     spent: Set<TopicId>,
     /// How many chapters have turned out to have closed with no message for it.
     voids: usize,
-    /// The contents have been read since the page was asked for.
-    has_contents: bool,
+    /// Once they have been read since the page was asked for.
+    contents: Option<Contents>,
     /// The key beyond which it lacks some part, unless it is complete.
     gap: Option<Key>,
     expired: bool,
+    /// What it came to before it read again the parts that were [early](Self::conclude).
+    fallback: Option<Box<Page>>,
     /// The cause, should it run out of time.
     pub delay: Refusal,
 }
@@ -70,6 +74,12 @@ pub enum Step {
     /// Each is answered by [`Spanning::on_part`].
     Read(Vec<(TopicId, Command)>),
     Finish(Result<Page, Refusal>),
+}
+
+#[derive(Clone, Copy)]
+pub struct Contents {
+    pub is_whole: bool,
+    pub is_early: bool,
 }
 
 /// A message of a part: its key, the part's number, and its place there.
@@ -82,7 +92,7 @@ impl Spanning {
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
         let search = Search::of(&request.start);
-        let (parts, pending, samples, spent, voids, has_contents, expired) = Default::default();
+        let (parts, pending, samples, spent, voids, contents, expired) = Default::default();
         Self {
             request,
             delay,
@@ -93,15 +103,49 @@ impl Spanning {
             samples,
             spent,
             voids,
-            has_contents,
+            contents,
             gap: None,
+            fallback: None,
             expired,
         }
     }
 
-    pub fn on_contents(&mut self, complete: bool) {
-        self.has_contents = true;
-        self.gap = if complete { self.gap } else { Some(Key::MIN) };
+    /// Takes what it has come to, and returns the answer. Each part leaves time for those after it, and
+    /// so may have settled *early*, for less than a page without chapters would. Then there is no answer
+    /// yet, and it reads those once more in the time that is left.
+    pub fn conclude(
+        &mut self,
+        now: Instant,
+        book: &Book,
+        result: Result<Page, Refusal>,
+    ) -> Option<Result<Page, Refusal>> {
+        let is_early = self.contents.is_some_and(|it| it.is_early)
+            || self.parts.values().any(|it| it.signs.is_early);
+        match (result, self.fallback.take()) {
+            (Ok(page), None) if is_early && self.request.deadline - now > LAST_MOMENT => {
+                self.fallback = Some(Box::new(page))
+            }
+            (Err(_), Some(page)) => return Some(Ok(*page)),
+            (result, _) => return Some(result),
+        }
+        self.request.deadline = self.request.deadline - TICK;
+        self.parts.retain(|_, page| !page.signs.is_early);
+        self.samples.retain(|id| self.parts.contains_key(id));
+        self.gap =
+            self.parts.iter().filter(|it| !it.1.complete).map(|it| begins(book, *it.0)).min();
+        if let Some(contents) = self.contents.take().filter(|it| !it.is_early) {
+            self.on_contents(contents);
+        }
+        None
+    }
+
+    pub fn has_contents(&self) -> bool {
+        self.contents.is_some()
+    }
+
+    pub fn on_contents(&mut self, contents: Contents) {
+        self.contents = Some(contents);
+        self.gap = if contents.is_whole { self.gap } else { Some(Key::MIN) };
     }
 
     fn is_complete(&self) -> bool {
@@ -110,7 +154,8 @@ impl Spanning {
 
     pub fn on_part(&mut self, book: &mut Book, id: TopicId, page: Result<Page, Refusal>) {
         let start = || if self.is_onward() { self.start_in(book, id) } else { unread(id) };
-        let lacking = || Page { more: false, complete: false, ..Page::empty(start()) };
+        let signs = Signs { is_early: true, ..Signs::default() };
+        let lacking = || Page { more: false, complete: false, signs, ..Page::empty(start()) };
         let page = page.unwrap_or_else(|_| lacking());
         self.search.iter_mut().for_each(|search| search.note(id, page.signs.anchor));
         // Only the whole can say whether a chapter that it has not begun was owed to it.
@@ -119,7 +164,7 @@ impl Spanning {
             false => page.expired,
         };
         if !page.complete {
-            let begins = book.get(id).map_or(Key::MIN, |it| it.terms.before());
+            let begins = begins(book, id);
             self.gap = Some(self.gap.map_or(begins, |gap| gap.min(begins)));
         }
         book.on_reach(page.signs.reach.filter(|_| page.complete && id.is_chapter()));
@@ -147,9 +192,11 @@ impl Spanning {
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
         let (home, left) = (self.request.topic.id(), self.request.deadline - now);
         self.end_search(book);
-        let is_first = self.parts.is_empty() && self.pending.is_empty();
-        let could_end = self.has_contents && self.parts.contains_key(&home);
-        if !(is_first || could_end && (self.pending.is_empty() || left < LAST_MOMENT)) {
+        let is_first = !self.parts.contains_key(&home) && self.pending.is_empty();
+        // With a page to fall back on, it can wait to the end.
+        let is_last_moment = left < if self.fallback.is_some() { TICK } else { LAST_MOMENT };
+        let could_end = self.has_contents() && self.parts.contains_key(&home);
+        if !(is_first || could_end && (self.pending.is_empty() || is_last_moment)) {
             return Step::Read(Vec::new());
         }
         let (mut entries, mut cut, is_full) = self.merge();
@@ -166,8 +213,8 @@ impl Spanning {
 
         // A slow clock may add a sample's worth in the time of each page, which must not be all it gives.
         let is_slow = left < DEADLINE - ENOUGH_TIME;
-        let is_long = self.parts.len() >= ENOUGH_PARTS || is_slow;
-        let is_weary = left < LAST_MOMENT || is_long && (sample.is_none() || unread.is_some());
+        let is_long = self.parts.len() >= ENOUGH_PARTS || is_slow && self.fallback.is_none();
+        let is_weary = is_last_moment || is_long && (sample.is_none() || unread.is_some());
         match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
             None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
@@ -221,7 +268,7 @@ impl Spanning {
     /// Once the parts have shown when the named message arrived, the page begins again.
     fn end_search(&mut self, book: &Book) {
         let is_over = |search: &mut Search| {
-            self.has_contents && self.pending.is_empty() && search.is_over(book)
+            self.contents.is_some() && self.pending.is_empty() && search.is_over(book)
         };
         if let Some(place) = self.search.take_if(is_over).and_then(|it| it.place(book)) {
             self.from = place;
@@ -485,6 +532,11 @@ impl Spanning {
             }
         })
     }
+}
+
+/// The key just before all that a part can hold.
+fn begins(book: &Book, part: TopicId) -> Key {
+    book.get(part).map_or(Key::MIN, |it| it.terms.before())
 }
 
 /// What the arrival clocks of a whole quorum had reached when a page was read.

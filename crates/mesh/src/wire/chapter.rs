@@ -109,6 +109,8 @@ pub struct Load {
 pub struct Signs {
     /// One of them has a pointer to a chapter.
     pub(crate) has_chapters: bool,
+    /// The page has stopped waiting for a majority of them.
+    pub(crate) is_early: bool,
     /// When the message arrived that the reader named in place of a cursor.
     pub(crate) anchor: Option<Stamp>,
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.

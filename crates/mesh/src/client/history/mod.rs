@@ -399,6 +399,7 @@ impl History {
             }
             (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
+                paging.signs.is_early |= !has_majority;
                 paging.take_scanned(keepers(), &findings, merged, given, &copied)
             }
             // It has had no answer in the time that it gives a quorum, as while the keepers change.

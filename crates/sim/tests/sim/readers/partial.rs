@@ -1,7 +1,7 @@
 //! An incomplete page may lack messages, but its cursors lead to them.
 
 use base::Set;
-use mesh::{Command, Reply, Start};
+use mesh::{Command, Page, Reply, Start};
 use rayon::prelude::*;
 use sim::{Blocks, Heard, Role, Settings, World};
 
@@ -146,8 +146,14 @@ fn short_pages(has_chapters: bool, (seed, silent, cut_ms): (u64, usize, i32)) ->
         world.run_for(SECOND / 50);
     }
     world.run_for(10 * SECOND);
-    let is_short =
-        |it: &&Heard| matches!(&it.reply, Reply::Page(Ok(page)) if ids(&page.messages) != sent);
+    // One over chapters that has waited long may end before the oldest, and say that there is more.
+    let is_cut = |page: &Page| {
+        has_chapters
+            && page.more
+            && !page.messages.is_empty()
+            && sent.ends_with(&ids(&page.messages))
+    };
+    let is_short = |it: &&Heard| matches!(&it.reply, Reply::Page(Ok(page)) if ids(&page.messages) != sent && !is_cut(page));
     world.replies().iter().filter(is_short).count()
 }
 
@@ -161,7 +167,6 @@ fn a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes() {
 
 /// Each part waits only 4 s for keepers that are not ready.
 #[test]
-#[should_panic(expected = "a page is incomplete")]
 fn so_is_one_over_chapters() {
     assert!(cuts().all(|case| short_pages(true, case) == 0), "a page is incomplete");
 }
