@@ -12,6 +12,9 @@ The second cause has [a fix of its own](revoked-stores-with-the-last-copy.md#thr
 
 A stricter check in `revoke` was only reasoned about. Two nodes that are both up to date can still revoke at the same moment.
 
-**Test.** `new_stores_wait_for_revoked_ones_if_no_other_is_left`.
+**Too narrow at first,** as a tester of the fix showed. New stores that joined before they heard of the first revocation knew of only that half, and took its farewells for the end of their wait.
+The same wait now begins when all of an earlier group have gone, at a store that has never been ready in the span.
+
+**Tests.** `new_stores_wait_for_revoked_ones_if_no_other_is_left`, and the one after it.
 
 **Cost.** Such a network also waits for stores that were revoked and switched off long ago, until they are given up.

@@ -118,6 +118,7 @@ pub(crate) struct Heritage<'a> {
     pub memories: &'a [Memory],
     /// The directory that they followed, and how far the store had come under it.
     pub previous: (&'a Directory, Generation),
+    pub directory: &'a Directory,
     pub entered: Generation,
     /// For a span that is new to the store.
     pub disk: Disk,
@@ -126,7 +127,8 @@ pub(crate) struct Heritage<'a> {
 impl Memory {
     /// The memory for `group`, from those of the spans that it overlaps.
     pub fn inherit(group: &Group, epoch: Epoch, heritage: &Heritage) -> Self {
-        let &Heritage { me, memories, previous: (previous, generation), entered, disk } = heritage;
+        let &Heritage { me, memories, previous: (previous, generation), directory, entered, disk } =
+            heritage;
         let span = group.span;
         let old = || memories.iter().filter(|old| old.epoch.span.overlaps(&span));
         let same = old().find(|old| old.epoch.continues_as(&epoch));
@@ -145,9 +147,18 @@ impl Memory {
                 left_behind: Vec::new(),
             }));
         }
-        if previous.len() < COPIES && old().next().is_none() {
-            history.extend(last_holders(previous, span).filter(|past| past.keepers != [me]));
-        }
+        // A group that has gone whole may have handed over to one that we have never seen.
+        let has_gone = |past: &Past| {
+            past.keepers.len() >= COPIES
+                && past.keepers.iter().all(|id| directory.live_store(id).is_none())
+        };
+        let was_ready = history.iter().any(|past| past.settled > Generation::default());
+        let holders = match previous.len() < COPIES && old().next().is_none() {
+            true => Some(previous),
+            false => (!was_ready && history.iter().any(has_gone)).then_some(directory),
+        };
+        let holders = holders.into_iter().flat_map(|it| last_holders(it, span));
+        history.extend(holders.filter(|past| past.keepers != [me]));
         let unheard: Set<_> = old().flat_map(|old| &old.unheard).copied().collect();
         let strangers = group.keepers.iter().filter(|id| previous.ever_listed(id).is_none());
         let whole = old().find(|old| old.epoch.span.covers(&span));
@@ -202,7 +213,7 @@ impl Memory {
     }
 }
 
-/// The stores that have left or been revoked, and have not handed over. If too few are left for a group,
+/// The stores that have left or been revoked, and have not handed over. If a whole group has gone,
 /// there may be no keeper that remembers them. Each must answer, unless some keeper has been ready.
 fn last_holders(directory: &Directory, span: Span) -> impl Iterator<Item = Past> {
     let departed = directory.departed().filter(|it| !it.voted_out);

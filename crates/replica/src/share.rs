@@ -49,8 +49,14 @@ pub(crate) fn follow(
     let memories: Vec<_> = old.iter().map(|share| share.memory.clone()).collect();
     let before = cx.generation.max(Generation::age_of(previous));
     let entered = before.next().max(Generation::age_of(directory));
-    let heritage =
-        Heritage { me: cx.me, memories: &memories, previous: (previous, before), entered, disk };
+    let heritage = Heritage {
+        me: cx.me,
+        memories: &memories,
+        previous: (previous, before),
+        directory,
+        entered,
+        disk,
+    };
     let overlapped = memories.iter().flat_map(|memory| directory.groups_in(memory.epoch.span));
     let mut spans = Set::default();
     let groups = directory.groups_of(&cx.me).chain(overlapped);

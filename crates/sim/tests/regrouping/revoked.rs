@@ -144,3 +144,36 @@ fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
         Some((0..TOPICS).any(|n| world.history(new[0], &topic(n)).unwrap().len() != 1))
     });
 }
+
+/// They take the first half for the keepers, which has meanwhile handed over to the second.
+#[test]
+fn so_they_do_if_they_join_before_they_hear_of_the_first_revocation() {
+    assert_none(4, |seed| {
+        let mut world = filled(Settings { relays: 2, ..lossy(seed, 6) });
+        let (old, relays, (mint, invitations)) =
+            (world.stores(), world.relays(), invitations(seed));
+        let new = [(); 3].map(|()| world.add(Role::Store));
+        let cut = world.partition(&[&relays[1..], &new].concat(), Blocks::Both);
+        for n in 0..6 {
+            let revocation = mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
+            world.command(relays[n / 3], Command::Revoke(Box::new(revocation)));
+        }
+        world.run_for(30 * SECOND);
+        old.iter().for_each(|&store| world.stop(store));
+        for store in new {
+            let setup = world.setup_mut(store);
+            setup.bootstrap = vec![relays[1].address(), relays[0].address()];
+            setup.directory = setup.directory.emptied();
+            world.start(store);
+            world.run_for(10 * SECOND);
+        }
+        assert_eq!(world.status(new[0]).stores, 6);
+        world.heal(cut);
+        world.run_for(90 * SECOND);
+        assert_eq!(world.status(new[0]).stores, 3);
+        assert_eq!(refused(&mut world), TOPICS, "empty pages are served");
+        old[3..].iter().for_each(|&store| world.start(store));
+        world.run_for(60 * SECOND);
+        Some((0..TOPICS).any(|n| world.history(new[0], &topic(n)).unwrap().len() != 1))
+    });
+}
