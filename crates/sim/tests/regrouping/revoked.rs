@@ -177,3 +177,30 @@ fn so_they_do_if_they_join_before_they_hear_of_the_first_revocation() {
         Some((0..TOPICS).any(|n| world.history(new[0], &topic(n)).unwrap().len() != 1))
     });
 }
+
+/// The same with no revocation. Three stores are replaced, and their successors are listed but switched off.
+#[test]
+#[should_panic(expected = "empty pages are served")]
+fn so_they_do_for_listed_stores_that_took_over_unseen() {
+    for seed in 0..4 {
+        let mut world = filled(Settings { relays: 2, ..lossy(seed, 3) });
+        let (old, relays) = (world.stores(), world.relays());
+        let (successors, new) =
+            ([(); 3].map(|()| world.add(Role::Store)), [(); 6].map(|()| world.add(Role::Store)));
+        let cut = world.partition(&[&relays[1..], &new].concat(), Blocks::Both);
+        successors.into_iter().for_each(|store| world.start(store));
+        world.run_for(30 * SECOND);
+        assert!(old.iter().all(|&store| leave(&mut world, store)));
+        old.iter().chain(&successors).for_each(|&store| world.stop(store));
+        for store in new {
+            world.setup_mut(store).bootstrap = vec![relays[1].address(), relays[0].address()];
+            world.start(store);
+            world.run_for(10 * SECOND);
+        }
+        world.heal(cut);
+        world.run_for(90 * SECOND);
+        assert_eq!(world.status(new[0]).stores, 9);
+        let is_empty = |n| world.history(new[0], &topic(n)).is_ok_and(|page| page.is_empty());
+        assert!(!(0..TOPICS).any(is_empty), "empty pages are served");
+    }
+}
