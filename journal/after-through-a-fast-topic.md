@@ -14,3 +14,10 @@ And a connection that pages on from a full answer now goes on from that answer's
 **Test.** `what_keepers_have_copied_since_the_named_message…`. Its 140 answers had 11,907 repeats, and now have 1,644: the second or two that are given on purpose.
 
 **Cost.** One more round trip, where a keeper has copied older messages since the named one.
+
+## `LATEST` took that cursor too
+
+A tester of this fix then lost late messages in 4% of visits. Over chapters the cursor can be in the midst of a lap, which leaves newer arrivals to the next, and `LATEST` stops before that. It now names the message again
+(`latest_looks_for_late_messages_anew…`).
+
+By reading, a reader that pauses between full answers, and then stops following them, can still skip what the last one had put off. That has no test.

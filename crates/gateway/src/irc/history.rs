@@ -275,6 +275,8 @@ impl Scan {
         let window =
             edge.map_or(window, |it| Window { after: it.key, seen: Some(it.seen), ..window });
         let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
+        // A cursor may leave late messages for a later page, and a scan for those alone reads no further.
+        let cursor = edge.filter(|_| window.limit > 0).and_then(|it| it.cursor.clone());
         let scan = Self {
             tag,
             channel,
@@ -283,7 +285,7 @@ impl Scan {
             found: BTreeMap::new(),
             late: BTreeMap::new(),
             memory: Vec::new(),
-            cursor: edge.and_then(|it| it.cursor.clone()).unwrap_or(window.cursor(topic.id())),
+            cursor: cursor.unwrap_or(window.cursor(topic.id())),
             reached: None,
             pages: 0,
             blocked_pages: 0,

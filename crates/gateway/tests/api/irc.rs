@@ -93,6 +93,14 @@ async fn what_a_channel_may_have_had_yet_to_show_comes_once_to_a_client_that_pag
 }
 
 #[tokio::test]
+async fn latest_looks_for_late_messages_anew_though_the_client_was_paging() {
+    let (node, mut irc, named) = overtaking(5).await;
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
+    let said = irc.ask(&format!("CHATHISTORY LATEST #a {} 9", msgid(&said[3]))).await;
+    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 1));
+}
+
+#[tokio::test]
 async fn too_much_of_that_gives_way_to_a_warning() {
     let (_node, mut irc, named) = overtaking(900).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
