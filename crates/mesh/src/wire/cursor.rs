@@ -100,7 +100,7 @@ impl Cursor {
     }
 
     /// The same for one that has seen the last message up to `through` come live. Whatever arrived
-    /// after that message is late. With none in that millisecond, nothing is.
+    /// after that message is late. If a time names none, nothing is.
     pub fn since(topic: TopicId, through: Key) -> Self {
         Self { is_wary: true, ..Self::new(topic, through, Marks::default()) }
     }

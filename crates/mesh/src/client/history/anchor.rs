@@ -4,7 +4,7 @@ use base::{COPIES, Key, NodeId, Set, Stamp};
 use store::Direction;
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
-use crate::wire::cursor::{self, Cursor, LEAST_LAG, Marks, Place};
+use crate::wire::cursor::{self, Cursor, HELD_UP, LEAST_LAG, Marks, Place};
 use crate::wire::frame::{Finding, MAX_ANSWER, Question, Read};
 
 /// Of the messages that share a named millisecond, it first looks at this many.
@@ -42,8 +42,10 @@ pub fn marks(
     let arrival = |finding: &Finding| {
         finding.late.iter().filter(|it| is_named(cursor.through, it.0)).map(|it| it.1).min()
     };
-    let found = first(findings.iter().filter_map(|it| arrival(&it.1)));
-    let earliest = found.or(cursor.anchor()).map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
+    let found = first(cursor.through, findings.iter().filter_map(|it| arrival(&it.1)));
+    // Its only keeper may have shown it to the reader while it was cut off.
+    let sent = (cursor.through.id != Key::MAX.id).then(|| cursor.through.sent_at - cursor.lag());
+    let earliest = found.or(cursor.anchor()).or(sent).map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
     let as_published = Stamp(earliest.0 & !7);
     let mark = |(rank, keeper): (usize, &NodeId)| {
         let own = findings.iter().find(|it| it.0 == *keeper).map(|it| arrival(&it.1));
@@ -62,12 +64,17 @@ pub fn marks(
     (group.iter().enumerate().map(mark).collect(), found)
 }
 
-/// When a message with these arrivals first came. Copies may be dated by when they were made, in any order.
-fn first(arrivals: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
+/// When a message with these arrivals first came. Copies may be dated by when they were made, in any order,
+/// and as late as a partition has healed.
+fn first(named: Key, arrivals: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
     let earliest = arrivals.clone().map(original).min()?;
     let mut published = arrivals.filter(|it| Came::of(*it) == Came::Published);
     let is_exact = published.any(|it| it - earliest <= LEAST_LAG);
-    Some(if is_exact { earliest } else { earliest - ARRIVAL_SPREAD - store::REARRIVAL })
+    Some(if is_exact {
+        earliest
+    } else {
+        (earliest - ARRIVAL_SPREAD - store::REARRIVAL).min(named.sent_at - HELD_UP)
+    })
 }
 
 /// What a round has listed for such `marks`, but for the messages that are surely late.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Key, Set, Stamp, TopicId};
 use mesh::{Command, Cursor, Reply, Start};
-use sim::{Disk, Settings, World};
+use sim::{Blocks, Disk, Settings, World};
 
 use super::{five, publish, read_on};
 use crate::{SECOND, ids, lossy, topic};
@@ -228,4 +228,23 @@ fn a_time_names_the_first_of_hundreds_that_share_its_millisecond() {
     let mut since = Cursor::since(topic(0).id(), Key { sent_at: Stamp(start + 999), ..Key::MAX });
     let (read, _) = read_on(&mut world, reader, &mut since, 10);
     assert_eq!(sent[1..].iter().filter(|it| !read.contains(*it)).count(), 0, "it skips some");
+}
+
+/// It is asked for during the cut, and again once only copies from after the heal are left.
+#[test]
+fn a_message_that_only_a_cut_off_keeper_has_shown_can_be_named() {
+    let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    let cut = world.partition(&[home], Blocks::Both);
+    let late = publish(&mut world, writer, 1)[0];
+    world.run_for(SECOND / 2);
+    let named = world.seal(home, world.now(), &topic(0), b"named");
+    world.command(home, Command::Publish(named.clone()));
+    world.run_for(40 * SECOND);
+    let since = || Cursor::since(topic(0).id(), named.key());
+    let during = read_on(&mut world, reader, &mut since(), 10).0.contains(&late);
+    world.heal(cut);
+    world.run_for(60 * SECOND);
+    world.kill(home);
+    let after = read_on(&mut world, reader, &mut since(), 10).0.contains(&late);
+    assert_eq!([during, after], [true; 2]);
 }
