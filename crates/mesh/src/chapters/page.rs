@@ -233,7 +233,7 @@ impl Spanning {
         }
 
         // A reader that keeps up needs all the open chapters. One that is behind would waste the later ones,
-        // but has no time to read them in turn if it is slow and still cannot end.
+        // but has no time to read them in turn if it is slow and has found nothing.
         let (likeliest, keeps_up) =
             (self.likeliest(book), self.is_onward() && self.from.is_at_end());
         let onward = wanted.first().map(|it| it.1.id).filter(|_| is_first && self.is_onward());
@@ -242,7 +242,7 @@ impl Spanning {
             nearest.is_some_and(|(near, is_open)| {
                 *edge == near
                     || *place < self.voids
-                    || is_slow
+                    || is_slow && entries.is_empty()
                     || is_open && keeps_up && it.terms.closes > book.read_at()
                     || self.must_read(book, it)
             })
