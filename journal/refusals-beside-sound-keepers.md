@@ -32,7 +32,7 @@ Five such seeds still replayed, each for another cause.
 | 4007916: `CatchingUp` for 8 s beside one slow store | A merge waited up to 20 s at each step for a source that it could do without. So one slow keeper held up a whole change of group. | A keeper that alone has held it up for 1 s, and 1 ms for each message that may be lacking, is dropped if the rest are enough. `a_keeper_that_becomes_slow…` |
 | 4011228: `RelayBusy` with two keepers out | The last detour's word was taken for the cause, though three keepers had answered. | It is `Unconfirmed`. `a_page_that_three_keepers_have_answered…` |
 | 4010455: two changes of group | With no budget, the pauses between tries doubled, and passed over the moments when the keepers were ready. | While keepers regroup, an unstrained node tries each second. `pages_are_served_soon_after…` |
-| 6000771: a backlog beside two absent keepers | No chapter could be seen to close, so a page read some twenty empty ones in turn. | After 3 s it reads 16 at once. `a_page_gets_through_many_empty_chapters…` |
+| 6000771: a backlog beside two absent keepers | No chapter could be seen to close, so a page read some twenty empty ones in turn. | After 3 s with no message it reads 16 at once. (Doing so with messages in hand made a partial page run out of time.) `a_page_gets_through_many_empty_chapters…` |
 | 4007531: a liar beside a dead store among four | Every page needs the liar, which may as well keep silent. No fix is possible. | The trial gives the dead store up, as it does for two dead ones. |
 
 **Rejected: dropping a slow source after a fixed time.** A spare needs three homes' word to copy nothing, and a home's first digest of a large log can take seconds.
