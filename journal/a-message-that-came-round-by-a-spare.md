@@ -13,7 +13,7 @@ paused a home for 12 s, and its backlog of 600 pushed the one late message out o
 
 **Tests.** `it_does_so_though_lost_packets…`, `it_does_so_at_once_though_its_source…`, `of_a_homes_backlog…`.
 
-**Cost.** A reader may get again what a home missed in the second before the named message, and that takes a round trip more.
+**Cost.** A reader may get again what a home missed in the second before the named message, and that takes a round trip more. For one that saw it live, that second [has become five](two-kinds-of-named-message.md).
 
 ## A spare ahead of the root
 

@@ -25,7 +25,7 @@ Server-sent events get an `id:` alone, as at their start. A WebSocket must ask w
 
 **Told once.** A tester of this fix found that a listener which had rightly heard `expired` heard it at each resume. An empty page that says so is now followed by a new cursor (`one_that_was_away_for_longer_hears_it_once`).
 
-**What is left.** A stream learns the retention at its first check. Under one of less than 20 minutes, that can be too late for its first cursor.
+A stream at first learnt the retention only at its first check, which could be too late for its first cursor. That was [mended later](expired-in-vain.md).
 
 ## After a short cut, or a shorter retention
 

@@ -27,11 +27,11 @@ The tests are `no_page_is_served_though_that_copying_takes_minutes` and `former_
 
 **Cost.** At the default rate, a member that spends 500 MB of its allowance at a store can have that store's reads refused for eight minutes.
 
-Pages still lacked what was yet to be copied if the former keepers were over 16 times slower than that, or past their allowance. But an acknowledged message has three holders, and the guarantees assume that no three collude.
+Pages still lacked what was yet to be copied if the former keepers were over 16 times slower than that, or past their allowance. But an acknowledged message has three holders, and the guarantees assume that no three keepers of a topic collude.
 So reads now wait without limit while stores of three families show one message, and go on waiting while two of those do. A merge begins again when a further family comes, or it would have seen only the first store.
 The tests are `…far_slower_than_the_rest` and the three after it.
 
-**Cost.** Three families that collude can stop the reads of all topics until they are revoked (`those_of_three_families_hold…`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
+**Cost.** Three families that collude can stop the reads of all topics, also of those that they never kept, until they are revoked (`those_of_three_families_hold…`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
 That was chosen since a refusal that names its cause is better than a hole.
 
 **What is left.** Pages lack those messages until the first comparison, and beyond the old limit if the stores are of one or two families (`nor_if_they_are_all_of_one_family`, expected to fail).

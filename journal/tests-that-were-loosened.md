@@ -91,13 +91,13 @@ The check of early expiry was wrong about a write that survived a power cut unre
 
 The check for reservations that are left behind was wrong about a delivery in a trial's last 40 s (seed 4007088). Its subscriber had the message already, and such a reservation lapses only after 40 s. If nothing else is outstanding, the trial now waits that long. One that is never released still fails it.
 
-A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 shows the miss of `so_does_one_that_spreads_while_two_keepers_are_down`, which is expected to fail.
+A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 showed the miss of `so_does_one_that_spreads_while_two_keepers_are_down`. That has since been mended.
 
 ## Changes that testers of the fixes have checked
 
 | test | change | verdict |
 |---|---|---|
-| `it_does_so_though_one_part…`, which is expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test takes that path. |
+| `it_does_so_though_one_part…`, which was then expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test took that path then. |
 | `a_clients_publish_that_was_refused_for_the_clock…` | Like its neighbours, it now returns if libfaketime is missing. | CI installs that. |
 | `a_node_expects_no_more…` | The expected value is divided by the weight that the node reports. | Looser: it takes that weight on trust. |
 | `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix. `they_do_while_all_keepers_are_up_too` covers a group that is all up. |
@@ -111,7 +111,7 @@ Most tests that were expected to fail lost only that mark, or gained cases. Thes
 |---|---|---|
 | `streams_that_have_long_been_idle…` | clears the streams itself | It no longer shows the bug or the fix. The fix is real, and is tested in halves: the gateway's by `a_resumed_stream_that_has_long_been_quiet…`, the core's by `nor_does_one_whose_stream_was_open…` and `idle_streams_keep_only…`. On real processes, beside 176 idle streams, another resume worked after 21 minutes, and all their memory was back by 42. |
 | `nobody_waits_for_a_former_keeper_that_is_switched_off…` | failed in 3 of 40 seeds, and moved from the simulator to the replica's tests | Looser. The wait that failed it is `nor_if_that_other_holds_a_message_more`. But it asks only that keepers are ready, where it had asked for a whole page. |
-| the five tests of failing seeds | deleted | The trials' draws changed, so they replay nothing. Each has a scripted test. One case stays open as `so_is_one_over_chapters`, and one was answered by changing the check, in the next row. |
+| the five tests of failing seeds | deleted | The trials' draws changed, so they replay nothing. Each has a scripted test. One case stayed open for a while as `so_is_one_over_chapters`, and one was answered by changing the check, in the next row. |
 | the trials' check that no operator is needed | allows a wait after a second death, and where stores take places | Looser, for true reasons, and wider than those: it does not ask whether the two dead shared a group, or whether the places changed this one. |
 | the trials' check of reservations | waits 42 s more | Right: a delivery's reservation lasts 40 s, and nothing else gets that time. Seed 8199, with only some kinds of fault, left one behind and was not traced. |
 | the trials' check of early expiry | counts from the first write with a copy's date | Right: some disk must still have synced that date. |
@@ -141,3 +141,26 @@ Most tests that were expected to fail lost only that mark, or gained cases. Thes
 | the trials' operator | also gives up a dead store of four beside a liar, if the network has not settled in 45 s | Looser: the liar could keep silent, and two of four serve no page. |
 | the trials' check of refusals | With two keepers out, a page may say `Full` as well as `Unconfirmed`. | Looser: that is the cause which a page gives for a full fourth keeper. |
 | the rig of `streams::tests` | Its nodes start out knowing the retention. | It answers no read, and a node now [makes one](expired-in-vain.md) to learn that. The tests still allow none. |
+
+## A fifth review
+
+It covers all since 251dc86, with the two tables above, and was made by a model that wrote none of those changes, by reading alone.
+`tools/check`, the lab's checker and the workloads did not change. Of the 14 tests that are no longer expected to fail, nine lost only that mark or gained cases. The other five come first.
+
+| test | what had happened | outcome |
+|---|---|---|
+| `so_is_one_over_chapters` | no longer counts a page that ends early and says `more` | Right: such a page has no hole, and must have exactly the newest messages. It does not read on from there. |
+| `it_does_so_though_one_part…` | unchanged, but it now passes by the path that skips refused pages | It would pass if all were refused. About 4% are, which it should bound. |
+| `many_unmet_partners_are_called…` | after a day its partners answer knocks | Right: the promise is about partners that can be reached. It no longer times the calls to silent ones, which `so_they_do_if_the_heal_comes_days…` does by their effect. |
+| `sybils_that_serve_under_ever_new_keys…` | they have 1 or 32 addresses | Right: the rest is still expected to fail, as `so_do_sybils_with_ever_new_addresses`. |
+| `a_guest_expects_no_more…` | is handed the keeper's word, and must be within 30% in three cases | Stricter. `a_guest_learns_what…` shows that the word arrives. |
+| `the_meeting_does_not_bring…` | allowed no old message on a stream, failed, and now allows two | **Bent.** The first form was right, and [the cause](a-stream-at-a-meeting.md) was not traced. |
+| `a_resumed_stream_reads_again…` | has no loss, eight seeds, and publishes 20 ms later | The old set-up was wrong: its two publishes raced the page. But **loss was also taken from the case that publishes nothing**, which had no race. |
+| `former_keepers_that_bring_next_to_nothing…` | its stores are of one or two families, not three | Looser, as a recorded cost. It and `…far_slower_than_the_rest` asked opposite things of the same three stores, and the hole was the worse. The limits are the same. |
+| three tests of repeats in `readers/anchors.rs` | use the cursor of a reader that pages. With the other, over chapters, one allows 310 messages where it allowed 10. | Looser, as [a recorded cost](two-kinds-of-named-message.md). No test now bounds what a first `AFTER` repeats once a home has been away. |
+| the trials' operator | gives up a dead store of four beside a liar | Needed, since the liar may keep silent. Wider than that: it does not ask whether the liar did, or whether the dead one was excused. |
+| the trials' check of refusals | takes `Full` for `Unconfirmed` | Right: it excuses no page that it did not excuse under the other name. It does not check that a keeper is full. |
+| the trials' checks of `expired`, and that no operator is needed | excuse less | Stricter than at 251dc86. |
+| the rig of `streams::tests` | its nodes know the retention | Right: no assertion changed, and `a_fresh_stream_of_a_quiet_topic…` has a node that does not know it. |
+| `a_second_keeper_is_given_up…` | asks the replica whether it is ready, not the node | Right: the node serves nothing while its fellows wait, and its health now [says so](health-while-pages-are-refused.md). The test asserts that too. |
+| the marker's test, the store's model, the gateway's fake core, `estimates.rs`, `handoff.rs`, `withholding.rs`, `takers.rs` | followed their code | As strict, or stricter. |

@@ -42,6 +42,7 @@ Test: `a_taker_whose_store_has_failed_its_audits…`.
 | limit | test | why |
 |---|---|---|
 | invited takers use up the gifts | `…that_founders_invite_leave_a_newcomer_a_gift` | No fix exists. A taker and a newcomer are alike until they have taken, and what was acknowledged must stay. So if each newcomer is sure of a thousandth of the disk, a thousand of them fill it. Only founders can invite so many. |
+| sybils with ever new addresses use up the pool | `so_do_sybils_with_ever_new_addresses` | See [above](#the-pool-for-strangers). |
 | lying neighbours have users told `429` | `…though_most_neighbours_lie` | See [whose debt](whose-debt.md#when-most-neighbours-lie). |
 | [repair](takers-through-repair.md), and [replays after a crash](charging-the-named-origin.md) | in `takers.rs` and `replays.rs` | |
 

@@ -17,4 +17,4 @@ Two false reports went with them. A restored store that learned of its own earli
 
 **Cost.** A dead partner whose checkpoint is in doubt is dialled every 7 s without end, since nothing tells it from one behind a partition. The dialer's window holds all of those to 64 dials a second.
 
-**What is left.** By calculation, agreement takes over 10 s beside more than about 450 such partners. The figure is about 14 if only one custodian can be reached, or the disk is an old copy that knew the partner.
+**What is left.** By calculation, agreement takes over 10 s beside more than about 450 such partners. The figure is about 14 if only one custodian can be reached. So it was for an old copy of the disk, until [a later fix](an-old-disk-among-the-dead.md).
