@@ -177,12 +177,19 @@ fn given_at_the_meeting(seed: u64, at_island: bool) -> (usize, usize) {
     (streams.iter().filter(gives).count(), streams.len())
 }
 
-/// A single one can come again, as in any catch-up.
 #[test]
 fn the_meeting_does_not_bring_the_rests_streams_their_own_history_again() {
     let given = (0..4).map(|seed| given_at_the_meeting(seed, false));
     let (given, all) = given.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(all >= 40 && given <= 2, "{given} of {all}");
+}
+
+#[test]
+#[should_panic(expected = "it gives an old message")]
+fn it_brings_them_not_even_one_old_message() {
+    for seed in 0..100 {
+        assert_eq!(given_at_the_meeting(seed, false).0, 0, "seed {seed}: it gives an old message");
+    }
 }
 
 /// To be new to them, all that the rest have taken since the backup would have to be new to everybody.

@@ -333,10 +333,13 @@ fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_t
 
 #[test]
 fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() {
-    for (seed, missed) in (0..8).flat_map(|seed| [(seed, 0), (seed, 2)]) {
-        // A lost packet could let those messages overtake the page.
-        let (mut world, scans) =
-            counting_scans(Settings { wires: Wires::default(), ..lossy(seed, 5, 2) });
+    // A lost packet could let the missed messages overtake the page.
+    let lossless = (0..8).flat_map(|seed| [(seed, 0, 0.0), (seed, 2, 0.0)]);
+    for (seed, missed, loss) in lossless.chain([(5, 0, 0.02)]) {
+        let (mut world, scans) = counting_scans(Settings {
+            wires: Wires { loss, ..Wires::default() },
+            ..lossy(seed, 5, 2)
+        });
         let (reader, writer) = (world.relays()[0], world.relays()[1]);
         let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         let backlog = chat(&mut world, &[writer], 3);
@@ -357,6 +360,28 @@ fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() 
         // Those that were sent at one moment are in the order of their ids.
         sent[..missed].sort();
         assert_eq!((heard, read_again), (sent, missed > 0));
+    }
+}
+
+#[test]
+fn under_loss_what_comes_meanwhile_is_in_its_backlog_or_live_and_only_once() {
+    for seed in 0..8 {
+        let mut world = World::running(lossy(seed, 5, 2));
+        let (reader, writer) = (world.relays()[0], world.relays()[1]);
+        let after = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let mut sent = chat(&mut world, &[writer], 3);
+        sent.extend((0..2).map(|_| world.send(writer, &topic(0), b"x").1));
+        let stream = world.command(reader, Command::Resume { topic: topic(0), after });
+        let command = Command::More { limit: 10, max_bytes: usize::MAX };
+        world.inject(reader, world.now(), Input::Command { call: stream, command });
+        assert!(matches!(world.wait(stream), Reply::Subscribed(Ok(_))));
+        let Reply::Page(Ok(page)) = world.wait(stream) else { panic!("no backlog") };
+        world.run_for(SECOND);
+        sent.extend(chat(&mut world, &[writer], 2));
+        let mut given = ids(&page.messages);
+        given.extend(world.events(stream).iter().map(|it| it.message.key.id));
+        [&mut given, &mut sent].into_iter().for_each(|all| all.sort());
+        assert_eq!(given, sent, "seed {seed}");
     }
 }
 

@@ -70,7 +70,7 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
 
 /// A stream's parts do not keep step, so it can give a message ahead of one that was stored before it.
 fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, listeners: usize) {
-    let mut overtaken = 0;
+    let (mut overtaken, mut asked, mut refused) = (0, 0, 0);
     for seed in 0..seeds {
         let mut settings = Settings { largest_chapter, ..lossy(seed, 12, listeners.max(4)) };
         settings.wires.rtt = rtt;
@@ -90,10 +90,14 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
             let mut owed: Set<_> = keys[at..].iter().filter(|it| **it < last).collect();
             let mut cursor = Some(Cursor::since(topic(0).id(), last));
             overtaken += owed.len();
+            asked += usize::from(!owed.is_empty());
             while let Some(after) = cursor.filter(|_| !owed.is_empty()) {
                 let page = match world.page(relays[0], &topic(0), Start::After(after), 200) {
                     // On such a line its rounds may not fit in the time that a page has.
-                    Err(_) if rtt > SECOND / 2 => continue 'events,
+                    Err(_) if rtt > SECOND / 2 => {
+                        refused += 1;
+                        continue 'events;
+                    }
                     page => page.unwrap(),
                 };
                 owed.retain(|key| page.messages.iter().all(|it| it.key != **key));
@@ -102,7 +106,7 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
             assert!(owed.is_empty(), "seed {seed}: it skips {} after event {at}", owed.len());
         }
     }
-    assert!(overtaken > 0);
+    assert!(overtaken > 0 && 10 * refused <= asked, "{refused} of {asked} are refused");
 }
 
 #[test]
