@@ -32,6 +32,8 @@ Fellows know of a restore only if the backup is older than the last beat that th
 A log whose last arrival lies before the note's now counts as lost data, and a clean stop leaves that much of the note behind. The tests are `…beside_a_folder_that_is_a_moment_old` and `a_backup_with_its_own_marker…`.
 Such a store waits for a dead fellow as an emptied one does. A stopped store leaves a file of some 50 bytes in `/dev/shm` until the machine restarts.
 
+At first a start that failed before it had saved the loss wrote over the note, and the next start saw nothing wrong. The note now keeps its last arrival until the next append. The marker's own test covers that. Who found it was not recorded.
+
 ## What is left
 
 Errands do nothing beside a fellow that is dead. Nor would digests that homes send to the spares: the hidden message can be the last one, acknowledged just before both faults.

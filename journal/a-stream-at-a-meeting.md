@@ -17,7 +17,7 @@ Juries now go back from today's group to the first that can speak, and leave out
 A home now forgets that time when two stores come to its group that it had never heard of.
 
 **Tests.** `streams_do_so_however_the_meeting_falls`, `they_do_so_though_a_returning_store_is_ready_before_its_fellows`, and `the_meeting_does_not_bring_the_rests_streams_their_own_history_again`.
-In 3 of 60 seeds, one stream in 20 still got one old message. Neither rule had found it new, and its cause was not traced.
+In 3 of 60 seeds, one stream in 20 still got one old message. Neither rule had found it new, and its cause was not traced (`it_brings_them_not_even_one_old_message`, expected to fail).
 
 **Cost.** A store saves about 10 bytes more for each span, and saves twice more when a fellow's link drops. A home that has stood still for 5 s compares everything.
 If it is wrong about its last seconds before a failure, cursors get again what it missed in them.
