@@ -19,3 +19,6 @@ It changes what readers are told, and not what is deleted. The first try went by
 **Found by** a tester of the cursors. A new store believed what its fellows had let go only as far as their settings bore it out, and those were all long by then. Once most keepers were new, cursors skipped what had expired, and said nothing.
 
 It now also believes what two fellows tell, whatever the settings. The test is `new_disks_tell_of_what_expired_before…`. Two lying fellows can thus make a store say `expired` in vain.
+
+**Wrong guess: that any store may believe that at any time.** A tester of this fix mixed retentions among 14 stores. The shortest spread to all, and topics that were kept far longer said `expired`.
+Only a store on a new disk now believes it, and only of the time before it started (`a_short_retention_does_not_spread…`).

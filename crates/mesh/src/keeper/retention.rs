@@ -61,6 +61,8 @@ pub struct Retention {
     long: Option<(Duration, Duration)>,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
+    /// It began this life with no `gone` of its own.
+    is_new: bool,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Cell<Stamp>,
     readings: Readings,
@@ -111,6 +113,7 @@ impl Retention {
     pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
         let saved = saved.and_then(|bytes| codec::decode_prefix::<Saved>(bytes).ok());
         let dawn = if saved.is_none() && last_stored == Stamp(0) { Stamp::MAX } else { Stamp(0) };
+        let is_new = saved.is_none();
         let (saved, rest) = saved.unwrap_or_default();
         let count = saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall)));
         let retention = agreed(saved.settings.iter().map(|it| it.1).chain([setting]));
@@ -136,6 +139,7 @@ impl Retention {
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             long: None,
             gone,
+            is_new,
             dawn: Cell::new(dawn),
             readings: codec::decode(rest).unwrap_or_default(),
             last_reading: None,
@@ -511,12 +515,13 @@ impl Retention {
     }
 
     /// How far two fellows have let messages go, perhaps under a shorter retention than any has now.
-    /// Their counts may be ahead of our `count`.
+    /// Their counts may be ahead of our `count`. It stands only for the time before our disk, or the
+    /// shortest retention would spread from fellow to fellow.
     fn gone_before(&self, count: Stamp) -> Stamp {
         let heard = self.fellows.values().filter_map(|it| it.heard.as_ref());
         let told =
             heard.filter_map(|it| Some(it.gone - (it.count? - (count - (self.ran.0 - it.ran)))));
-        second(told).unwrap_or_default()
+        second(told).filter(|_| self.is_new).unwrap_or_default().min(count - self.ran.0)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use base::{Now, Stamp};
+use base::{Now, Stamp, Topic};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::keeping::KeeperNote;
 use mesh::{Core, Frame, Input, Output, Start};
@@ -130,5 +130,34 @@ fn new_disks_tell_of_what_expired_before_the_retention_was_lengthened() {
         let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
         world.run_for(3000 * SECOND);
         assert!(!world.page(relay, &topic(0), Start::After(cursor), 50).unwrap().expired);
+    }
+}
+
+/// The fellows of one store keep messages for as long as it asks, and their other fellows do not.
+#[test]
+fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
+    let mut world = World::new(Settings { retention: 20 * SECOND, ..crate::lossy(1, 14, 1) });
+    world.setup_mut(Node(0)).store.as_mut().unwrap().retention = 2000 * SECOND;
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let (relay, directory) = (world.relays()[0], world.setup(Node(0)).directory.clone());
+    let is_long =
+        |it: &Topic| directory.group(it.id().prefix()).keepers.contains(&world.id(Node(0)));
+    let topics: Vec<_> = (0..30).map(topic).filter(is_long).collect();
+    let begin = |it| (it, world.page(relay, it, Start::Latest, 1).unwrap().newer);
+    let cursors: Vec<_> = topics.iter().map(begin).collect();
+    topics.iter().for_each(|it| _ = world.publish(relay, it, b"m").unwrap());
+    assert!(!topics.is_empty());
+    for restarts in [false, true] {
+        for store in world.stores().into_iter().filter(|_| restarts) {
+            world.stop(store);
+            world.start(store);
+            world.run_for(5 * SECOND);
+        }
+        world.run_for(100 * SECOND);
+        for (topic, cursor) in &cursors {
+            let page = world.page(relay, topic, Start::After(cursor.clone()), 50).unwrap();
+            assert!(page.messages.len() == 1 && !page.expired, "after restarts: {restarts}");
+        }
     }
 }
