@@ -22,3 +22,5 @@ It now also believes what two fellows tell, whatever the settings. The test is `
 
 **Wrong guess: that any store may believe that at any time.** A tester of this fix mixed retentions among 14 stores. The shortest spread to all, and topics that were kept far longer said `expired`.
 Only a store on a new disk now believes it, and only of the time before it started (`a_short_retention_does_not_spread…`).
+
+**What is left.** Among mixed retentions such a store still takes the short one's word for other spans, so cursors that are older than most of a topic's keepers say `expired` in vain (`nor_does_it_to_those_that_get_new_disks`). The fix stays, since the silent skip was worse. Keeping what has gone by span has not been tried.

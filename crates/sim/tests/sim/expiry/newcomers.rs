@@ -133,9 +133,20 @@ fn new_disks_tell_of_what_expired_before_the_retention_was_lengthened() {
     }
 }
 
-/// The fellows of one store keep messages for as long as it asks, and their other fellows do not.
 #[test]
 fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
+    mix_retentions(false);
+}
+
+/// A new store cannot tell which spans its fellows have let go.
+#[test]
+#[should_panic(expected = "it says expired, after restarts: true")]
+fn nor_does_it_to_those_that_get_new_disks() {
+    mix_retentions(true);
+}
+
+/// The fellows of one store keep messages for as long as it asks, and their other fellows do not.
+fn mix_retentions(empties: bool) {
     let mut world = World::new(Settings { retention: 20 * SECOND, ..crate::lossy(1, 14, 1) });
     world.setup_mut(Node(0)).store.as_mut().unwrap().retention = 2000 * SECOND;
     world.nodes().for_each(|node| world.start(node));
@@ -151,13 +162,17 @@ fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
     for restarts in [false, true] {
         for store in world.stores().into_iter().filter(|_| restarts) {
             world.stop(store);
+            if empties && store != Node(0) {
+                world.swap_disk(store, Disk::default());
+            }
             world.start(store);
-            world.run_for(5 * SECOND);
+            world.run_for(if empties { 15 } else { 5 } * SECOND);
         }
         world.run_for(100 * SECOND);
         for (topic, cursor) in &cursors {
             let page = world.page(relay, topic, Start::After(cursor.clone()), 50).unwrap();
-            assert!(page.messages.len() == 1 && !page.expired, "after restarts: {restarts}");
+            assert_eq!(page.messages.len(), 1);
+            assert!(!page.expired, "it says expired, after restarts: {restarts}");
         }
     }
 }
