@@ -38,3 +38,7 @@ Five such seeds still replayed, each for another cause.
 **Rejected: dropping a slow source after a fixed time.** A spare needs three homes' word to copy nothing, and a home's first digest of a large log can take seconds.
 
 **Cost.** A catch-up that drops a keeper may copy up to a thousand messages a second of waiting that it had no need of. A request that meets a regrouping makes up to three tries more.
+
+## A seed that still fails
+
+**Found by** a sweep of 1,800 fresh seeds at 1d39ab1. Seed 8001301 refuses a partial page after 8 s, though enough stores were sound. It has not been traced (`no_partial_page_is_refused_in_seed_8001301`).

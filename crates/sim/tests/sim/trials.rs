@@ -28,6 +28,14 @@ fn every_promise_holds_beside_more_liars() {
     assert!(failed.is_empty(), "{failed:?}");
 }
 
+/// The seed replays only until the core changes, so trace it first.
+#[test]
+#[should_panic(expected = "was asked for a partial page")]
+fn no_partial_page_is_refused_in_seed_8001301() {
+    let breaches = run(8001301, &Options::default()).breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
