@@ -46,6 +46,6 @@ A trial then showed a store that kept such an answer for good, and waited, thoug
 
 **Fix.** If the disk refuses that for want of room or as read-only, the state is read from a copy in memory, and the start counts as one after a power cut. The log notes what it owes, and writes or promises nothing else before that is done.
 
-**Tests.** `a_store_starts_on_a_disk_that_takes_no_write_at_all` and `a_log_opens_on_a_disk_that_takes_no_writes…`. No test mounts a real file system read-only. A tester who did found that a damaged state file still stopped the start, as it could not be moved aside. It is now left for the first save to overwrite.
+**Tests.** `a_store_starts_on_a_disk_that_takes_no_write_at_all` and `a_log_opens_on_a_disk_that_takes_no_writes…`. No test mounts a real file system read-only. A tester who did found that a damaged state file still stopped the start, as it could not be moved aside. It is now left for the first save to overwrite (`a_damaged_file_that_cannot_be_moved…`).
 
 **Cost.** The log's last batch stays in memory meanwhile. Other errors, such as wrong permissions, still stop the start.

@@ -2,9 +2,10 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use super::{Network, Process, at, succeed};
+use super::{Network, Process, at, config, succeed};
 
 fn five_stores_with(texts: &[&str]) -> Network {
     let mut network = Network::running();
@@ -20,6 +21,33 @@ fn tail_starts_while_two_of_five_keepers_are_down() {
     let mut network = five_stores_with(&["first"]);
     network.running.retain(|n, _| *n < 3);
     network.await_output(&at(0, "tail t --count 0"), |it| it.contains("first"));
+}
+
+#[test]
+fn tail_prints_nothing_older_after_the_latest_of_a_partial_page() {
+    let (mut network, far) = (five_stores_with(&["0"]), 5);
+    network.join(far, "op1.json");
+    let slow = network.read(&config(far)) + "\n[impairment]\nrtt = '600ms'\n";
+    std::fs::write(network.path(&config(far)), slow).unwrap();
+    network.start(far);
+    network.await_output(&at(far, "history t"), |it| it.ends_with("  0\n"));
+    network.running.retain(|n, _| !(3..5).contains(n));
+    let done = AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for n in (1..).take_while(|_| !done.load(Ordering::Relaxed)) {
+                network.await_output(&at(0, &format!("publish t {n}")), |_| true);
+            }
+        });
+        let output = network.command(&at(far, "tail t -n 1 --count 5")).output();
+        done.store(true, Ordering::Relaxed);
+        output.unwrap()
+    });
+    let lines = str::from_utf8(&output.stdout).unwrap().lines();
+    let numbers: Vec<u32> =
+        lines.map(|it| it.rsplit(' ').next().unwrap().parse().unwrap()).collect();
+    assert_eq!(numbers.len(), 6, "{output:?}");
+    assert!(numbers.iter().all(|n| *n >= numbers[0]), "{numbers:?}");
 }
 
 #[test]

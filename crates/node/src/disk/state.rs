@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use redb::backends::InMemoryBackend;
@@ -51,6 +51,13 @@ impl State {
     /// Reads every value. A damaged file is moved aside, because a node can recover from an empty
     /// one: its neighbours hold the same checkpoints.
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
+        Self::open_with(path, |from, to| std::fs::rename(from, to))
+    }
+
+    fn open_with(
+        path: PathBuf,
+        rename: impl FnOnce(&Path, &Path) -> std::io::Result<()>,
+    ) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
         let unmade = !path.exists() || path.metadata()?.len() == 0;
         let found = Version::default();
@@ -70,7 +77,7 @@ impl State {
                     %error, moved_to = %aside.display(),
                     "the saved state is damaged; starting without it"
                 );
-                match std::fs::rename(&state.path, aside) {
+                match rename(&state.path, &aside) {
                     // The first save will then overwrite it.
                     Err(error) if store::is_refusal(&error) => {}
                     moved => moved.with_context(|| format!("cannot move {name}"))?,
@@ -319,7 +326,7 @@ mod tests {
         }
     }
 
-    fn filled(path: &std::path::Path) -> Saved {
+    fn filled(path: &Path) -> Saved {
         let saved: Saved = (0..40).map(|n| (vec![n], vec![n; 300])).collect();
         let (mut state, _) = State::open(path.into()).unwrap();
         let changes: Vec<_> =
@@ -380,6 +387,19 @@ mod tests {
             state.write(&[(vec![0], None)]).unwrap();
         }
         assert!(path.with_extension("damaged").exists());
+    }
+
+    #[test]
+    fn a_damaged_file_that_cannot_be_moved_is_left_for_the_first_save() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        std::fs::write(&path, [7; 4 * PAGE]).unwrap();
+        let read_only = |_: &Path, _: &Path| Err(Errno::ROFS.into());
+        let (mut state, found) = State::open_with(path.clone(), read_only).unwrap();
+        assert!(found.is_empty());
+        state.write(&set(0..2)).unwrap();
+        drop(state);
+        assert_eq!(State::open(path).unwrap().1.len(), 2);
     }
 
     #[test]
