@@ -39,6 +39,15 @@ Five such seeds still replayed, each for another cause.
 
 **Cost.** A catch-up that drops a keeper may copy up to a thousand messages a second of waiting that it had no need of. A request that meets a regrouping makes up to three tries more.
 
-## A seed that still fails
+## A partial page that waited for what it could do without
 
-**Found by** a sweep of 1,800 fresh seeds at 1d39ab1. Seed 8001301 refuses a partial page after 8 s, though enough stores were sound. It has not been traced (`no_partial_page_is_refused_in_seed_8001301`).
+**Found by** a sweep of 1,800 fresh seeds at 1d39ab1. Seed 8001301 refused a partial page over chapters after 8 s, beside three sound keepers.
+
+**Cause.** A second keeper died while the page was read. Each round then waited up to 2 s for a keeper that would keep its lap whole, tried two detours for a fourth, or asked the dead one about a late message.
+Every such wait was short, but they added up, and each part began with a whole 8 s of its own.
+
+**Fix.** A part knows the deadline of its page. Once half of that time is gone, a partial page waits only for a majority.
+
+**Test.** `a_partial_page_over_chapters_comes_in_time…`, and the seed.
+
+**Cost.** A partial page that takes over 4 s is likelier to be incomplete, or to repeat a late message.

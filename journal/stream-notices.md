@@ -19,3 +19,12 @@ source to fail is often just unreachable.
 **Found by** the outside check, which cut off two homes with part of their crowd. **Cause.** Each relay waited 2 s before it ended the streams below it, and those first moved to relays that had yet to hear.
 
 **Fix.** A relay whose source has given up does not wait again. In 28 simulated seeds the longest silence is now 7 s (`a_crowd_that_is_cut_off_with_its_sources…`). **Cost.** Its streams may move where they could have stayed.
+
+## A stream that fell behind over chapters said nothing
+
+**Found by** a sweep of fresh trial seeds (9000107). A stream read its backlog for 40 s, with a message 30 s late, and claimed to be live.
+
+**Cause.** It said that it was held up only after one page of 5 s, or 5 s of incomplete ones. These took 2 to 4 s each, ended early with a few messages, and were often complete.
+
+**Fix.** A page over chapters that takes over a second, and is neither full nor large, counts as an incomplete one does (`a_stream_that_gets_through_its_chapters_slowly…`).
+**Cost.** On a link with round trips of a third of a second or more, a long backlog over chapters brings `interrupted`, and `live` at its end.

@@ -91,7 +91,9 @@ The check of early expiry was wrong about a write that survived a power cut unre
 
 The check for reservations that are left behind was wrong about a delivery in a trial's last 40 s (seed 4007088). Its subscriber had the message already, and such a reservation lapses only after 40 s. If nothing else is outstanding, the trial now waits that long. One that is never released still fails it.
 
-A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 showed the miss of `so_does_one_that_spreads_while_two_keepers_are_down`. That has since been mended.
+A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 showed the miss of `so_does_one_that_spreads_while_two_keepers_are_down`. That has since been mended, and the check is now made in every trial.
+
+Beside a dead store among four and a liar, the trial gave the dead one up without asking whether the liar was the cause. In half of those seeds the liar now starts again as an honest store instead, and all must then be served with no operator.
 
 ## Changes that testers of the fixes have checked
 

@@ -229,6 +229,16 @@ impl Chapters {
         }
     }
 
+    /// When the page must be answered of which `call` reads a part, if it does.
+    pub fn deadline_of(&mut self, call: Call) -> Option<Instant> {
+        let (Purpose::Part { page, .. } | Purpose::Contents { page, .. }) =
+            self.calls.purpose(call, false)?
+        else {
+            return None;
+        };
+        Some(self.pages.get(&page)?.1.request.deadline)
+    }
+
     /// A topic's home has turned a publish away, but its chapters may have something else to say.
     pub fn handle_unplaced(&mut self, now: Instant, unplaced: Unplaced) {
         let topic = self.book(now, unplaced.record.topic()).topic;

@@ -187,7 +187,8 @@ impl Stream {
         let (front, has_news) = (self.place().through(), self.has_news(&page));
         let is_stuck = page.more && self.headway.is_stuck(front, has_news);
         // A slow page ends before the part that it has waited for.
-        let is_slow = self.headway.is_hampered(now, &page) || page.more && self.is_held_up(now);
+        let is_slow = self.headway.is_outrun(now, &page, now - self.page_began)
+            || page.more && self.is_held_up(now);
         let trouble = is_stuck.then_some(Refusal::Overloaded);
         self.tell(calls, trouble.or(is_slow.then_some(Refusal::Unreachable)));
         let renewal = page.renewal();

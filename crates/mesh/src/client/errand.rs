@@ -48,14 +48,16 @@ pub struct Task {
     pub insists: bool,
     /// It only spares its reader repeats, so it waits for no keeper to come back.
     pub is_optional: bool,
+    /// It is a read that has no time to ask again for a fourth keeper.
+    pub is_hurried: bool,
     /// It tests this neighbour, by asking through it first. Any one proof then ends it.
     pub probes: Option<LinkId>,
 }
 
 impl Task {
     pub fn new(work: Work, whom: Whom, lane: Lane, deadline: Instant) -> Self {
-        let (gated, insists, is_optional, probes) = Default::default();
-        Self { work, whom, lane, deadline, gated, insists, is_optional, probes }
+        let (gated, insists, is_optional, is_hurried, probes) = Default::default();
+        Self { work, whom, lane, deadline, gated, insists, is_optional, is_hurried, probes }
     }
 
     pub fn kind(&self) -> Kind {
@@ -176,7 +178,7 @@ impl Errand {
         if is_check {
             let is_futile = slots.iter().all(|&slot| cx.doubts(&self.quorum.id(slot)));
             let is_spent = self.checks >= MAX_CHECKS - u8::from(is_futile);
-            if slots.is_empty() || is_spent || self.quorum.is_sure() {
+            if slots.is_empty() || is_spent || self.task.is_hurried || self.quorum.is_sure() {
                 return Next::End(Ok(()));
             }
             self.checks += 1;

@@ -273,7 +273,8 @@ impl Client {
                     // A page's later rounds do not wait, since refusing them would waste the first.
                     let insists = paging.insists() && !matches!(task.whom, Whom::Exactly(_));
                     let (gated, is_optional) = (paging.is_new(), paging.is_locating());
-                    let task = Task { gated, insists, is_optional, ..task };
+                    let is_hurried = paging.is_hurried(cx.net.now);
+                    let task = Task { gated, insists, is_optional, is_hurried, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
                 }
                 history::Action::Doubt(keeper) => {

@@ -85,14 +85,9 @@ impl Core {
         extent: (Start, usize, usize),
         partial: bool,
     ) {
-        let (client, mut cx, _) = self.client();
-        client.read(
-            &mut cx,
-            Reader::User { call, partial, ticket: None },
-            topic,
-            extent,
-            Marks::default(),
-        );
+        let due = self.chapters.deadline_of(call);
+        let reader = Reader::User { call, partial, ticket: None, due };
+        self.read(reader, topic, extent, Marks::default());
     }
 
     pub(super) fn read(

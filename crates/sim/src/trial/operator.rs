@@ -55,7 +55,11 @@ impl Trial {
         for &gone in self.mischief.departed.iter().filter(|_| awaited.is_some()) {
             words.extend(waiting_for(&self.world, gone).take(1).map(|it| (it.0, gone)));
         }
-        for &gone in destroyed.iter().filter(|_| self.has_lost_a_pair() || self.needs_the_liar()) {
+        let liar = self.needed_liar().filter(|_| !self.has_lost_a_pair());
+        // In half such trials it stops lying instead, to show that nothing else is in the way.
+        let mends = liar.filter(|_| self.world.settings.seed >> 32 & 1 == 1);
+        let has_mended = mends.is_some_and(|liar| self.mend(liar));
+        for &gone in destroyed.iter().filter(|_| self.has_lost_a_pair() || liar != mends) {
             words.extend(running.iter().map(|&store| (store, gone)));
         }
         words.retain(|word| self.mischief.given_up.insert(*word));
@@ -63,7 +67,18 @@ impl Trial {
             self.tell(format!("{store} gives {gone} up"));
             self.world.give_up(store, gone);
         }
-        !words.is_empty()
+        has_mended || !words.is_empty()
+    }
+
+    /// Starts the `liar` again as an honest store. Returns whether it was still lying.
+    fn mend(&mut self, liar: Node) -> bool {
+        let was_lying = self.witnesses.liar.take().is_some();
+        if was_lying {
+            self.tell(format!("{liar} stops lying"));
+            self.stop(liar, Crash::Kill);
+            self.start(liar);
+        }
+        was_lying
     }
 
     /// Two stores that died together leave pages unsure until they are voted out, or given up.
@@ -72,9 +87,10 @@ impl Trial {
     }
 
     /// Beside a destroyed store among four, every page needs the liar, which may as well keep silent.
-    fn needs_the_liar(&self) -> bool {
+    fn needed_liar(&self) -> Option<Node> {
         let staying = self.staying();
-        staying.len() == COPIES && self.duty.liar().is_some_and(|liar| staying.contains(&liar))
+        let is_needed = |liar: &Node| staying.len() == COPIES && staying.contains(liar);
+        self.duty.liar().filter(is_needed).filter(|_| !self.mischief.destroyed.is_empty())
     }
 
     /// Whether a store waits for this `reason` since too few fellows are left to save its return,

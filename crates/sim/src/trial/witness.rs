@@ -38,7 +38,7 @@ struct Testimony {
 pub(super) struct Witnesses {
     testimony: Arc<Mutex<Testimony>>,
     sabotage: Option<Sabotage>,
-    liar: Option<(Node, Lie)>,
+    pub liar: Option<(Node, Lie)>,
     trace: bool,
 }
 

@@ -28,9 +28,7 @@ fn every_promise_holds_beside_more_liars() {
     assert!(failed.is_empty(), "{failed:?}");
 }
 
-/// The seed replays only until the core changes, so trace it first.
 #[test]
-#[should_panic(expected = "was asked for a partial page")]
 fn no_partial_page_is_refused_in_seed_8001301() {
     let breaches = run(8001301, &Options::default()).breaches;
     assert!(breaches.is_empty(), "{breaches:?}");

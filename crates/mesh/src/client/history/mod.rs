@@ -44,6 +44,8 @@ pub enum Reader {
         partial: bool,
         /// It is for a subscription, which reads as a user does.
         ticket: Option<u64>,
+        /// The deadline of the page over chapters that it is a part of.
+        due: Option<Instant>,
     },
     /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
     Sweep { call: Call, sweep: u64, large: bool },
@@ -211,7 +213,8 @@ impl History {
                     to_keep(at, group, &paging.from.marks)
                 };
                 let suffice = paging.is_in_lap() || marks.checked(&Panel::of(group)).is_some();
-                let kept = quorum_of(&marks).filter(|_| suffice && paging.keeps_keepers());
+                let waits = paging.keeps_keepers() && !paging.is_hurried(at.now.instant);
+                let kept = quorum_of(&marks).filter(|_| suffice && waits);
                 (paging.scan(), kept.unwrap_or_else(|| Whom::Prefer(Box::new(marks))))
             }
         };
@@ -314,7 +317,9 @@ impl History {
         let Sifted { early, copied } = sifted.unwrap_or_default();
         let given = |key| stream.is_some_and(|call| given(call, key)) || early.contains(&key);
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
-        let keepers = || group.iter().copied().partition(sound);
+        let is_hurried = paging.is_hurried(at.now.instant);
+        let may_ask = |id: &NodeId| !is_hurried || findings.iter().any(|it| it.0 == *id);
+        let keepers = || group.iter().copied().filter(may_ask).partition(sound);
         let has_page =
             findings.iter().any(|(_, finding)| matches!(finding.found, Found::Page { .. }));
         let waited = at.now.instant - (paging.deadline - DEADLINE);

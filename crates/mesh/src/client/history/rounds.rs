@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
 use super::late::{Late, stale};
@@ -38,6 +38,13 @@ impl Paging {
     pub(super) fn patience(&self, findings: &[(NodeId, Finding)]) -> Duration {
         let is_alone = !self.topic.is_part() && !self.meets_chapters(findings);
         if is_alone { DEADLINE - PARTIAL_PATIENCE } else { DEADLINE / 2 }
+    }
+
+    /// Whether it may be partial, and has used half the time of the whole. It then waits for no keeper
+    /// that it can do without, since a page has any number of rounds and parts.
+    pub fn is_hurried(&self, now: Instant) -> bool {
+        let Reader::User { partial: true, due, .. } = self.reader else { return false };
+        due.unwrap_or(self.deadline) - now < DEADLINE / 2
     }
 
     /// Whether it is asking if its reader has had some late messages.

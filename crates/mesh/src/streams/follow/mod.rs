@@ -440,7 +440,7 @@ fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
     let sweep = |large| Reader::Sweep { call, sweep: ticket, large };
     let (reader, limit, max_bytes, keepers) = match way {
         Way::Any { limit, max_bytes } => {
-            let reader = Reader::User { call, partial: false, ticket: Some(ticket) };
+            let reader = Reader::User { call, partial: false, ticket: Some(ticket), due: None };
             (reader, limit, max_bytes, Marks::default())
         }
         Way::From { keepers, large } => {

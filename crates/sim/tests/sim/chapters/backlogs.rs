@@ -1,5 +1,7 @@
 //! A reader that catches up on a topic with chapters gets an answer to each call, and comes to an end.
 
+use std::time::Duration;
+
 use base::{Stamp, Topic, TopicId, codec};
 use mesh::{Call, Command, Input, Notice, Reply, Start};
 use sim::{Node, Settings, World};
@@ -104,4 +106,61 @@ fn a_page_gets_through_many_empty_chapters_in_time() {
     }
     let start = Start::After(mesh::Cursor::at(topic(0).id(), base::Key::MIN));
     assert_eq!(world.page(reader, &topic(0), start, 50).map(|it| it.more), Ok(false));
+}
+
+/// Each of its rounds would wait a second or two for the dead, which the whole has no time for.
+#[test]
+fn a_partial_page_over_chapters_comes_in_time_though_a_second_keeper_dies_meanwhile() {
+    let is_refused = |&delay_ms: &u64| {
+        let mut settings =
+            Settings { seed: 0, stores: 7, largest_chapter: 2000, ..Settings::default() };
+        settings.wires.rtt = Duration::from_millis(450);
+        let mut busy = Busy::new(settings);
+        let (keepers, relays) = (keepers(&busy.world), busy.world.relays());
+        busy.world.set_clock(relays[1], -3000);
+        busy.publish(10, 10, 300);
+        let latest = busy.world.page(relays[0], &topic(0), Start::Latest, 1).unwrap();
+        busy.publish(5, 10, 300);
+        busy.world.kill(keepers[2]);
+        busy.publish(3, 10, 300);
+        let (topic, start, max_bytes) = (topic(0), Start::After(latest.newer), usize::MAX);
+        let read = Command::History { topic, start, limit: 2, max_bytes, partial: true };
+        let call = busy.world.command(relays[0], read);
+        busy.world.run_for(Duration::from_millis(delay_ms));
+        busy.world.kill(keepers[0]);
+        !matches!(busy.world.wait(call), Reply::Page(Ok(page)) if !page.messages.is_empty())
+    };
+    let refused: Vec<_> = (0..2000).step_by(250).filter(is_refused).collect();
+    assert!(refused.is_empty(), "refused after a death at {refused:?} ms");
+}
+
+/// Every page is complete and brings something, and none takes as long as a hold-up.
+#[test]
+fn a_stream_that_gets_through_its_chapters_slowly_says_that_it_is_held_up() {
+    let mut settings = Settings { stores: 7, largest_chapter: 500, ..Settings::default() };
+    settings.wires.rtt = SECOND * 2 / 5;
+    let mut busy = Busy::new(settings);
+    let reader = busy.world.relays()[0];
+    let after = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    busy.publish(120, 5, 300);
+    busy.run_for(5 * SECOND);
+    let (began, world) = (busy.world.now(), &mut busy.world);
+    let call = world.command(reader, Command::Resume { topic: topic(0), after });
+    let (mut told, mut is_due) = (Vec::new(), true);
+    while world.now() - began < 60 * SECOND {
+        if std::mem::take(&mut is_due) {
+            tell(world, reader, call, Command::More { limit: 50, max_bytes: usize::MAX });
+        }
+        world.run_for(SECOND / 50);
+        for heard in world.replies() {
+            match heard.reply {
+                Reply::Page(page) => is_due = page.unwrap().more,
+                Reply::Notice(notice) => told.push((notice, heard.at - began)),
+                _ => {}
+            }
+        }
+    }
+    let is_told =
+        matches!(told[..], [(Notice::Interrupted(_), at), (Notice::Live, _)] if at < 15 * SECOND);
+    assert!(is_told, "it was told {told:?}");
 }
