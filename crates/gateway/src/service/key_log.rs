@@ -232,9 +232,7 @@ impl Writer {
     fn remove_old(&mut self, now: Instant) {
         let is_old = |(created, _): &mut (Instant, _)| now - *created > RETRY_WINDOW + FILE_SPAN;
         while let Some((_, path)) = self.written.pop_front_if(is_old) {
-            if let Err(error) = fs::remove_file(path) {
-                tracing::warn!(%error, "cannot remove old idempotency keys");
-            }
+            remove(&path);
         }
     }
 
@@ -311,7 +309,7 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
     for (created, path) in files {
         let age = running - created.running;
         if age > RETRY_WINDOW + FILE_SPAN {
-            fs::remove_file(path)?;
+            remove(&path);
             continue;
         }
         let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
@@ -335,6 +333,13 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
         written.push_back((now.instant, path));
     }
     Ok((table, written, running + Duration::from_micros(1)))
+}
+
+/// A file that stays is passed over by its age at the next start.
+fn remove(path: &Path) {
+    if let Err(error) = fs::remove_file(path) {
+        tracing::warn!(%error, "cannot remove old idempotency keys");
+    }
 }
 
 /// Oldest first.
@@ -512,6 +517,17 @@ mod tests {
         fs::write(later.path(folder.path()), []).unwrap();
         load(folder.path(), now).unwrap();
         assert!(!old.exists());
+    }
+
+    /// As on a read-only disk. A folder stands in for the file.
+    #[test]
+    fn an_old_file_that_cannot_be_removed_stops_no_start() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), KeyId([1; 8]));
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let path = |running| Created { running, wall: now.wall }.path(folder.path());
+        fs::create_dir(path(Duration::ZERO)).unwrap();
+        fs::write(path(2 * RETRY_WINDOW), encode(key, now.wall, [0; 16])).unwrap();
+        assert!(load(folder.path(), now).unwrap().0.get(key, now).is_some());
     }
 
     #[test]
