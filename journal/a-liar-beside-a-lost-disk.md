@@ -45,3 +45,16 @@ In the second, it goes back to before a message that only the liar and the absen
 
 So a rule that refuses the page in the second run refuses it in the first, and every power cut beside a store that has just died would need an operator. That is an ordinary pair of faults, which a group
 promises to get over. Only a fourth copy of each message would keep both promises. `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old` shows it.
+
+**An attempt.** Every store that started with messages and no note was counted as having lost data. That test then passed. But `a_dead_keeper_and_one_other_fault_need_no_operator` failed with no liar in it,
+and so did 1 of 100 trials with only deaths and power cuts. It was taken out: the fault that it brings needs two honest machines to fail, and the one that it ends needs that, a modified node, and a backup of the last 3 s.
+
+**Why nothing else can work.** The two spares may be cut off while the message is acknowledged, since two keepers that are out must cost a publish nothing. So may the reader, and its origin may die afterwards.
+Only the three homes then know of it. One lies, one is silent, and the third has exactly the disk that a power cut would have left if it had never been sent.
+So whatever the homes tell the spares, and however soon, three things cannot all hold:
+
+1. A publish needs only three keepers.
+2. A page is served beside one dead keeper and one that has lost power.
+3. No page lacks a message beside a liar, a silent keeper and a disk that went back.
+
+A note to the spares with each proof would shorten the 3 s to the time of that note, at two more frames for each copy. It would pass the test as it is written, and leave the fault.
