@@ -19,7 +19,4 @@ The same wait now begins when all of an earlier group have gone, at a store that
 
 **Cost.** Such a network also waits for stores that were revoked and switched off long ago, until they are given up.
 
-**What is left.** The same tester needed no revocation. While a relay is cut off, all of a group leave and hand over to successors. Enough new stores to make a group join through that relay, and the successors are off when it heals.
-The new stores serve empty pages until those return (`so_they_do_for_listed_stores_that_took_over_unseen`, expected to fail).
-
-No fix has been tried. Waiting for every listed store in that state should do, but in a large network that means a link to each. A farewell that names the keepers which took over would say whom to wait for.
+The same tester then found [a case that needs no revocation](heirs.md).

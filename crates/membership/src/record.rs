@@ -10,6 +10,7 @@ use base::{Identity, NetworkId, NodeId, Signature, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
+use crate::heirs::Will;
 use crate::signing::{Purpose, Verifier, digest, sign};
 use crate::{Credential, Error, Revocation, revoked};
 
@@ -110,6 +111,7 @@ pub(crate) struct Farewell {
     pub id: NodeId,
     pub credential: Credential,
     pub incarnation: u32,
+    pub will: Will,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -360,6 +362,7 @@ impl Record {
                 exhibit.credential.check(verifier, &exhibit.voter)?;
                 verifier.check(exhibit.voter.0, Purpose::Exhibit, exhibit, signature)
             }
+            Body::Farewell(it, _) if !it.will.is_well_formed() => Err(Error::Malformed),
             Body::Farewell(farewell, signature) => {
                 farewell.credential.check(verifier, &farewell.id)?;
                 verifier.check(farewell.id.0, Purpose::Farewell, farewell, signature)

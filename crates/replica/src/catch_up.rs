@@ -5,6 +5,7 @@ mod room;
 use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set};
+use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
 use self::room::{Aim, Room};
@@ -15,7 +16,7 @@ use crate::merge::{Memo, Merge, Source};
 use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status};
 use crate::quorum::{Quorum, has_lost_data};
 use crate::relief::Stay;
-use crate::{Access, Action};
+use crate::{Access, Action, heirs};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
 /// spare has nothing to copy; with two, it must copy everything.
@@ -139,7 +140,7 @@ impl CatchUp {
     pub fn unheard(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
         let told = self.standings().flat_map(|(_, it)| it.unheard.iter().take(MAX_LIVES));
         let told = told.filter(|id| cx.directory.ever_listed(id).is_some());
-        let mut all: Set<_> = self.quorum(cx, memory).unheard().collect();
+        let mut all = self.quorum(cx, memory).unheard();
         all.extend(memory.unheard.iter().chain(told));
         let is_merged = |id: &NodeId| *id == cx.me || self.standings().any(|it| it.0 == *id);
         all.into_iter().filter(|id| !is_merged(id) && !cx.directory.has_handed_over(id)).collect()
@@ -225,6 +226,7 @@ impl CatchUp {
         (probe.pending, probe.standing) = (None, None);
         if let Reply::Standing(standing) = reply
             && standing.history.len() <= MAX_HISTORY
+            && standing.heirs.len() <= MAX_HEIRS
             && standing
                 .history
                 .iter()
@@ -298,7 +300,7 @@ impl CatchUp {
                     losses: Some(*losses),
                 })
             });
-            let named = self.named(memory);
+            let named = self.named(cx, memory);
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
             let merge = self.quorum(cx, memory).empanel(merge);
             let mut merge = match self.aim {
@@ -327,12 +329,17 @@ impl CatchUp {
         self.runners = memory.keepers.iter().copied().filter(has_run).collect();
     }
 
-    /// The keepers, those that they remember as earlier ones, and so on. Other sources have only their own word.
-    fn named(&self, memory: &Memory) -> Set<NodeId> {
+    /// The keepers, those that they remember as earlier ones or as heirs, and so on. Other sources have
+    /// only their own word.
+    fn named(&self, cx: &Context, memory: &Memory) -> Set<NodeId> {
+        let earlier = self.quorum(cx, memory).earlier_groups();
+        let is_needed = |it: &&Heirs| earlier.iter().any(|past| past.keepers[..] == it.keepers[..]);
         let (mut named, mut asked) = (memory.members().copied().collect::<Set<_>>(), 0);
-        while let Some(id) = named.get_index(asked) {
-            let standing = self.probes.get(id).and_then(|probe| probe.standing.as_ref());
+        while let Some(&id) = named.get_index(asked) {
+            let standing = self.probes.get(&id).and_then(|probe| probe.standing.as_ref());
             named.extend(standing.iter().flat_map(|it| &it.0.history).flat_map(|it| &it.keepers));
+            let heirs = heirs::told_by(cx, &id, standing.map(|it| &it.0));
+            named.extend(heirs.iter().filter(is_needed).flat_map(|it| &it.keepers));
             asked += 1;
         }
         named
@@ -399,7 +406,7 @@ impl CatchUp {
 
     fn probe(&mut self, cx: &mut Context, memory: &Memory) {
         let earlier = self.quorum(cx, memory).earlier_groups();
-        let earlier = earlier.into_iter().flat_map(|past| &past.keepers);
+        let earlier = earlier.iter().flat_map(|past| &past.keepers);
         // A former keeper speaks up, in case every keeper is too new to know of it.
         let former = cx.fellows.table.keys();
         let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId, Now, Set, Stamp};
-use membership::Directory;
+use membership::{Directory, Heirs};
 
 use crate::Config;
 use crate::absent::Absent;
@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub outages: Outages,
     /// The highest that we have had in any span.
     pub generation: Generation,
+    /// The groups that we have handed over to, the latest last. See [`heirs`](crate::heirs).
+    pub heirs: Vec<Heirs>,
     /// See [`Generation::ceiling`].
     pub ceiling: Generation,
     pub port: Port,

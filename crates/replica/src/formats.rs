@@ -98,7 +98,8 @@ impl Saved {
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation));
         let memories = memories.map(|it| it.leave_behind(gone)).collect();
-        Some(Self { memories, seen, witness, mended, anchor, roll, generation, seals: Vec::new() })
+        let (seals, heirs) = Default::default();
+        Some(Self { memories, seen, witness, mended, anchor, roll, generation, seals, heirs })
     }
 }
 

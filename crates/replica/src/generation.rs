@@ -20,6 +20,18 @@ const LEAST_CEILING: u64 = 1 << 48;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Generation(u64);
 
+impl From<u64> for Generation {
+    fn from(number: u64) -> Self {
+        Self(number)
+    }
+}
+
+impl From<Generation> for u64 {
+    fn from(generation: Generation) -> Self {
+        generation.0
+    }
+}
+
 impl Generation {
     /// Grows with each join and departure. Nothing safe rests on that, but stores that start from it
     /// mostly choose the same number, and one that has been away is plainly behind.

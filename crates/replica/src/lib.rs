@@ -19,6 +19,7 @@ mod fellows;
 mod formats;
 mod generation;
 mod heart;
+mod heirs;
 mod lives;
 mod memory;
 mod merge;

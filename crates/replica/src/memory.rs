@@ -1,7 +1,7 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
 use base::{COPIES, NodeId, Set, Signature, Span, Stamp};
-use membership::{Directory, Group, View};
+use membership::{Directory, Group, Heirs, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
@@ -61,6 +61,15 @@ pub(crate) struct Past {
 impl Past {
     pub fn remaining(&self) -> impl Iterator<Item = NodeId> {
         self.keepers.iter().copied().filter(|id| !self.left_behind.contains(id))
+    }
+
+    /// Whether later groups have been ready in all that it has in common with `span`.
+    pub fn is_superseded(&self, span: Span, settled: &[(Span, Generation)]) -> bool {
+        let later = || settled.iter().filter(|it| it.1 > self.generation).map(|it| it.0);
+        // A gap would begin at one of these.
+        let edges = later().map(|it| it.last.wrapping_add(1)).chain([span.first, self.span.first]);
+        let mut common = edges.filter(|at| span.contains(*at) && self.span.contains(*at));
+        common.all(|at| later().any(|it| it.contains(at)))
     }
 }
 
@@ -251,6 +260,7 @@ pub(crate) struct Saved {
     pub generation: Generation,
     /// Those of [`Roll::others`].
     pub seals: Vec<(NodeId, Signature)>,
+    pub heirs: Vec<Heirs>,
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use base::{NodeId, Record, Span, Stamp};
+use membership::Heirs;
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry};
 
@@ -242,6 +243,8 @@ pub(crate) struct Standing {
     pub settled: Generation,
     pub history: Vec<Past>,
     pub unheard: Vec<NodeId>,
+    /// The groups that it has handed any of the span over to.
+    pub heirs: Vec<Heirs>,
     pub own: Known,
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,

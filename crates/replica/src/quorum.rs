@@ -1,16 +1,17 @@
 //! Which sources are enough. A message was acknowledged by three keepers of some group, so any
 //! majority of that group holds it.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
-use base::{COPIES, NodeId, Span};
+use base::{COPIES, Map, NodeId, Set};
 
-use crate::Access;
 use crate::context::Context;
 use crate::generation::Generation;
-use crate::memory::{Disk, Memory, Past};
+use crate::memory::{Disk, MAX_HISTORY, Memory, Past};
 use crate::merge::Merge;
 use crate::note::{Integrity, Standing};
+use crate::{Access, heirs};
 
 /// How many keepers of a group stand for it, in a read or a merge.
 ///
@@ -45,7 +46,7 @@ struct Account<'a> {
 
 impl<'a> Quorum<'a> {
     /// The earlier groups that must be merged from.
-    pub fn earlier_groups(&self) -> Vec<&'a Past> {
+    pub fn earlier_groups(&self) -> Vec<Cow<'a, Past>> {
         // A store that has been ready has merged from all groups of a lower generation. Even an old
         // disk that says so still has those copies.
         let is_live = |it: &Account| self.cx.directory.live_store(&it.id).is_some();
@@ -70,7 +71,33 @@ impl<'a> Quorum<'a> {
         settled.sort_unstable();
         settled.dedup();
         let histories = self.accounts().flat_map(|it| it.history);
-        histories.filter(|past| !is_superseded(past, span, &settled)).collect()
+        let matters = |past: &Past| !past.is_superseded(span, &settled);
+        let mut groups: Vec<_> = histories.filter(|it| matters(it)).map(Cow::Borrowed).collect();
+        self.add_heirs(&mut groups, matters);
+        groups
+    }
+
+    /// Adds the groups that keepers of these have [handed over to](crate::heirs), if they `matter`, and so
+    /// on. A group's are not needed if any three of its keepers include one that still knows the span.
+    fn add_heirs(&self, groups: &mut Vec<Cow<'a, Past>>, matter: impl Fn(&Past) -> bool) {
+        // Whether each store may have forgotten the span, and those of its heirs that are yet to be added.
+        let mut told = Map::<NodeId, (bool, Vec<Past>)>::default();
+        let ask = |id: &NodeId| {
+            let standing = self.sources.iter().find(|it| it.0 == *id).map(|it| it.1);
+            let heirs = heirs::told_by(self.cx, id, standing);
+            let heirs: Vec<_> = heirs.iter().map(Past::of_heirs).filter(&matter).collect();
+            (!heirs.is_empty() || !self.counts(id), heirs)
+        };
+        let (mut next, most) = (0, groups.len() + MAX_HISTORY);
+        while let Some(past) = groups.get(next).filter(|_| groups.len() < most) {
+            let mut forgetful = past.keepers.clone();
+            forgetful.retain(|id| told.entry(*id).or_insert_with(|| ask(id)).0);
+            if forgetful.len() >= COPIES {
+                let heirs = forgetful.iter().flat_map(|id| std::mem::take(&mut told[id].1));
+                groups.extend(heirs.map(Cow::Owned));
+            }
+            next += 1;
+        }
     }
 
     /// Gives `merge` a [jury](Merge::with_jury) for today's group, and for each that a source has been
@@ -116,8 +143,8 @@ impl<'a> Quorum<'a> {
     /// The stores to wait for, of the first group that is short of sources. `None` if none is.
     pub fn awaited(&self, access: Access) -> Option<Vec<NodeId>> {
         let current = (&self.memory.keepers, self.memory.epoch.span, None);
-        let earlier =
-            self.earlier_groups().into_iter().map(|past| (&past.keepers, past.span, Some(past)));
+        let earlier = self.earlier_groups();
+        let earlier = earlier.iter().map(|past| (&past.keepers, past.span, Some(past)));
         [current].into_iter().chain(earlier).find_map(|(group, span, past)| {
             let (replaced, covered) = (past.is_some(), self.covers(group));
             let awaited = match past.filter(|past| self.does_without_the_left_behind(past)) {
@@ -161,10 +188,11 @@ impl<'a> Quorum<'a> {
     }
 
     /// The keepers that have not answered, of the groups in which they may hold what no source does.
-    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
-        let groups = self.earlier_groups().into_iter().map(|past| &past.keepers);
+    pub fn unheard(&self) -> Set<NodeId> {
+        let earlier = self.earlier_groups();
+        let groups = earlier.iter().map(|past| &past.keepers);
         let short = groups.chain([&self.memory.keepers]).filter(|group| !self.covers(group));
-        short.flatten().copied().filter(|id| self.integrity(id).is_none())
+        short.flatten().copied().filter(|id| self.integrity(id).is_none()).collect()
     }
 
     /// Whether the sources are sure to hold all that `group` has acknowledged.
@@ -228,13 +256,4 @@ impl<'a> Quorum<'a> {
         self.integrity(id) == Some(Integrity::Whole)
             && (!on_hearsay || self.sources.len() + 1 >= COPIES)
     }
-}
-
-/// Whether later groups than `past` have been ready in all that it has in common with `span`.
-fn is_superseded(past: &Past, span: Span, settled: &[(Span, Generation)]) -> bool {
-    let later = || settled.iter().filter(|it| it.1 > past.generation).map(|it| it.0);
-    // A gap would begin at one of these.
-    let edges = later().map(|it| it.last.wrapping_add(1)).chain([span.first, past.span.first]);
-    let mut common = edges.filter(|at| span.contains(*at) && past.span.contains(*at));
-    common.all(|at| later().any(|it| it.contains(at)))
 }

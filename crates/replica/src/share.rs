@@ -7,6 +7,7 @@ use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::errand::Errands;
 use crate::generation::Generation;
+use crate::heirs;
 use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
 use crate::merge::Merge;
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status};
@@ -172,6 +173,7 @@ impl Share {
             settled: self.memory.settled,
             history: self.memory.history.clone(),
             unheard: self.memory.unheard.clone(),
+            heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
         }
     }
 

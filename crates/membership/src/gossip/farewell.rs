@@ -8,16 +8,19 @@ use std::time::Duration;
 use base::{Instant, NodeId};
 
 use super::Gossip;
+use crate::heirs::Will;
 use crate::record::{Farewell, Key};
-use crate::{Credential, Directory, Record};
+use crate::{Credential, Directory, Heirs, Record};
 
 /// The time that neighbours get to fetch it. One that nobody has fetched costs no safety.
 const SPREADING: Duration = Duration::from_secs(2);
 
 impl Gossip {
     /// Call once this store keeps nothing. Does nothing unless it has left or been revoked.
-    pub fn bid_farewell(&mut self, now: Instant, credential: &Credential) {
-        if let Some(farewell) = self.due_farewell(credential) {
+    pub fn bid_farewell(&mut self, now: Instant, credential: &Credential, heirs: &[Heirs]) {
+        if let Some(incarnation) = self.due_farewell(credential) {
+            let (id, credential, will) = (self.id(), credential.clone(), Will::new(heirs));
+            let farewell = Farewell { id, credential, incarnation, will };
             self.spreading_until = now + SPREADING;
             self.originate(
                 now,
@@ -31,7 +34,8 @@ impl Gossip {
         now < self.spreading_until || self.due_farewell(credential).is_some()
     }
 
-    fn due_farewell(&self, credential: &Credential) -> Option<Farewell> {
+    /// The incarnation that it would name.
+    fn due_farewell(&self, credential: &Credential) -> Option<u32> {
         let (id, seat) = (self.id(), credential.seat());
         let seated = self.table.listing(seat)?;
         // A successor has taken the next incarnation.
@@ -39,7 +43,7 @@ impl Gossip {
         let held = self.table.get(&Key::Farewell(seat)).and_then(Record::as_farewell);
         ((self.left || self.directory.is_revoked(credential))
             && held.is_none_or(|it| it.incarnation < incarnation))
-        .then(|| Farewell { id, credential: credential.clone(), incarnation })
+        .then_some(incarnation)
     }
 
     /// Whether `record` is the first farewell of a store as it is listed. A revoked one may say that much.
@@ -56,11 +60,19 @@ impl Gossip {
 impl Directory {
     /// Whether `id` has departed, and has since said that it keeps nothing.
     pub fn has_handed_over(&self, id: &NodeId) -> bool {
+        self.farewell_of(id).is_some()
+    }
+
+    /// The groups that such a store says it has handed over to.
+    pub fn heirs_of(&self, id: &NodeId) -> Vec<Heirs> {
+        self.farewell_of(id).into_iter().flat_map(|it| it.will.heirs()).collect()
+    }
+
+    fn farewell_of(&self, id: &NodeId) -> Option<&Farewell> {
         let Some(store) = self.ever_listed(id) else {
-            return self.table().records().filter_map(Record::as_farewell).any(|it| it.id == *id);
+            return self.table().records().filter_map(Record::as_farewell).find(|it| it.id == *id);
         };
         let farewell = self.table().get(&Key::Farewell(store.seat())).and_then(Record::as_farewell);
-        !store.live
-            && farewell.is_some_and(|it| (it.id, it.incarnation) == (*id, store.incarnation))
+        farewell.filter(|it| !store.live && (it.id, it.incarnation) == (*id, store.incarnation))
     }
 }

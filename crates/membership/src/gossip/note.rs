@@ -7,7 +7,7 @@ use crate::record::RecordId;
 
 /// The most ids in an offer: 189 KiB.
 pub const MAX_OFFER: usize = 9_216;
-/// The most records in one note: about 21 KB, and under 270 KB if each is as large as can be.
+/// The most records in one note: about 21 KB, and under 370 KB if each is as large as can be.
 pub const BATCH: usize = 64;
 
 /// `pull` is the asker's number for an exchange, which the answers repeat.

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Instant, NodeId, codec};
+use base::{Instant, NodeId, Span, codec};
 
 use super::World;
 use super::network::Network;
-use crate::{Action, Directory, Gossip, Note, Record};
+use crate::heirs::Will;
+use crate::record::Farewell;
+use crate::{Action, Directory, Gossip, Heirs, MAX_HEIRS, Note, Record};
 
 const LIAR: NodeId = NodeId([7; 32]);
 
@@ -104,6 +106,18 @@ fn the_largest_note_fits_a_frame() {
     world.credentials[0] = file.admit(&world.id(0)).unwrap();
     let largest = world.ballot(0, u32::MAX, &(1..33).collect::<Vec<_>>());
     assert!(codec::encoded_len(&Note::Records { pull: 0, records: vec![largest; 64] }) < 160_000);
+
+    let heirs = |n: u8| Heirs {
+        span: Span { first: u64::MAX, last: u64::MAX },
+        keepers: (0..5).map(|rank| NodeId([n.wrapping_add(rank) % 64; 32])).collect(),
+        generation: u64::MAX,
+    };
+    let all: Vec<_> = (0..=255).map(heirs).collect();
+    let (id, credential, will) = (world.id(0), world.credentials[0].clone(), Will::new(&all));
+    assert!(will.is_well_formed() && will.heirs().eq(all.into_iter().rev().take(MAX_HEIRS)));
+    let farewell = Farewell { id, credential, incarnation: u32::MAX, will };
+    let largest = Record::farewell(&world.charter().network(), &world.keys[0], farewell);
+    assert!(codec::encoded_len(&Note::Records { pull: 0, records: vec![largest; 64] }) < 370_000);
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl Core {
             && self.gossip.owes_farewell(now, credential)
             && keeper.replica().report().handed_over
         {
-            self.gossip.bid_farewell(now, credential);
+            self.gossip.bid_farewell(now, credential, keeper.replica().heirs());
         }
     }
 

@@ -30,7 +30,7 @@ impl Replica {
         };
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         recovery.outset.lossy |= intact == Intact::Refuted;
-        let Saved { memories, seen, anchor, roll, generation, seals, .. } =
+        let Saved { memories, seen, anchor, roll, generation, seals, heirs, .. } =
             saved.unwrap_or_default();
         let intact = !matches!(intact, Intact::Unknown | Intact::Refuted) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
@@ -71,6 +71,7 @@ impl Replica {
                 absent: roll.absent,
                 outages: Outages::new(now.instant, &condition),
                 generation,
+                heirs,
                 ceiling: Generation::default(),
                 now,
                 directory: Directory::default(),
@@ -109,8 +110,9 @@ impl Replica {
     }
 
     pub(super) fn save(&mut self) {
-        let Context { fellows, lives, absent, saves, port, now, caught_up, generation, .. } =
-            &mut self.cx;
+        let Context {
+            fellows, lives, absent, saves, port, now, caught_up, generation, heirs, ..
+        } = &mut self.cx;
         // While the directory may be incomplete, so may the list of our fellows.
         if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
             fellows.seen.retain(|id, _| fellows.table.contains_key(id));
@@ -125,6 +127,7 @@ impl Replica {
             mended: self.recovery.mended,
             generation: *generation,
             seals: lives.seals(),
+            heirs: heirs.clone(),
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

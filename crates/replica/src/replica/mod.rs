@@ -8,7 +8,7 @@ mod notes;
 use std::time::Duration;
 
 use base::{Instant, NodeId, Now, Stamp};
-use membership::Directory;
+use membership::{Directory, Heirs};
 use store::{Answer, Condition, Entry, StoreError};
 
 use crate::clock::{Clock, MAX_LAG, Reading};
@@ -20,7 +20,7 @@ use crate::recovery::Recovery;
 use crate::serve::Server;
 use crate::share::{self, Share, State};
 use crate::terms::recorded_round;
-use crate::{Action, Arrival, PROOF_LIFE, Report, report, vote, whole};
+use crate::{Action, Arrival, PROOF_LIFE, Report, heirs, report, vote, whole};
 
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);
@@ -251,6 +251,11 @@ impl Replica {
         report::of(&self.cx, &self.shares)
     }
 
+    /// The groups that we have handed over to, the latest last.
+    pub fn heirs(&self) -> &[Heirs] {
+        &self.cx.heirs
+    }
+
     /// We may have proved a record that we have now lost.
     fn doubt(&mut self) {
         self.cx.hold_until = self.cx.now.instant + PROOF_LIFE;
@@ -291,6 +296,9 @@ impl Replica {
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);
+            if over {
+                heirs::add(&mut cx.heirs, &share.memory);
+            }
             changed |= share.advance(cx) || over;
             whole::follow(cx, share, clock);
             !over

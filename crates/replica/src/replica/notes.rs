@@ -4,7 +4,6 @@ use base::{COPIES, NodeId, Now, Stamp};
 use store::in_range;
 
 use super::Replica;
-use crate::Action;
 use crate::absent::{Absence, MAX_ABSENT};
 use crate::clock::Reading;
 use crate::context::Context;
@@ -16,6 +15,7 @@ use crate::note::{
 };
 use crate::port::weigh;
 use crate::share::{Share, State};
+use crate::{Action, heirs};
 
 impl Replica {
     pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {
@@ -184,6 +184,7 @@ impl Replica {
                 settled: Generation::default(),
                 history: Vec::new(),
                 unheard: Vec::new(),
+                heirs: heirs::in_span(&cx.heirs, epoch.span),
                 own: cx.lives.own(),
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
                 cleared: Vec::new(),

@@ -3,6 +3,7 @@
 //! Each test whose name begins with `control` is the one before it, without the fault.
 
 mod formers;
+mod heirs;
 mod leavers;
 mod revoked;
 mod upgrades;

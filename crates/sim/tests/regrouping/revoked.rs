@@ -180,7 +180,6 @@ fn so_they_do_if_they_join_before_they_hear_of_the_first_revocation() {
 
 /// The same with no revocation. Three stores are replaced, and their successors are listed but switched off.
 #[test]
-#[should_panic(expected = "empty pages are served")]
 fn so_they_do_for_listed_stores_that_took_over_unseen() {
     for seed in 0..4 {
         let mut world = filled(Settings { relays: 2, ..lossy(seed, 3) });
@@ -202,5 +201,8 @@ fn so_they_do_for_listed_stores_that_took_over_unseen() {
         assert_eq!(world.status(new[0]).stores, 9);
         let is_empty = |n| world.history(new[0], &topic(n)).is_ok_and(|page| page.is_empty());
         assert!(!(0..TOPICS).any(is_empty), "empty pages are served");
+        successors.into_iter().for_each(|store| world.start(store));
+        world.run_for(60 * SECOND);
+        assert!((0..TOPICS).all(|n| world.history(new[0], &topic(n)).unwrap().len() == 1));
     }
 }

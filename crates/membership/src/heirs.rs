@@ -1,0 +1,54 @@
+//! The groups that a store has handed its spans over to.
+
+use arrayvec::ArrayVec;
+use base::{GROUP, NodeId, Set, Span};
+use serde::{Deserialize, Serialize};
+
+/// The most groups that one store names, and the most stores that its farewell names in them.
+pub const MAX_HEIRS: usize = 64;
+
+/// A group that has taken `span` over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heirs {
+    pub span: Span,
+    pub keepers: ArrayVec<NodeId, GROUP>,
+    /// Puts it in order with the span's other groups.
+    pub generation: u64,
+}
+
+/// Such groups, with each store named once, so that a farewell stays small.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Will {
+    stores: Vec<NodeId>,
+    groups: Vec<(Span, ArrayVec<u8, GROUP>, u64)>,
+}
+
+impl Will {
+    /// Takes as many as fit, from the last.
+    pub fn new(heirs: &[Heirs]) -> Self {
+        let (mut stores, mut groups) = (Set::default(), Vec::new());
+        for Heirs { span, keepers, generation } in heirs.iter().rev().take(MAX_HEIRS) {
+            let further = keepers.iter().filter(|id| !stores.contains(*id)).count();
+            if stores.len() + further <= MAX_HEIRS {
+                let places = keepers.iter().map(|id| stores.insert_full(*id).0 as u8);
+                groups.push((*span, places.collect(), *generation));
+            }
+        }
+        Self { stores: stores.into_iter().collect(), groups }
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let mut places = self.groups.iter().flat_map(|it| &it.1);
+        self.stores.len().max(self.groups.len()) <= MAX_HEIRS
+            && places.all(|&at| usize::from(at) < self.stores.len())
+    }
+
+    pub fn heirs(&self) -> impl Iterator<Item = Heirs> {
+        let store = |at: &u8| self.stores.get(usize::from(*at)).copied();
+        self.groups.iter().map(move |(span, places, generation)| Heirs {
+            span: *span,
+            keepers: places.iter().filter_map(store).collect(),
+            generation: *generation,
+        })
+    }
+}
