@@ -34,6 +34,8 @@ interface Item extends PublishOptions {
   deadline: number;
   stamp?: Stamp;
   mayBeStored?: boolean;
+  /** The last stamp that was given up to keep the order. */
+  dropped?: Stamp;
   refusedStamps: number;
   resolve: (receipt: Receipt) => void;
   reject: (reason: unknown) => void;
@@ -137,6 +139,7 @@ export class Outbox {
   private async recover(): Promise<void> {
     this.recovering = true;
     this.waiting.sort((a, b) => a.number - b.number);
+    this.dropOvertakenStamps();
     try {
       if (this.trouble) this.report(this.trouble);
       if (this.waiting.length > 0) await this.link.rest(this.failures++);
@@ -147,6 +150,16 @@ export class Outbox {
     this.advance();
   }
 
+  /** A message that has no stamp will get a later one than those behind it have. */
+  private dropOvertakenStamps(): void {
+    let isOvertaken = false;
+    for (const item of this.waiting) {
+      if (!item.stamp) isOvertaken = true;
+      else if (isOvertaken && !item.mayBeStored)
+        [item.dropped, item.stamp] = [item.stamp, undefined];
+    }
+  }
+
   private report(trouble: LedgerpostError): void {
     const now = performance.now();
     for (const item of this.waiting) if (now >= item.deadline) item.reject(trouble);
@@ -155,7 +168,10 @@ export class Outbox {
   }
 }
 
-const earlierStamp = (item: Item) => (item.refusedStamps === 0 ? item.savedStamp?.() : undefined);
+function earlierStamp({ refusedStamps, savedStamp, dropped }: Item): Stamp | undefined {
+  const saved = refusedStamps === 0 ? savedStamp?.() : undefined;
+  return saved?.sent_at === dropped?.sent_at && saved?.salt === dropped?.salt ? undefined : saved;
+}
 
 function unconfirmed({ code, message }: LedgerpostError): LedgerpostError {
   const cause = code === "invalid" ? "it is too late to retry" : message;

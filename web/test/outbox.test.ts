@@ -1,0 +1,44 @@
+// The order of a topic's publishes, against a node that is scripted.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Clock, steadyTime } from "../src/client/clock.ts";
+import { LedgerpostError } from "../src/client/error.ts";
+import type { Link } from "../src/client/link.ts";
+import { Outbox } from "../src/client/outbox.ts";
+import type { Stamp } from "../src/client/types.ts";
+
+for (const saves of [false, true]) {
+  test(`messages keep their order when their stamps lapse unsent${saves ? ", saved" : ""}`, async () => {
+    const clock = new Clock();
+    clock.set(3.6e9, steadyTime());
+    const stored: { base64: string; stamp: Stamp }[] = [];
+    /** The node sends nothing on until this is set, and then takes only later stamps. */
+    let lapsed: number | undefined = undefined;
+    const link = {
+      clock,
+      rest: () => setImmediate(),
+      async attemptStamped(request: () => (typeof stored)[number]) {
+        const message = request();
+        await setImmediate();
+        if (!lapsed) throw new LedgerpostError("over_quota", "wait (this try was not sent)");
+        if (message.stamp.sent_at <= lapsed) throw new LedgerpostError("invalid", "too old");
+        stored.push(message);
+      },
+    };
+    const outbox = new Outbox(link as unknown as Link, "topic", () => undefined);
+    const publish = (text: string) => {
+      let saved: Stamp | undefined;
+      const onStamp = (_: string, stamp: Stamp) => (saved = stamp);
+      return outbox.publish(text, Infinity, saves ? { onStamp, savedStamp: () => saved } : {});
+    };
+    const together = ["1", "2"].map(publish);
+    await setImmediate();
+    const later = ["3", "4"].map(publish);
+    lapsed = clock.stamp().sent_at;
+    await Promise.all([...together, ...later]);
+    stored.sort((a, b) => a.stamp.sent_at - b.stamp.sent_at);
+    assert.equal(stored.map(({ base64 }) => base64).join(), "1,2,3,4");
+  });
+}
