@@ -12,11 +12,9 @@
 
 **Cost.** Such a reader gets those 16 s again.
 
-**What is left.** A copy of a recent copy can be dated later still, so this may not reach back far enough if every holder is replaced within seconds of getting it. That has not been seen.
-
 ## One that a cut-off keeper had shown
 
 A tester of the streams' fixes named a message that only a cut-off store held. No keeper that answered had it, so nothing was late. After the heal its copies were dated by the heal, so 16 s were too few.
 
 Where no keeper has a named id from its publisher, the reader now also gets what arrived from 5 s before its stamp (`a_message_that_only_a_cut_off_keeper…`).
-That costs repeats, and perhaps `LATE_MESSAGES`, for an id that never was stored or has a slow stamp. It rests on the sender's clock, so a fast one can still leave a hole. So can naming that message by its time during the cut.
+That costs repeats, and perhaps `LATE_MESSAGES`, for an id that never was stored or has a slow stamp. It rests on the sender's clock, so such a reader [is also warned](a-named-message-that-too-few-saw.md).

@@ -20,4 +20,4 @@ And a connection that pages on from a full answer now goes on from that answer's
 A tester of this fix then lost late messages in 4% of visits. Over chapters the cursor can be in the midst of a lap, which leaves newer arrivals to the next, and `LATEST` stops before that. It now names the message again
 (`latest_looks_for_late_messages_anew…`).
 
-By reading, a reader that pauses between full answers, and then stops following them, can still skip what the last one had put off. That has no test.
+A reader that paused between full answers could skip what the last one had put off, [until laps were begun anew](a-named-message-that-too-few-saw.md).

@@ -26,15 +26,4 @@ Four more causes showed on the way:
 **Cost.** The first `AFTER` repeats up to 15 s of the other parts. That is little unless the topic has just moved, or the named message lies at the home. It repeats up to 5 s while a home is down, or if one was down for the named message.
 Either can bring `LATE_MESSAGES` on a fast topic.
 
-## What is left
-
-A stream goes on with its other parts while one is cut off, and says that it is held up. A reader that names a message from over 15 s into that still skips what the cut-off part took before
-(`it_does_so_however_long_its_stream_was_held_up`, expected to fail).
-
-No rule for `AFTER` can mend that. The stores hold the same whether that reader's stream was held up or not, for a minute or a day. So the answer would always have to be all of the other parts. These were weighed on paper:
-
-| option | why not |
-|---|---|
-| a stream gives nothing while any part is held up | Three dead keepers of an old chapter would silence a channel whose publishes succeed, until they return. |
-| the node remembers each hold-up | It is forgotten at a restart, and unknown to any other node. |
-| the `msgid` carries the stream's place | It must be the same for every reader. |
+The cases that this left are in [a named message that too few saw](a-named-message-that-too-few-saw.md).

@@ -162,6 +162,11 @@ pub struct Page {
 }
 
 impl Page {
+    /// Its reader has [named](Cursor::since) a message, and the keepers cannot tell what it had had by then.
+    pub fn may_lack_late(&self) -> bool {
+        self.signs.anchor.is_unsure
+    }
+
     /// One that has yet to be read, from `newer` on.
     pub(crate) fn empty(newer: Cursor) -> Self {
         let (messages, cursors, signs) = Default::default();

@@ -9,6 +9,7 @@ use ::client::wire::{Request, Start, Tag};
 use ::client::{Code, Refusal};
 use base::{Key, Message, NodeId, TopicId};
 use mesh::{Cursor, Page};
+use tokio::time::Instant;
 
 use super::Post;
 use super::channels::MAX_CHANNELS;
@@ -27,6 +28,10 @@ const INCOMPLETE: &str = "Too few stores answered, so messages may be missing fr
 /// The most late messages in one answer.
 const MAX_LATE: usize = 500;
 const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
+const UNDATED: &str =
+    "Too few stores saw that message come, so late ones may be missing; ask from an earlier time";
+/// A lap puts off what comes late meanwhile. One who names a message is given that for a little longer.
+const LAP_LIFE: Duration = Duration::from_secs(10);
 /// A message is held as found, as written, and while it is tagged.
 const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
@@ -75,6 +80,8 @@ pub struct Edge {
     seen: Seen,
     /// The place just after it, if the client is paging. That spares it all repeats.
     cursor: Option<Cursor>,
+    /// No lap of that cursor began before this.
+    began: Instant,
 }
 
 struct Scan {
@@ -90,13 +97,16 @@ struct Scan {
     cursor: Cursor,
     /// Reading forwards: the place after the last message found.
     reached: Option<Cursor>,
+    began: Instant,
+    /// It is for late messages alone, and has yet to begin.
+    is_waiting: bool,
     pages: u32,
     blocked_pages: u32,
     /// A whole page has been refused, so it takes what there is.
     is_partial: bool,
     is_complete: bool,
-    /// It has left late messages out.
-    lacks_late: bool,
+    /// Why it may have left late messages out.
+    lacks_late: Option<&'static str>,
     result: Option<Result<(), Refusal>>,
 }
 
@@ -250,6 +260,7 @@ impl Client {
     }
 
     fn answer_queries(&mut self, out: &mut Output) {
+        self.queries.iter_mut().for_each(|query| query.look_for_late(&mut self.session));
         let is_done = |query: &mut Query| query.scans.iter().all(|scan| scan.result.is_some());
         while let Some(query) = self.queries.pop_front_if(is_done) {
             if let Some(edge) = query.edge() {
@@ -277,6 +288,9 @@ impl Scan {
         let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
         // A cursor may leave late messages for a later page, and a scan for those alone reads no further.
         let cursor = edge.filter(|_| window.limit > 0).and_then(|it| it.cursor.clone());
+        let began =
+            edge.map(|it| it.began).filter(|it| cursor.is_some() && it.elapsed() < LAP_LIFE);
+        let cursor = if began.is_some() { cursor } else { cursor.map(Cursor::afresh) };
         let scan = Self {
             tag,
             channel,
@@ -287,14 +301,18 @@ impl Scan {
             memory: Vec::new(),
             cursor: cursor.unwrap_or(window.cursor(topic.id())),
             reached: None,
+            began: began.unwrap_or_else(Instant::now),
+            is_waiting: window.limit == 0,
             pages: 0,
             blocked_pages: 0,
             is_partial: false,
             is_complete: true,
-            lacks_late: false,
+            lacks_late: None,
             result: None,
         };
-        scan.read(session);
+        if !scan.is_waiting {
+            scan.read(session);
+        }
         scan
     }
 
@@ -335,6 +353,7 @@ impl Scan {
             page.messages.reverse();
         }
         self.is_complete &= page.complete;
+        self.lacks_late = self.lacks_late.or(page.may_lack_late().then_some(UNDATED));
         let is_shown = |message: &Message| !blocked.origins.contains(&message.origin);
         match page.messages.iter().all(is_shown) {
             true => self.pages += 1,
@@ -376,7 +395,7 @@ impl Scan {
 
     /// Most of those that a channel may have had yet to show are repeats, and must not crowd out the rest.
     fn want_fewer_late(&mut self) -> Cursor {
-        self.lacks_late = true;
+        self.lacks_late = Some(TOO_LATE);
         if self.window.seen.take() == Some(Seen::Live) {
             (self.window.seen, self.pages) = (Some(Seen::InHistory), 0);
             self.late.clear();
@@ -413,6 +432,20 @@ impl Scan {
 }
 
 impl Query {
+    /// The client will name the newest message, and is then taken to have had all that came before it. So
+    /// late ones are looked for only once that has been read.
+    fn look_for_late(&mut self, session: &mut Session) {
+        let [late, newest] = &mut self.scans[..] else { return };
+        if let Some(result) = &newest.result
+            && std::mem::take(&mut late.is_waiting)
+        {
+            match result.is_ok() && newest.is_complete {
+                true => late.read(session),
+                false => late.result = Some(Ok(())),
+            }
+        }
+    }
+
     fn edge(&self) -> Option<Edge> {
         let is_whole = |scan: &Scan| scan.result == Some(Ok(())) && scan.is_complete;
         let scan =
@@ -424,7 +457,13 @@ impl Query {
             && !scan.window.is_after_a_time()
             && scan.found.len() >= scan.window.limit;
         let cursor = scan.reached.clone().filter(|_| is_paging);
-        Some(Edge { channel: scan.channel.clone(), key: *scan.edge()?, seen, cursor })
+        Some(Edge {
+            channel: scan.channel.clone(),
+            key: *scan.edge()?,
+            seen,
+            cursor,
+            began: scan.began,
+        })
     }
 
     fn answer(self, out: &mut Output) {
@@ -453,8 +492,8 @@ impl Query {
             Subject::Targets(window) => list_targets(&scans, window, out),
         });
         out.close(batch);
-        for Scan { channel, .. } in scans.iter().filter(|scan| scan.lacks_late) {
-            out.send("WARN", &[VERB, "LATE_MESSAGES", channel.name(), TOO_LATE]);
+        for (channel, why) in scans.iter().filter_map(|it| Some((&it.channel, it.lacks_late?))) {
+            out.send("WARN", &[VERB, "LATE_MESSAGES", channel.name(), why]);
         }
         out.held.extend(scans.into_iter().flat_map(|scan| scan.memory));
     }

@@ -44,6 +44,8 @@ pub struct Core {
     pub named_from_history: usize,
     /// A live reader that names a message is owed all that came before it.
     pub streams_may_overtake: bool,
+    /// These are stored just before the next backward read, by their times.
+    pub meanwhile: Vec<(&'static base::Identity, &'static str, u64)>,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
     subscribed: HashMap<Call, TopicId>,
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
@@ -102,6 +104,11 @@ impl Core {
                     return;
                 }
                 let mut start = start;
+                if matches!(start, Start::Before(_)) {
+                    for (origin, topic, at) in std::mem::take(&mut self.meanwhile) {
+                        self.plant(origin, topic, at, &at.to_string());
+                    }
+                }
                 if let Start::After(after) = &mut start {
                     let is_read = |it: &Record| *after == Cursor::since_read(topic.id(), it.key());
                     let is_named = self.log(topic.id()).records.iter().any(is_read);

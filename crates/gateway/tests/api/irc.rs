@@ -101,6 +101,18 @@ async fn latest_looks_for_late_messages_anew_though_the_client_was_paging() {
 }
 
 #[tokio::test]
+async fn latest_has_what_came_late_just_before_its_newest_message() {
+    let (node, mut irc, named) = overtaking(3).await;
+    let said = irc.ask(&format!("CHATHISTORY LATEST #a {named} 1")).await;
+    let named = msgid(said.last().unwrap());
+    irc.ask("PART #a").await;
+    node.core().streams_may_overtake = false;
+    node.core().meanwhile = vec![(&IDENTITY, "a", 500), (&IDENTITY, "a", 9000)];
+    let said = irc.ask(&format!("CHATHISTORY LATEST #a {named} 9")).await;
+    assert_eq!(texts(&said), ["500", "9000"]);
+}
+
+#[tokio::test]
 async fn too_much_of_that_gives_way_to_a_warning() {
     let (_node, mut irc, named) = overtaking(900).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;

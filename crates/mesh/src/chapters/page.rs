@@ -50,6 +50,7 @@ pub struct Spanning {
     from: Place,
     /// Its reader has named a message, whose parts it has yet to find.
     search: Option<Search>,
+    may_lack_late: bool,
     parts: Map<TopicId, Page>,
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
@@ -98,6 +99,7 @@ impl Spanning {
             delay,
             from,
             search,
+            may_lack_late: false,
             parts,
             pending,
             samples,
@@ -270,7 +272,9 @@ impl Spanning {
         let is_over = |search: &mut Search| {
             self.contents.is_some() && self.pending.is_empty() && search.is_over(book)
         };
-        if let Some(place) = self.search.take_if(is_over).and_then(|it| it.place(book)) {
+        let Some(search) = self.search.take_if(is_over) else { return };
+        self.may_lack_late = search.is_unsure();
+        if let Some(place) = search.place(book) {
             self.from = place;
             (self.parts, self.samples, self.spent) = Default::default();
         }
@@ -417,6 +421,7 @@ impl Spanning {
     fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
         let mut page = Page::empty(self.from.cursor());
         (page.more, page.complete) = (cut.is_some(), self.is_complete());
+        page.signs.anchor.is_unsure = self.may_lack_late;
         let at_end = self.is_complete() && matches!(self.request.start, Start::Latest);
         if self.is_onward() {
             self.finish_onward(book, entries, cut, &mut page);

@@ -104,6 +104,14 @@ pub struct Load {
     pub free: u16,
 }
 
+/// What the keepers said of the message that a reader has named in place of a cursor.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Anchor {
+    pub arrived: Option<Stamp>,
+    /// The reader may have had it live from keepers that were cut off, and lacked others.
+    pub is_unsure: bool,
+}
+
 /// What the keepers said of a topic, beside its messages.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Signs {
@@ -111,8 +119,7 @@ pub struct Signs {
     pub(crate) has_chapters: bool,
     /// The page has stopped waiting for a majority of them.
     pub(crate) is_early: bool,
-    /// When the message arrived that the reader named in place of a cursor.
-    pub(crate) anchor: Option<Stamp>,
+    pub(crate) anchor: Anchor,
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,
@@ -161,6 +168,14 @@ pub struct Bookmark {
     /// What lies beyond this key was read without some part, and may lack that part's messages. It
     /// only says what can have expired, since a chapter is forgotten once it has.
     pub doubted: Option<Key>,
+}
+
+impl Cursor {
+    /// The same place, with no lap under way in any part. So its next page has all that has come late.
+    pub fn afresh(mut self) -> Self {
+        self.bookmark.iter_mut().flat_map(|it| &mut it.named).for_each(|part| part.lap = None);
+        Self { lap: None, ..self }
+    }
 }
 
 impl Bookmark {

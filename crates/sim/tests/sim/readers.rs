@@ -6,6 +6,7 @@ mod hindered;
 mod minorities;
 mod partial;
 mod progress;
+mod undated;
 mod unsure;
 
 use base::{MessageId, Refusal, Set};

@@ -4,6 +4,7 @@ use base::{COPIES, Key, NodeId, Set, Stamp};
 use store::Direction;
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
+use crate::wire::chapter::Anchor;
 use crate::wire::cursor::{self, Cursor, HELD_UP, LEAST_LAG, Marks, Place};
 use crate::wire::frame::{Finding, MAX_ANSWER, Question, Read};
 
@@ -32,27 +33,27 @@ fn is_named(through: Key, key: Key) -> bool {
 }
 
 /// A spare, and a home that lacks the message or had it from a fellow, is read from a
-/// [lag](Cursor::lag) before its first arrival, and that mark is a copy's. The arrival is returned too.
+/// [lag](Cursor::lag) before its first arrival, and that mark is a copy's. So are all, in place of a silent home that may lack it.
 /// In a part that has been told when it was, there are no `findings`.
-pub fn marks(
-    cursor: &Cursor,
-    group: &[NodeId],
-    findings: &[(NodeId, Finding)],
-) -> (Marks, Option<Stamp>) {
+pub fn marks(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -> (Marks, Anchor) {
     let arrival = |finding: &Finding| {
         finding.late.iter().filter(|it| is_named(cursor.through, it.0)).map(|it| it.1).min()
     };
-    let found = first(cursor.through, findings.iter().filter_map(|it| arrival(&it.1)));
+    let arrivals = findings.iter().filter_map(|it| arrival(&it.1));
+    let (found, is_exact) = first(cursor.through, arrivals).unzip();
+    let of = |keeper: &NodeId| findings.iter().find(|it| it.0 == *keeper).map(|it| arrival(&it.1));
+    let is_home_silent = group.iter().take(COPIES).any(|it| of(it).is_none());
+    let mut at_spares = group.iter().skip(COPIES).filter_map(|it| of(it)?);
+    let has_silent_missed = is_home_silent && at_spares.any(|it| Came::of(it) == Came::Published);
     // Its only keeper may have shown it to the reader while it was cut off.
     let sent = (cursor.through.id != Key::MAX.id).then(|| cursor.through.sent_at - cursor.lag());
     let earliest = found.or(cursor.anchor()).or(sent).map_or(Stamp::MAX, |it| Stamp(it.0 | 7));
     let as_published = Stamp(earliest.0 & !7);
     let mark = |(rank, keeper): (usize, &NodeId)| {
-        let own = findings.iter().find(|it| it.0 == *keeper).map(|it| arrival(&it.1));
-        let mark = match own {
+        let mark = match of(keeper) {
             _ if earliest == Stamp::MAX => earliest,
             _ if found.is_none() => as_published,
-            _ if rank >= COPIES => earliest - cursor.lag(),
+            _ if rank >= COPIES || has_silent_missed => earliest - cursor.lag(),
             Some(None) => earliest - cursor.lag(),
             Some(Some(at)) if Came::of(at) != Came::Published => earliest - cursor.lag(),
             Some(Some(at)) if at - earliest <= LEAST_LAG => at,
@@ -61,20 +62,27 @@ pub fn marks(
         };
         (*keeper, mark)
     };
-    (group.iter().enumerate().map(mark).collect(), found)
+    let may_exist = cursor.through.id != Key::MAX.id || is_home_silent;
+    let has_older = findings.iter().any(|it| !it.1.late.is_empty());
+    // Keepers that were cut off may have shown it without any number of others, whose copies do not tell.
+    let took = |(rank, keeper): &(usize, &NodeId)| match of(keeper) {
+        Some(arrival) => arrival.is_some_and(|it| Came::of(it) == Came::Published),
+        None => *rank < COPIES,
+    };
+    let was_acknowledged = group.iter().enumerate().filter(took).count() >= COPIES.min(group.len());
+    let is_unsure = !cursor.is_in_step
+        && is_exact.map_or(may_exist && has_older, |is_exact| !(is_exact && was_acknowledged));
+    (group.iter().enumerate().map(mark).collect(), Anchor { arrived: found, is_unsure })
 }
 
-/// When a message with these arrivals first came. Copies may be dated by when they were made, in any order,
-/// and as late as a partition has healed.
-fn first(named: Key, arrivals: impl Iterator<Item = Stamp> + Clone) -> Option<Stamp> {
+/// When a message with these arrivals first came, and whether that is more than a guess. Copies may be dated
+/// by when they were made, in any order, and as late as a partition has healed.
+fn first(named: Key, arrivals: impl Iterator<Item = Stamp> + Clone) -> Option<(Stamp, bool)> {
     let earliest = arrivals.clone().map(original).min()?;
     let mut published = arrivals.filter(|it| Came::of(*it) == Came::Published);
     let is_exact = published.any(|it| it - earliest <= LEAST_LAG);
-    Some(if is_exact {
-        earliest
-    } else {
-        (earliest - ARRIVAL_SPREAD - store::REARRIVAL).min(named.sent_at - HELD_UP)
-    })
+    let guess = (earliest - ARRIVAL_SPREAD - store::REARRIVAL).min(named.sent_at - HELD_UP);
+    Some((if is_exact { earliest } else { guess }, is_exact))
 }
 
 /// What a round has listed for such `marks`, but for the messages that are surely late.
@@ -114,7 +122,15 @@ pub fn sift(cursor: &Cursor, group: &[NodeId], findings: &[(NodeId, Finding)]) -
     let near = keys_where(&|_, key, arrived| {
         is_published(arrived) || cursor.through.sent_at - key.sent_at < cursor.lag()
     });
-    let is_late = |key| late.contains(&key) || missed.contains(&key) && near.contains(&key);
+    // A home that took the named message may have been cut off, for any time.
+    let unshown = keys_where(&|keeper, _, _| {
+        !cursor.is_in_step && homes().any(|it| it.0 == keeper && is_published(it.1))
+    });
+    let is_late = |key| {
+        late.contains(&key)
+            || unshown.contains(&key)
+            || missed.contains(&key) && near.contains(&key)
+    };
     let copied = keys_where(&|_, key, arrived| !is_late(key) && original(arrived) > named);
     Sifted { early: keys_where(&|_, key, _| !is_late(key) && !copied.contains(&key)), copied }
 }

@@ -163,7 +163,7 @@ fn a_stream_stays_interrupted_while_most_keepers_of_a_closed_chapter_are_cut_off
 
 /// The stream goes on at the home meanwhile. Returns whether the message that it lacks is given to one
 /// who names a message that it has shown so many seconds later.
-fn is_given_after_a_cut_off_chapter(seconds: u32) -> bool {
+fn is_given_after_a_cut_off_chapter(seconds: u32, restarts: bool) -> bool {
     let mut busy =
         Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
     let reader = busy.world.relays()[0];
@@ -182,20 +182,29 @@ fn is_given_after_a_cut_off_chapter(seconds: u32) -> bool {
     let shown: Vec<_> = world.events(stream).into_iter().map(|it| it.message).collect();
     assert_eq!(ids(&shown), [named]);
     world.heal(cut);
+    if restarts {
+        world.kill(reader);
+        world.start(reader);
+    }
     world.run_for(30 * SECOND);
     read_on(world, reader, &mut Cursor::since(topic(0).id(), shown[0].key)).0.contains(&lacking)
 }
 
 #[test]
 fn a_reader_that_names_a_message_gets_what_a_cut_off_chapter_took_before() {
-    assert!(is_given_after_a_cut_off_chapter(8), "it skips one");
+    assert!(is_given_after_a_cut_off_chapter(8, true), "it skips one");
+}
+
+#[test]
+fn it_does_so_however_long_its_stream_was_held_up() {
+    assert!([40, 600].map(|it| is_given_after_a_cut_off_chapter(it, false)) == [true; 2]);
 }
 
 /// Nothing that is stored tells this reader from one whose stream was not held up.
 #[test]
 #[should_panic(expected = "it skips")]
-fn it_does_so_however_long_its_stream_was_held_up() {
-    assert!(is_given_after_a_cut_off_chapter(40), "it skips one");
+fn it_does_so_though_its_node_has_restarted_since_the_hold_up() {
+    assert!(is_given_after_a_cut_off_chapter(40, true), "it skips one");
 }
 
 #[test]

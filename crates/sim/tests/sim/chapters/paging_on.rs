@@ -3,8 +3,8 @@
 use mesh::{Cursor, Start};
 use sim::Settings;
 
-use super::Busy;
-use crate::{SECOND, lossy, topic};
+use super::{Busy, point};
+use crate::{SECOND, ids, lossy, topic};
 
 /// Two stores lose power three times, and each time copy what they have missed. The named message
 /// often lies in another part than those copies, or on spares.
@@ -29,4 +29,40 @@ fn what_keepers_have_copied_since_the_named_message_is_not_late_in_any_part() {
             assert!(age < 3 * SECOND, "seed {seed}: it repeats the last {age:?}");
         }
     }
+}
+
+/// The first answer leaves the home in the midst of a lap. The last message of the second came long after
+/// one that this lap puts off, so whoever names it would never get that.
+#[test]
+fn an_answer_that_begins_afresh_after_a_pause_has_what_came_late_meanwhile() {
+    let mut busy = Busy::new(Settings { largest_chapter: u64::MAX, ..lossy(1, 12, 4) });
+    let [reader, writer, other, ..] = busy.world.relays()[..] else { unreachable!() };
+    let (author, start) = (busy.homes()[0], busy.world.now());
+    let from = busy.world.wall(author, start + 2 * SECOND);
+    point(&mut busy.world, author, (from, from + 600 * SECOND, from + 660 * SECOND, 0));
+    let mut publish = |node, stamp_s, pause_s| {
+        let record = busy.world.seal(node, start + stamp_s * SECOND, &topic(0), b"chat");
+        busy.send(node, record.clone());
+        busy.run_for(pause_s * SECOND);
+        record.key()
+    };
+    let [_, named, next] = [1, 3, 4].map(|stamp_s| publish(writer, stamp_s, 2));
+    // A node's first message goes to the home.
+    publish(other, 9, 2);
+    let since = Start::After(Cursor::since(topic(0).id(), named));
+    let mut page = busy.world.page(reader, &topic(0), since, 2).unwrap();
+    assert_eq!(page.messages[1].key, next);
+    let [late, last] = [0, 5].map(|stamp_s| {
+        let record = busy.world.seal(writer, start + stamp_s * SECOND, &topic(0), b"slow");
+        busy.send(writer, record.clone());
+        busy.run_for(20 * SECOND);
+        record.id()
+    });
+    let cursor = page.cursors.remove(1);
+    let given = [cursor.clone(), cursor.afresh()].map(|after| {
+        let read =
+            ids(&busy.world.page(reader, &topic(0), Start::After(after), 3).unwrap().messages);
+        [late, last].map(|it| read.contains(&it))
+    });
+    assert_eq!(given, [[false, true], [true, true]]);
 }

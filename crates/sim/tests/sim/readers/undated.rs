@@ -1,0 +1,180 @@
+//! A reader that names a message which some keepers have missed, or which nobody can date any more.
+
+use base::{Key, MessageId, Record, Stamp};
+use mesh::{Command, Cursor, Reply, Start};
+use sim::{Blocks, Disk, Node, Settings, World};
+
+use super::{five, publish};
+use crate::{SECOND, ids, lossy, topic};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Given,
+    Warned,
+    Skipped,
+}
+
+/// What becomes of the `late` message for one who names `named`.
+fn fate(world: &mut World, reader: Node, named: Key, late: MessageId) -> Fate {
+    let after = Start::After(Cursor::since(topic(0).id(), named));
+    let page = world.page(reader, &topic(0), after, 500).unwrap();
+    assert!(!page.more);
+    match ids(&page.messages).contains(&late) {
+        true => Fate::Given,
+        false if page.may_lack_late() => Fate::Warned,
+        false => Fate::Skipped,
+    }
+}
+
+fn time_of(key: Key) -> Key {
+    Key { sent_at: Stamp(key.sent_at.0 / 1000 * 1000 + 999), ..Key::MAX }
+}
+
+fn store(world: &mut World, writer: Node, record: &Record) {
+    let call = world.command(writer, Command::Publish(record.clone()));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+}
+
+/// It may have had the named one from a spare, ahead of one that all three homes had.
+#[test]
+fn what_a_home_may_have_shown_later_is_given_though_it_missed_the_named_message_and_is_down() {
+    for rank in 0..3 {
+        let (mut world, keepers, [reader, writer]) = five(1, None);
+        let overtaken = publish(&mut world, writer, 1)[0];
+        world.kill(keepers[rank]);
+        let named = world.seal(writer, world.now(), &topic(0), b"named");
+        store(&mut world, writer, &named);
+        assert_eq!(fate(&mut world, reader, named.key(), overtaken), Fate::Given, "home {rank}");
+    }
+}
+
+/// A home shows its own message `after_s` into a cut, with a clock that is `fast_s` ahead. Returns what
+/// becomes of one that it had missed: during the cut, after it, and once that home is down.
+fn fates_beside_a_cut_off_home(after_s: u32, fast_s: u32, name: fn(Key) -> Key) -> [Fate; 3] {
+    let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    let cut = world.partition(&[home], Blocks::Both);
+    let late = publish(&mut world, writer, 1)[0];
+    world.run_for(after_s * SECOND);
+    let named = world.seal(home, world.now() + fast_s * SECOND, &topic(0), b"named");
+    world.command(home, Command::Publish(named.clone()));
+    world.run_for(40 * SECOND);
+    let during = fate(&mut world, reader, name(named.key()), late);
+    world.heal(cut);
+    world.run_for(60 * SECOND);
+    let after = fate(&mut world, reader, name(named.key()), late);
+    world.kill(home);
+    [during, after, fate(&mut world, reader, name(named.key()), late)]
+}
+
+#[test]
+fn nothing_is_skipped_in_silence_for_a_message_that_only_a_cut_off_keeper_had() {
+    use Fate::{Given, Warned};
+    let fates = [(1, 0), (30, 0), (1, 30)].map(|(after_s, fast_s)| {
+        [|id| id, time_of].map(|name| fates_beside_a_cut_off_home(after_s, fast_s, name))
+    });
+    let near = [[Given, Given, Given], [Warned, Given, Given]];
+    assert_eq!(fates, [near, [[Warned; 3]; 2], [[Warned, Given, Warned]; 2]]);
+}
+
+#[test]
+fn nor_for_one_that_two_cut_off_keepers_had() {
+    for other in 1..5 {
+        let (mut world, keepers, [reader, writer]) = five(1, None);
+        let cut = world.partition(&[keepers[0], keepers[other]], Blocks::Both);
+        let late = publish(&mut world, writer, 1)[0];
+        world.run_for(38 * SECOND);
+        let named = world.seal(keepers[0], world.now(), &topic(0), b"named");
+        world.command(keepers[0], Command::Publish(named.clone()));
+        world.run_for(12 * SECOND);
+        world.heal(cut);
+        world.run_for(60 * SECOND);
+        assert_ne!(fate(&mut world, reader, named.key(), late), Fate::Skipped, "with {other}");
+    }
+}
+
+/// The home takes the named message before it has copied the other.
+#[test]
+fn what_a_home_has_missed_in_a_short_cut_just_before_is_given() {
+    let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    world.kill(home);
+    let late = publish(&mut world, writer, 1)[0];
+    world.run_for(6 * SECOND);
+    world.start(home);
+    world.run_for(SECOND / 2);
+    let named = world.seal(reader, world.now(), &topic(0), b"named");
+    store(&mut world, reader, &named);
+    world.run_for(30 * SECOND);
+    assert_eq!(fate(&mut world, reader, named.key(), late), Fate::Given);
+}
+
+#[test]
+fn nor_on_a_topic_with_chapters() {
+    let mut world = World::running(Settings { largest_chapter: 20_000, ..lossy(3, 12, 4) });
+    let [reader, writer, ..] = world.relays()[..] else { unreachable!() };
+    let old = publish(&mut world, writer, 400)[0];
+    let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
+    let unknown = world.seal(writer, world.now(), &topic(0), b"cut off").key();
+    let fates = [last, unknown].map(|named| fate(&mut world, reader, named, old));
+    assert_eq!(fates, [Fate::Skipped, Fate::Warned]);
+}
+
+/// Each new disk dates its copies by when it makes them, in the order of their keys.
+#[test]
+fn nor_once_all_its_holders_have_been_replaced_within_seconds() {
+    let (mut world, keepers, [reader, writer]) = five(1, None);
+    let [late, named] =
+        [60, 61].map(|fast_s| world.seal(writer, world.now() + fast_s * SECOND, &topic(0), b"m"));
+    [&named, &late].into_iter().for_each(|record| store(&mut world, writer, record));
+    for &store in keepers[..3].iter().cycle().take(12) {
+        world.kill(store);
+        world.swap_disk(store, Disk::default());
+        world.start(store);
+        world.run_for(5 * SECOND);
+    }
+    world.run_for(30 * SECOND);
+    assert_eq!(fate(&mut world, reader, named.key(), late.id()), Fate::Given);
+}
+
+#[test]
+fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_names_none() {
+    for down in [None, Some(0), Some(3)] {
+        let (mut world, keepers, [reader, writer]) = five(1, None);
+        let old = publish(&mut world, writer, 1)[0];
+        world.run_for(10 * SECOND);
+        let named = world.seal(writer, world.now(), &topic(0), b"named");
+        store(&mut world, writer, &named);
+        down.into_iter().for_each(|rank| world.kill(keepers[rank]));
+        world.run_for(30 * SECOND);
+        let idle = time_of(Key::first_at(named.key().sent_at + SECOND));
+        let fates = [named.key(), time_of(named.key()), idle];
+        let fates = fates.map(|it| fate(&mut world, reader, it, old));
+        // The home that is down may have a message of that time.
+        let last = if down == Some(0) { Fate::Warned } else { Fate::Skipped };
+        assert_eq!(fates, [Fate::Skipped, Fate::Skipped, last], "{down:?} is down");
+    }
+}
+
+/// Ten messages a second for a minute, in which a home goes away. The spares then copy what it had.
+#[test]
+fn a_first_answer_repeats_at_most_five_seconds_though_a_home_has_been_away() {
+    for (seed, stays_down) in [(0, false), (1, true)] {
+        let (mut world, [home, ..], [reader, writer]) = five(seed, None);
+        for step in 0..600 {
+            match step {
+                200 => world.kill(home),
+                400 if !stays_down => world.start(home),
+                _ => {}
+            }
+            world.send(writer, &topic(0), b"chat");
+            world.run_for(SECOND / 10);
+        }
+        world.run_for(30 * SECOND);
+        let history = world.history(reader, &topic(0)).unwrap();
+        for (at, most) in [(150, 52), (300, 52), (590, if stays_down { 52 } else { 0 })] {
+            let after = Start::After(Cursor::since(topic(0).id(), history[at].key));
+            let page = world.page(reader, &topic(0), after, 500).unwrap();
+            let repeats = page.messages.iter().filter(|it| it.key <= history[at].key).count();
+            assert!(repeats <= most && !page.may_lack_late(), "{repeats} repeats at {at}");
+        }
+    }
+}

@@ -1,0 +1,28 @@
+# `AFTER` skipped in silence where the stores cannot tell what a reader had
+
+**Found by** reading the code. Each case was then scripted, in `readers/undated.rs` unless it says otherwise.
+
+| case | the script showed | now |
+|---|---|---|
+| One or two cut-off keepers showed the named message. It came over 5 s into the cut, has a fast stamp, or is named by its time. | A skip, during the cut and after it. | A warning, unless three keepers can have taken it from its sender. |
+| A home took it just after its return, before it had copied what it missed. | The backlog was given for 5 s only. | All that this home copied later is given. |
+| The home that missed it is not read. | No skip: a spare lists the same. | The other homes are read from 5 s before too, so that this rests on no spare. |
+| All its holders were replaced within seconds. | No skip: the late message's dates drift with its own. | It is given, with the warning. |
+| A reader paused between answers over chapters (`paging_on.rs`). | A skip, if the next answer ended with a message from a slow clock. | An answer goes on with laps for at most 10 s, and then begins them anew. |
+| Its stream had gone on for over 15 s without one chapter (`outages.rs`). | A skip. | The node notes each such hold-up, and reads that part from where the stream stood. |
+
+**Wrong guess.** That the copies of a cut-off keeper show what it lacked. After 16 s they are dated back to before the named message, so only a warning is sound.
+
+**Cost.** `LATE_MESSAGES` comes in vain for a named message from before its home's disk was replaced. So it does for a time that names none while a home is down, or slow: in 3 of 900 reads at 2% loss.
+A first answer repeats a returning home's backlog, and up to 20 s more of a part that was held up.
+
+## What is left
+
+Only the reader's node knows of a hold-up, and it forgets at a restart (`it_does_so_though_its_node_has_restarted…`, expected to fail). Nor does it know of one that its stream never noticed.
+The stores hold the same whether that stream was held up or not. These were weighed on paper:
+
+| option | why not |
+|---|---|
+| a stream gives nothing while any part is held up | Three dead keepers of an old chapter would silence a channel whose publishes succeed, until they return. |
+| a warning for every message from before the node's start | Each client would get one at each restart, which is when they all ask. |
+| the `msgid` carries the stream's place | It must be the same for every reader. |
