@@ -8,7 +8,7 @@ use base::{Key, Set, Span, Stamp};
 
 use crate::reader::{Held, Reader};
 use crate::row::{Period, Row, Selection};
-use crate::segment::Fault;
+use crate::segment::{Fault, Segment};
 use crate::summary::Summaries;
 use crate::{Answer, Came, Direction, Entry, Had, Query, Scan, frame};
 
@@ -154,31 +154,59 @@ fn late(
         let earliest = Key::first_at(window.first - segment.facts.lag);
         let first = selection.first.key.max(earliest);
         let within = Selection::keys(selection.first.topic, first, selection.last.key, reader.live);
-        // A retry can give a message two rows with a record. One without counts for nothing, since
-        // its record may have been lost.
-        let (mut rows, mut held) = (Vec::<Row>::new(), Set::default());
-        segment.walk(&mut reader.blocks, &within, Direction::Newer, |row| {
-            if held.len() >= count && rows.last().is_some_and(|last| last.key() != row.key()) {
-                return ControlFlow::Break(());
-            }
-            if row.arrived() <= until && !had.covers(row.arrived()) {
-                held.extend(row.has_record().then(|| row.key()));
-                rows.push(*row);
-            }
-            ControlFlow::Continue(())
-        })?;
-        for row in rows {
-            let arrivals = Period { first: row.arrived(), last: row.arrived() };
-            found.extend(match row.has_record() {
-                true => Some(Held { segment: segment.facts.number, row, arrivals }),
-                false => reader.find(row.entry())?.map(|held| Held { arrivals, ..held }),
-            });
-        }
+        found.extend(late_in(reader, segment, within, count, |row| {
+            row.arrived() <= until && !had.covers(row.arrived())
+        })?);
         found.sort_by_key(|held| (held.row.key(), Reverse(held.arrivals.last)));
         found.dedup_by_key(|held| held.row.key());
         found.truncate(count);
         if let Some(last) = found.get(count - 1) {
             selection.stop_at(last.row.entry(), Direction::Newer);
+        }
+    }
+    Ok(found)
+}
+
+/// Every late arrival in `segment` of the first `count` selected messages that have one.
+fn late_in(
+    reader: &mut Reader<'_>,
+    segment: &Segment,
+    selection: Selection,
+    count: usize,
+    is_late: impl Fn(&Row) -> bool,
+) -> Result<Vec<Held>, Fault> {
+    let (mut found, mut held, mut rest) = (Vec::new(), Set::default(), Some(selection));
+    // A retry can give a message several rows. One without a record counts only once that has been
+    // found, since it may have been lost.
+    while let Some(selection) = rest.take().filter(|_| held.len() < count) {
+        let (mut rows, mut wanted) = (Vec::<Row>::new(), count - held.len());
+        segment.walk(&mut reader.blocks, &selection, Direction::Newer, |row| {
+            let last = rows.last().map(Row::entry);
+            let is_next = last != Some(row.entry());
+            if is_next && wanted == 0 {
+                rest = last.and_then(|last| selection.beyond(last, Direction::Newer));
+                return ControlFlow::Break(());
+            }
+            if is_late(row) {
+                wanted -= usize::from(is_next);
+                rows.push(*row);
+            }
+            ControlFlow::Continue(())
+        })?;
+        for rows in rows.chunk_by(|a, b| a.key() == b.key()) {
+            let mut whole = None;
+            if !rows.iter().all(Row::has_record) {
+                whole = reader.find(rows[0].entry())?;
+            }
+            for &row in rows {
+                let arrivals = Period { first: row.arrived(), last: row.arrived() };
+                let it = match row.has_record() {
+                    true => Some(Held { segment: segment.facts.number, row, arrivals }),
+                    false => whole.map(|held| Held { arrivals, ..held }),
+                };
+                held.extend(it.map(|_| row.key()));
+                found.extend(it);
+            }
         }
     }
     Ok(found)

@@ -30,6 +30,8 @@ const CROWDING_SHARE: u64 = 8;
 const NEARLY_FULL: u64 = 20;
 /// The most messages that [`Store::query_cached`] looks for.
 const SMALL_QUERY: usize = 64;
+/// The most index blocks that it reads, since even a short page may take a long search.
+const SMALL_QUERY_BLOCKS: usize = 256;
 /// How often a request may find one segment damaged, so that a disk which fails at random ends it.
 const MAX_MENDS: usize = 3;
 
@@ -141,7 +143,7 @@ impl Store {
                 .then(|| (state.segments.clone(), state.expiry.horizon()))?
         };
         let mut reader = Reader::new(&*self.disk, &segments, horizon);
-        reader.blocks.cached_only = true;
+        reader.blocks.cached_only = Some(SMALL_QUERY_BLOCKS);
         query::answer(&mut reader, &self.summaries, query).ok()
     }
 

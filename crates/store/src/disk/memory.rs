@@ -29,6 +29,7 @@ struct State {
     ignore_syncs: bool,
     read_only: bool,
     changes_left: Option<u64>,
+    reads: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -99,6 +100,11 @@ impl MemoryDisk {
         self.0.lock().used()
     }
 
+    /// How many reads there have been.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
+    }
+
     fn change(&self) -> io::Result<MutexGuard<'_, State>> {
         self.check_writable()?;
         let mut state = self.0.lock();
@@ -132,6 +138,7 @@ impl Disk for MemoryDisk {
 
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.0.lock();
+        state.reads += 1;
         let rest = state.file(name)?.bytes.get(at as usize..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -13,7 +13,7 @@ use crate::disk::salvage;
 use crate::row::{Row, Selection};
 use crate::segment::{Facts, Fault};
 use crate::tally::{Tallies, Tally};
-use crate::{Direction, Disk, FileName, envelope};
+use crate::{Direction, Disk, Entry, FileName, envelope};
 
 const BLOCK_ROWS: usize = 128;
 const BLOCK_BYTES: usize = BLOCK_ROWS * size_of::<Row>();
@@ -49,25 +49,29 @@ struct Block {
 /// Reads index blocks for one request, and keeps the last, which a run of lookups often shares.
 pub struct Blocks<'a> {
     pub disk: &'a dyn Disk,
-    /// Reads fail where they would wait for the device.
-    pub cached_only: bool,
+    /// If set, reads fail where they would wait for the device, and so does any block beyond this
+    /// many more.
+    pub cached_only: Option<usize>,
     loaded: Option<(u64, usize)>,
     rows: Vec<Row>,
 }
 
 impl<'a> Blocks<'a> {
     pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, cached_only: false, loaded: None, rows: Vec::new() }
+        Self { disk, cached_only: None, loaded: None, rows: Vec::new() }
     }
 
     pub fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let read = if self.cached_only { Disk::read_cached } else { Disk::read };
+        let read = if self.cached_only.is_some() { Disk::read_cached } else { Disk::read };
         read(self.disk, name, at, buffer)
     }
 
     fn load(&mut self, index: &FileIndex, block: usize) -> Result<&[Row], Fault> {
         if self.loaded != Some((index.number, block)) {
             self.loaded = None;
+            if let Some(left) = &mut self.cached_only {
+                *left = left.checked_sub(1).ok_or(io::Error::from(io::ErrorKind::WouldBlock))?;
+            }
             let rows = BLOCK_ROWS.min(index.rows as usize - block * BLOCK_ROWS);
             let mut buffer = std::mem::take(&mut self.rows);
             buffer.resize(rows, Row::new_zeroed());
@@ -171,7 +175,8 @@ impl FileIndex {
         direction: Direction,
         visit: impl FnMut(&Row) -> ControlFlow<()>,
     ) -> Result<(), Fault> {
-        self.walk_blocks(blocks, self.blocks_of(selection), selection, direction, visit)
+        let range = self.blocks_of(blocks, selection)?;
+        self.walk_blocks(blocks, range, selection, direction, visit)
     }
 
     /// Counts the rows of `selection`, which must set no limit on times.
@@ -181,7 +186,7 @@ impl FileIndex {
         selection: &Selection,
         tallies: &mut Tallies,
     ) -> Result<(), Fault> {
-        let all = self.blocks_of(selection);
+        let all = self.blocks_of(blocks, selection)?;
         // Only the first and the last block can hold rows from outside the selection.
         let inner =
             (all.start + 1).div_ceil(GROUP_BLOCKS)..all.end.saturating_sub(1) / GROUP_BLOCKS;
@@ -222,10 +227,30 @@ impl FileIndex {
         whole.ok_or(Fault::Damaged(self.number))
     }
 
-    fn blocks_of(&self, Selection { first, last, .. }: &Selection) -> Range<usize> {
-        let before = self.blocks.partition_point(|b| b.starts < (first.topic, first.key.sent_at));
-        let end = self.blocks.partition_point(|b| b.starts <= (last.topic, last.key.sent_at));
-        before.saturating_sub(1)..end
+    fn blocks_of(&self, blocks: &mut Blocks<'_>, it: &Selection) -> Result<Range<usize>, Fault> {
+        let before = self.count_starts(blocks, it.first, Entry::lt)?;
+        Ok(before.saturating_sub(1)..self.count_starts(blocks, it.last, Entry::le)?)
+    }
+
+    /// How many blocks have a first row that `precedes` the `entry`. The footer has no ids, so those
+    /// that start at its very `sent_at` are bisected by reading them.
+    fn count_starts(
+        &self,
+        blocks: &mut Blocks<'_>,
+        entry: Entry,
+        precedes: fn(&Entry, &Entry) -> bool,
+    ) -> Result<usize, Fault> {
+        let tie = (entry.topic, entry.key.sent_at);
+        let mut low = self.blocks.partition_point(|block| block.starts < tie);
+        let mut high = self.blocks.partition_point(|block| block.starts <= tie);
+        while low < high {
+            let middle = low.midpoint(high);
+            match precedes(&blocks.load(self, middle)?[0].entry(), &entry) {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        Ok(low)
     }
 
     fn walk_blocks(

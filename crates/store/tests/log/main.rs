@@ -9,6 +9,7 @@ mod model;
 mod planting;
 mod random;
 mod shedding;
+mod ties;
 
 use std::time::Duration;
 
