@@ -10,4 +10,15 @@
 
 **Test.** `a_cursor_from_the_start_of_history_is_told…`. No cost is known.
 
-**What is left.** An empty page that is partial, or over chapters, still gives the lowest key. Neither has a test.
+## Partial pages, and pages over chapters
+
+**Found by** a tester of that fix, on real nodes. Their empty pages still gave the lowest key. They now share the rule (`Cursor::past_nothing`).
+
+**Wrong guess: that pages were told and streams were not.** The tester read a page first. That found the chapters empty, so it said `expired` and its node forgot them. Any second reader was told nothing.
+
+**Found by reading:** a partial page that reached the start noted only the lowest key to go back to. If further partial pages moved its reader on, what they had lacked expired in silence.
+The cursor now keeps the page's own oldest key, to be judged by, and a flag for going back to the start.
+
+**Tests.** Those in `expiry/start.rs`.
+
+**Cost.** A cursor with a key to go back to is a byte longer. One from a partial page can say `expired` in vain at the start of history, as it could elsewhere.

@@ -433,13 +433,20 @@ impl Spanning {
             let alike = entries.chunk_by(|a, b| a.0 == b.0).rev();
             let found = alike.filter_map(|it| it.iter().find_map(|it| self.message(book, it)));
             page.messages = found.cloned().collect();
-            let newest = page.messages.last().map(|it| it.key).or(cut).unwrap_or(Key::MIN);
+            let newest = page.messages.last().map(|it| it.key).or(cut);
+            let Page { newer: home, signs, complete, .. } = &self.parts[&book.topic];
+            let home = match newest {
+                Some(_) => home.clone(),
+                None => home.clone().past_nothing(self.from.through(), signs.clock, *complete),
+            };
+            let newest = newest.unwrap_or(home.through);
             let cut = cut.map(|cut| page.messages.first().map_or(cut, |it| it.key));
             let past = self.past(book, cut);
             let since = self.earliest(book, entries);
             let older = |cut| self.boundary(book, (cursor::previous(cut), past), false);
             page.older = cut.map(|cut| older(cut).caught_up(since).cursor());
-            let newer = self.boundary(book, (newest, past), true).caught_up(since);
+            let mut newer = self.boundary(book, (newest, past), true).caught_up(since);
+            newer.set(home);
             page.newer = self.ending(book, newer.doubting(self.gap.and(Some(newest))), at_end);
         }
         page

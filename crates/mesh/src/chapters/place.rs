@@ -38,7 +38,7 @@ impl Place {
             home.marks.is_empty() || home.lacks_anchor() || home.marks.covered() == Stamp::MAX;
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
-        let (past, doubted) = (Stamp(0), home.rewind.as_deref().copied());
+        let (past, doubted) = (Stamp(0), home.rewind.as_ref().map(|it| it.key));
         let plain = || Bookmark { through, settled, past, named: Vec::new(), at_end, doubted };
         let unread_since =
             if home.bookmark.is_some() { home.unread_since } else { home.caught_up() };

@@ -65,12 +65,20 @@ pub struct Cursor {
     pub(crate) is_wary: bool,
     /// Its reader had `through` in a page, and not from a stream.
     pub(crate) is_in_step: bool,
-    /// What lies beyond this key was read from too few keepers. Enough of them start again from here.
-    pub(crate) rewind: Option<Box<Key>>,
+    pub(crate) rewind: Option<Box<Rewind>>,
     /// No message that it has yet to give arrived before this. It only says what cannot have expired.
     pub(crate) unread_since: Stamp,
     /// For a topic with chapters. The other fields, but for the last, are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
+}
+
+/// What lies beyond `key` was read from too few keepers. Enough of them start again from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Rewind {
+    pub key: Key,
+    /// They found nothing before it, so enough of them start from the very first message. The key
+    /// then only says what can have expired.
+    pub is_to_start: bool,
 }
 
 /// How far a keeper's history reaches back: by its messages' own times, and by their arrivals.
@@ -205,8 +213,16 @@ impl Cursor {
         let lap = self.lap.iter_mut().map(|lap| &mut lap.marks);
         lap.chain([&mut self.marks]).for_each(|marks| marks.hold_at(before.marks.covered()));
         let has_passed = !before.at_end && self.through > before.through;
-        let rewind = before.rewind.clone().or_else(|| has_passed.then(|| before.through.into()));
+        let back = Rewind { key: before.through, is_to_start: false };
+        let rewind = before.rewind.clone().or_else(|| has_passed.then(|| back.into()));
         Self { at_end: before.at_end, rewind, ..self }
+    }
+
+    /// The cursor of a page that has found nothing up to `key`, from keepers whose arrival clock showed
+    /// `clock`. At the very start of history, it could not tell what has expired since.
+    pub(crate) fn past_nothing(self, key: Key, clock: Stamp, is_complete: bool) -> Self {
+        let rewind = (!is_complete).then(|| Box::new(Rewind { key, is_to_start: true }));
+        if key.sent_at < clock { Self { through: key, rewind, ..self } } else { self }
     }
 
     /// The cursor as URL-safe text. Any node of the network accepts it.
@@ -227,9 +243,10 @@ impl Cursor {
             bytes[0] += WITH_UNREAD_SINCE;
             bytes.splice(1..1, self.unread_since.0.to_le_bytes());
         }
-        if let Some(rewind) = &self.rewind {
+        if let Some(&Rewind { key, is_to_start }) = self.rewind.as_deref() {
             bytes[0] += WITH_REWIND;
-            bytes.splice(1..1, rewind.sent_at.0.to_le_bytes().into_iter().chain(rewind.id.0));
+            let key = key.sent_at.0.to_le_bytes().into_iter().chain(key.id.0);
+            bytes.splice(1..1, key.chain([is_to_start.into()]));
         }
         if !self.lone.is_empty() {
             bytes[0] += WITH_DIGEST;
@@ -258,7 +275,8 @@ impl Cursor {
                 let (sent_at, rest) = rest.split_first_chunk().ok_or(CursorError)?;
                 let (id, rest) = rest.split_first_chunk().ok_or(CursorError)?;
                 let key = Key { sent_at: Stamp(u64::from_le_bytes(*sent_at)), id: MessageId(*id) };
-                (Some(Box::new(key)), rest)
+                let (to_start, rest) = rest.split_first().ok_or(CursorError)?;
+                (Some(Box::new(Rewind { key, is_to_start: *to_start != 0 })), rest)
             }
         };
         let (unread_since, rest) = match form & WITH_UNREAD_SINCE {
@@ -582,7 +600,7 @@ mod tests {
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
         (cursor.lone, cursor.is_wary, cursor.is_in_step) = (Digest::from([9; 8]), true, true);
         cursor.unread_since = Stamp(6);
-        cursor.rewind = Some(Box::new(previous(cursor.through)));
+        cursor.rewind = Some(Box::new(Rewind { key: previous(cursor.through), is_to_start: true }));
         let text = cursor.encode();
         assert_eq!(Cursor::decode(&text, topic), Ok(cursor));
         assert_eq!(Cursor::decode(&text, TopicId([3; 16])), Err(CursorError));

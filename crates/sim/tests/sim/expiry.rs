@@ -4,6 +4,7 @@ mod newcomers;
 mod quiet;
 mod retries;
 mod sleep;
+mod start;
 mod vain;
 
 use std::sync::Arc;

@@ -12,7 +12,7 @@ use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use super::{PARTIAL_PATIENCE, Reader};
 use crate::api::{Call, DEADLINE, Page};
-use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Reach};
+use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Reach, Rewind};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
 /// While rounds find mostly what the reader has had, each lists this many times as much.
@@ -189,8 +189,12 @@ impl Paging {
         self.signs.note(findings);
         self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
-            let back = Cursor::new(self.from.topic, *rewind, self.from.marks.clone());
+            let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
             self.from = Cursor { unread_since: self.from.unread_since, ..back };
+            if rewind.is_to_start {
+                self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
+                self.from.through = Key::MIN;
+            }
             self.at = Place { through: Key::MIN, marks: Marks::default() };
             return Step::Scan;
         }
@@ -410,20 +414,22 @@ impl Paging {
             Direction::Older => {
                 // A record that does not open must not take the cursor into the future.
                 let newest = messages.first().map(|it| it.key).or(self.newest.filter(|_| more));
-                let rewind = (!complete && newest.is_some())
-                    .then(|| Box::new(if more { cursor::previous(at.through) } else { Key::MIN }));
+                let back = Rewind { key: cursor::previous(at.through), is_to_start: !more };
+                let rewind = (!complete && newest.is_some()).then(|| Box::new(back));
                 messages.reverse();
                 // Keys say little of age, since clocks may have been weeks behind.
                 let earliest = signs.earliest.filter(|_| complete).unwrap_or_default();
                 let unread_since = earliest.min(self.beyond_since);
                 let dated = |through| Cursor { unread_since, ..boundary(through) };
                 let older = more.then(|| dated(cursor::previous(at.through)));
-                // The very start of history would say nothing of what can have expired since.
-                let start = cursor::previous(self.began.1);
-                let is_dated = complete && !self.topic.is_part() && start.sent_at < signs.clock;
-                let newest = newest.unwrap_or(if is_dated { start } else { Key::MIN });
-                let newer = if self.latest { boundary(newest) } else { dated(newest) };
-                (older, Cursor { lone: self.lone, rewind, ..newer })
+                let through = newest.unwrap_or(Key::MIN);
+                let newer = if self.latest { boundary(through) } else { dated(through) };
+                let mut newer = Cursor { lone: self.lone, rewind, ..newer };
+                if newest.is_none() && !self.topic.is_part() {
+                    newer =
+                        newer.past_nothing(cursor::previous(self.began.1), signs.clock, complete);
+                }
+                (older, newer)
             }
             Direction::Newer => {
                 let before =
