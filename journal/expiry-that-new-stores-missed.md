@@ -23,4 +23,18 @@ It now also believes what two fellows tell, whatever the settings. The test is `
 **Wrong guess: that any store may believe that at any time.** A tester of this fix mixed retentions among 14 stores. The shortest spread to all, and topics that were kept far longer said `expired`.
 Only a store on a new disk now believes it, and only of the time before it started (`a_short_retention_does_not_spread…`).
 
+## Three more ways to miss it
+
+**Found by reading**, and then shown in the simulator. In each, the stores had lengthened their retention, and a cursor then skipped what had expired in silence.
+
+| what the stores went through | cause | fix |
+|---|---|---|
+| each got a new disk, and restarted before it had heard two fellows | Only a start with nothing saved counted as new. | A store saves when its disk began, and believes its fellows about the time before that for good. |
+| two of three got new disks at once | Each had one witness, and wanted two. | Stores say whether they have yet to learn. If all the others do, one witness is enough. |
+| each was restored from a backup | Its old disk had a word of its own, which was out of date. | A disk that proves old or damaged counts as new. |
+
+**Tests.** The three after `new_disks_tell_of_what_expired_before…`.
+
+**Cost.** An answer about the time is a byte longer, and the saved count nine. A liar among stores that are all new can make them say `expired` in vain, for cursors from before their disks.
+
 **What is left.** Among mixed retentions such a store still takes the short one's word for other spans, so cursors that are older than most of a topic's keepers say `expired` in vain (`nor_does_it_to_those_that_get_new_disks`). The fix stays, since the silent skip was worse. Keeping what has gone by span has not been tried.

@@ -255,6 +255,9 @@ impl Keeper {
 
     pub fn handle_replica_note(&mut self, now: Now, peer: NodeId, note: replica::Note) {
         self.replica.on_note(now, peer, note);
+        if self.replica.lacks_past() {
+            self.retention.on_loss();
+        }
         self.follow_clock(now.instant);
     }
 

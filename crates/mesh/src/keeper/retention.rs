@@ -61,8 +61,10 @@ pub struct Retention {
     long: Option<(Duration, Duration)>,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
-    /// It began this life with no `gone` of its own.
-    is_new: bool,
+    /// It has no `gone` of its own for the time before this. `None` until its fellows have told theirs.
+    born: Option<Stamp>,
+    /// It began this life on a new disk, or on one that lacks some of its past.
+    is_reborn: bool,
     /// See [`Reckoning::dawn`]. Zero for a network that began before stores kept it.
     dawn: Cell<Stamp>,
     readings: Readings,
@@ -94,12 +96,13 @@ struct Heard {
     logged: Option<Stamp>,
     wall: Stamp,
     gone: Stamp,
+    is_new: bool,
     readings: Box<[(Duration, Stamp)]>,
     at: Instant,
     ran: Duration,
 }
 
-/// The values of `gone`, `dawn` and `readings` follow it, except from releases that did not keep them.
+/// The values of `gone`, `dawn`, `readings` and `born` follow it, except from releases that did not keep them.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -113,7 +116,7 @@ impl Retention {
     pub fn new(now: Now, setting: Duration, last_stored: Stamp, saved: Option<&[u8]>) -> Self {
         let saved = saved.and_then(|bytes| codec::decode_prefix::<Saved>(bytes).ok());
         let dawn = if saved.is_none() && last_stored == Stamp(0) { Stamp::MAX } else { Stamp(0) };
-        let is_new = saved.is_none();
+        let is_reborn = saved.is_none();
         let (saved, rest) = saved.unwrap_or_default();
         let count = saved.count.or((last_stored > Stamp(0)).then(|| last_stored.min(now.wall)));
         let retention = agreed(saved.settings.iter().map(|it| it.1).chain([setting]));
@@ -121,6 +124,8 @@ impl Retention {
             count.map_or(Stamp(0), |count| count.min(now.wall) + period(retention) - retention);
         let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
         let (dawn, rest) = codec::decode_prefix(rest).unwrap_or((dawn, &[]));
+        let (readings, rest) = codec::decode_prefix(rest).unwrap_or_default();
+        let born = codec::decode(rest).unwrap_or((!is_reborn).then_some(Stamp(0)));
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -139,13 +144,21 @@ impl Retention {
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             long: None,
             gone,
-            is_new,
+            born,
+            is_reborn,
             dawn: Cell::new(dawn),
-            readings: codec::decode(rest).unwrap_or_default(),
+            readings,
             last_reading: None,
             has_news: false,
             calm: Calm::new(now.instant),
             next_save: now.instant,
+        }
+    }
+
+    /// Its disk has turned out to lack some of its past, as one from a backup does.
+    pub fn on_loss(&mut self) {
+        if !std::mem::replace(&mut self.is_reborn, true) {
+            (self.born, self.next_save) = (None, Instant(0));
         }
     }
 
@@ -311,6 +324,7 @@ impl Retention {
             wall: now.wall,
             dawn,
             gone,
+            is_new: self.born.is_none(),
             readings,
         }
     }
@@ -331,6 +345,7 @@ impl Retention {
             logged: it.logged,
             wall: it.wall,
             gone: it.gone,
+            is_new: it.is_new,
             readings,
             at: now,
             ran,
@@ -391,7 +406,7 @@ impl Retention {
             // The clock steps if the whole group starts again.
             let mut readings = self.readings.clone();
             self.last_reading.into_iter().for_each(|last| readings.end_run(last));
-            codec::encode(&(saved, gone, self.dawn.get(), readings))
+            codec::encode(&(saved, gone, self.dawn.get(), readings, self.born))
         })
     }
 
@@ -483,7 +498,7 @@ impl Retention {
         self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
-        self.gone = self.gone.max(self.gone_before(count));
+        self.learn_past(now.instant, count);
         // Not by the count, which one wrong clock may have begun.
         self.dawn.update(|dawn| dawn.min(self.latest(now)));
     }
@@ -514,14 +529,23 @@ impl Retention {
             .min(Expiry { now: now - retention / MARGIN, retention }.horizon())
     }
 
-    /// How far two fellows have let messages go, perhaps under a shorter retention than any has now.
+    /// Takes how far two fellows have let messages go, perhaps under a shorter retention than any has now.
     /// Their counts may be ahead of our `count`. It stands only for the time before our disk, or the
     /// shortest retention would spread from fellow to fellow.
-    fn gone_before(&self, count: Stamp) -> Stamp {
-        let heard = self.fellows.values().filter_map(|it| it.heard.as_ref());
-        let told =
-            heard.filter_map(|it| Some(it.gone - (it.count? - (count - (self.ran.0 - it.ran)))));
-        second(told).filter(|_| self.is_new).unwrap_or_default().min(count - self.ran.0)
+    fn learn_past(&mut self, now: Instant, count: Stamp) {
+        let heard = || self.fellows.values().filter_map(|it| it.heard.as_ref());
+        let told = |it: &Heard| Some(it.gone - (it.count? - (count - (self.ran.0 - it.ran))));
+        let witnesses = || heard().filter(|it| !it.is_new).filter_map(told);
+        let (mut gone, are_all_heard) =
+            (second(heard().filter_map(told)), heard().count() == self.fellows.len());
+        if self.born.is_none() && (are_all_heard || witnesses().count() > 1) {
+            // One must do if all the others are new, since silence is worse than a vain notice.
+            gone = gone.max(second(witnesses()).or(witnesses().next()));
+            let vouched = self.vouched.map_or(Stamp(0), |it| it.0);
+            (self.born, self.next_save) = (Some(count.max(vouched) - self.ran.0), now);
+        }
+        let began = self.born.unwrap_or(Stamp::MAX).min(count - self.ran.0);
+        self.gone = self.gone.max(gone.unwrap_or_default().min(began));
     }
 }
 

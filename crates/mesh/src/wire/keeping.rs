@@ -36,6 +36,8 @@ pub struct Reckoning {
     pub dawn: Stamp,
     /// It may lack messages that were stored before this.
     pub gone: Stamp,
+    /// It has a new disk, and has yet to learn what went before. So its `gone` may be too early.
+    pub is_new: bool,
     /// What its arrival clock showed, each time so long before its count.
     pub readings: Vec<(Duration, Stamp)>,
 }

@@ -21,6 +21,11 @@ impl Replica {
         self.cx.left_off.map(store::in_range)
     }
 
+    /// Whether its disk has proved to be old or damaged. That may be forgotten once it has caught up.
+    pub fn lacks_past(&self) -> bool {
+        self.overtaken || self.recovery.outset.lossy
+    }
+
     /// The keepers of `position`, homes first. Empty unless this store serves it.
     pub fn keepers(&self, position: u64) -> &[NodeId] {
         self.served(position).map_or(&[], |share| &share.memory.keepers)

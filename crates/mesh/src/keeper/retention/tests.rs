@@ -221,6 +221,7 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
                 wall: time,
                 dawn: time,
                 gone: time,
+                is_new: false,
                 readings: Vec::new(),
             };
             own.on_reckoning(now.instant, liar, now.instant, lie);

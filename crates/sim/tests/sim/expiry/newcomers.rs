@@ -133,6 +133,65 @@ fn new_disks_tell_of_what_expired_before_the_retention_was_lengthened() {
     }
 }
 
+/// Three stores let messages expire, and then lengthen their retention. Says whether a reader that
+/// lacks those is told, once they have been through `change`.
+fn is_told_after(change: fn(&mut World, [Disk; 3])) -> bool {
+    let mut world = with_retention(1, 3, 20 * SECOND);
+    let relay = world.relays()[0];
+    let cursor = world.page(relay, &topic(0), Start::Latest, 1).unwrap().newer;
+    let backups = [0, 1, 2].map(|store| world.disk(Node(store)).snapshot());
+    publish_some(&mut world, relay);
+    world.run_for(40 * SECOND);
+    for store in world.stores() {
+        world.setup_mut(store).store.as_mut().unwrap().retention = mesh::RETENTION;
+        restart(&mut world, store, None);
+        world.run_for(15 * SECOND);
+    }
+    change(&mut world, backups);
+    let page = world.page(relay, &topic(0), Start::After(cursor), 50).unwrap();
+    assert!(page.messages.is_empty());
+    page.expired
+}
+
+fn restart(world: &mut World, store: Node, disk: Option<Disk>) {
+    world.stop(store);
+    disk.into_iter().for_each(|disk| _ = world.swap_disk(store, disk));
+    world.start(store);
+}
+
+#[test]
+fn so_do_those_that_restart_before_they_have_heard_two_fellows() {
+    assert!(is_told_after(|world, _| {
+        for store in world.stores() {
+            let build = |most| hard_of_hearing(most, Arc::default());
+            world.set_build(store, build(1));
+            restart(world, store, Some(Disk::default()));
+            world.run_for(5 * SECOND);
+            world.set_build(store, build(usize::MAX));
+            restart(world, store, None);
+            world.run_for(15 * SECOND);
+        }
+    }));
+}
+
+#[test]
+fn so_do_two_new_disks_that_have_only_one_fellow_to_learn_from() {
+    assert!(is_told_after(|world, _| {
+        (0..2).for_each(|store| restart(world, Node(store), Some(Disk::default())));
+        world.run_for(30 * SECOND);
+    }));
+}
+
+#[test]
+fn so_do_disks_that_are_restored_from_before_that_expired() {
+    assert!(is_told_after(|world, backups| {
+        for (store, backup) in world.stores().into_iter().zip(backups) {
+            restart(world, store, Some(backup));
+            world.run_for(30 * SECOND);
+        }
+    }));
+}
+
 #[test]
 fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
     mix_retentions(false);
