@@ -77,6 +77,7 @@ pub struct Transport {
     traffic: Traffic,
     events: VecDeque<Event>,
     keep_alive: Option<Duration>,
+    is_capped: bool,
     /// How long the last packets that were read had waited in the socket.
     socket_wait: Duration,
     pruned: Instant,
@@ -102,6 +103,7 @@ impl Transport {
             traffic: Traffic::default(),
             events: VecDeque::new(),
             keep_alive: (!reachable).then_some(KEEP_ALIVE),
+            is_capped: uplink.is_some(),
             socket_wait: Duration::ZERO,
             pruned: Instant(0),
             datagrams: Vec::new(),
@@ -150,7 +152,7 @@ impl Transport {
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
         let to = socket::canonical(address);
         match self.links.len() + self.greeter.dials() < MAX_LINKS {
-            true => self.greeter.dial(now, to, peer, self.socket.is_local(to)),
+            true => self.greeter.dial(now, to, peer, self.widest(to) > ETHERNET_SIZE),
             false => self.events.push_back(Event::DialFailed { address }),
         }
     }
@@ -319,9 +321,11 @@ impl Transport {
         }
     }
 
-    /// The largest packet that is worth trying on the way to `peer`.
+    /// The largest packet that is worth trying on the way to `peer`. One of the loopback's size
+    /// could take seconds of a capped uplink.
     fn widest(&self, peer: SocketAddr) -> usize {
-        if self.socket.is_local(peer) { packet::LOOPBACK_SIZE } else { ETHERNET_SIZE }
+        let is_wide = self.socket.is_local(peer) && !self.is_capped;
+        if is_wide { packet::LOOPBACK_SIZE } else { ETHERNET_SIZE }
     }
 
     fn open(
