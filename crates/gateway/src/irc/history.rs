@@ -70,15 +70,15 @@ struct Window {
 enum Seen {
     /// For all that is known, in a channel, where it may have overtaken others.
     Live,
-    InHistory,
+    /// That has brought too many, so it gets only those of the last second.
+    Lately,
 }
 
 /// Where an answer that was read forwards ended.
 pub struct Edge {
     channel: Channel,
     key: Key,
-    seen: Seen,
-    /// The place just after it, if the client is paging. That spares it all repeats.
+    /// The place just after it. Only that knows what the answer lacked, whose keepers were not read at one moment.
     cursor: Option<Cursor>,
     /// No lap of that cursor began before this.
     began: Instant,
@@ -95,7 +95,7 @@ struct Scan {
     memory: Vec<Lease>,
     /// Where the last page was asked from.
     cursor: Cursor,
-    /// Reading forwards: the place after the last message found.
+    /// Reading forwards: the place after all that it has taken.
     reached: Option<Cursor>,
     began: Instant,
     /// It is for late messages alone, and has yet to begin.
@@ -182,7 +182,7 @@ impl Window {
     fn cursor(&self, topic: TopicId) -> Cursor {
         match self.seen {
             Some(Seen::Live) => Cursor::since(topic, self.start()),
-            Some(Seen::InHistory) => Cursor::since_read(topic, self.start()),
+            Some(Seen::Lately) => Cursor::since_read(topic, self.start()),
             None => Cursor::at(topic, self.start()),
         }
     }
@@ -283,13 +283,12 @@ impl Scan {
         edge: Option<&Edge>,
         session: &mut Session,
     ) -> Self {
-        let window =
-            edge.map_or(window, |it| Window { after: it.key, seen: Some(it.seen), ..window });
+        let window = edge.map_or(window, |it| Window { after: it.key, ..window });
         let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
-        // A cursor may leave late messages for a later page, and a scan for those alone reads no further.
-        let cursor = edge.filter(|_| window.limit > 0).and_then(|it| it.cursor.clone());
-        let began =
-            edge.map(|it| it.began).filter(|it| cursor.is_some() && it.elapsed() < LAP_LIFE);
+        let cursor = edge.and_then(|it| it.cursor.clone());
+        // A lap may leave late messages for a later page, and a scan for those alone reads no further.
+        let keeps_laps = cursor.is_some() && window.limit > 0;
+        let began = edge.map(|it| it.began).filter(|it| keeps_laps && it.elapsed() < LAP_LIFE);
         let cursor = if began.is_some() { cursor } else { cursor.map(Cursor::afresh) };
         let scan = Self {
             tag,
@@ -379,6 +378,7 @@ impl Scan {
                 self.reached = page.cursors.get(at).cloned();
             }
         }
+        self.reached = Some(page.newer.clone());
         let past_the_end = last.is_some_and(|last| match window.forwards {
             true => !(Bound::Unbounded, window.before).contains(&last),
             false => last <= window.after,
@@ -397,7 +397,7 @@ impl Scan {
     fn want_fewer_late(&mut self) -> Cursor {
         self.lacks_late = Some(TOO_LATE);
         if self.window.seen.take() == Some(Seen::Live) {
-            (self.window.seen, self.pages) = (Some(Seen::InHistory), 0);
+            (self.window.seen, self.pages) = (Some(Seen::Lately), 0);
             self.late.clear();
         }
         self.window.cursor(self.topic)
@@ -451,19 +451,10 @@ impl Query {
         let scan =
             self.scans.last().filter(|it| it.window.forwards && self.scans.iter().all(is_whole))?;
         // Only an answer with the late ones has made up for what its channel had yet to show.
-        let seen = if self.subcommand == "AFTER" { Seen::InHistory } else { Seen::Live };
-        // A time that names no message has brought no late ones, which the next answer then owes.
-        let is_paging = seen == Seen::InHistory
-            && !scan.window.is_after_a_time()
-            && scan.found.len() >= scan.window.limit;
-        let cursor = scan.reached.clone().filter(|_| is_paging);
-        Some(Edge {
-            channel: scan.channel.clone(),
-            key: *scan.edge()?,
-            seen,
-            cursor,
-            began: scan.began,
-        })
+        // A time that names no message has brought none, which the next answer then owes.
+        let has_late = self.subcommand == "AFTER" && !scan.window.is_after_a_time();
+        let cursor = scan.reached.clone().filter(|_| has_late);
+        Some(Edge { channel: scan.channel.clone(), key: *scan.edge()?, cursor, began: scan.began })
     }
 
     fn answer(self, out: &mut Output) {

@@ -92,12 +92,25 @@ async fn what_a_channel_may_have_had_yet_to_show_comes_once_to_a_client_that_pag
     assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 0));
 }
 
+/// The answer's last message may have come seconds after one that it lacks, which only its cursor shows.
+#[tokio::test]
+async fn a_client_goes_on_from_the_cursor_of_a_short_answer_too() {
+    for verb in ["AFTER", "LATEST"] {
+        let (node, mut irc, named) = overtaking(5).await;
+        irc.ask("PART #a").await;
+        let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
+        node.core().plant(&IDENTITY, "a", 500, "late");
+        let said = irc.ask(&format!("CHATHISTORY {verb} #a {} 9", msgid(&said[4]))).await;
+        assert_eq!((texts(&said), node.core().named_from_history), (vec!["late"], 0));
+    }
+}
+
 #[tokio::test]
 async fn latest_looks_for_late_messages_anew_though_the_client_was_paging() {
     let (node, mut irc, named) = overtaking(5).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
     let said = irc.ask(&format!("CHATHISTORY LATEST #a {} 9", msgid(&said[3]))).await;
-    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 1));
+    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 0));
 }
 
 #[tokio::test]
