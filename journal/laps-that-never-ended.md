@@ -13,6 +13,9 @@ and the claim is believed once most say 10 s (`a_reader_that_needs_a_keeper_whic
 
 A tester of the promises met that refusal among full stores that all ran, since a page there needs all five. The same fix cures it (`so_does_one_among_full_stores_that_lose_power_in_its_laps`).
 
+**Two that say so** (trial seed 9005099). After a change of group every keeper had caught up, and said so. The first was left out all the same, a liar would not take its place, and the page was refused.
+A claim is now doubted only if one keeper alone makes it (`so_does_one_at_once_if_two_keepers…`).
+
 **Cost.** An answer to a read is a byte longer. Beside such a liar and a keeper that is down, a reader that asks seldom gets repeats in place of refusals.
 
 **A wrong guess.** The age cannot be had from the positions in the answers, which are the lap's own marks.

@@ -135,6 +135,28 @@ fn a_reader_that_needs_a_keeper_which_has_restarted_goes_on() {
     }
 }
 
+/// One of the two is honest, so the lap is broken however young it is.
+#[test]
+fn so_does_one_at_once_if_two_keepers_have_caught_up_beside_a_liar() {
+    let (mut world, keepers, [reader, slow]) = five(0, Some(Lie::JustCaughtUp));
+    world.set_clock(slow, -250_000);
+    publish(&mut world, reader, 1);
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.run_for(20 * SECOND);
+    let (late, mut read) = (publish(&mut world, slow, 80), Vec::new());
+    for round in 0..12 {
+        let page = world.page(reader, &topic(0), Start::After(cursor), 20);
+        let page = page.unwrap_or_else(|reason| panic!("{round}: {reason:?}"));
+        read.extend(crate::ids(&page.messages));
+        cursor = page.newer;
+        publish(&mut world, slow, 15);
+        keepers[1..3].iter().for_each(|&home| world.power_cut(home));
+        keepers[1..3].iter().for_each(|&home| world.start(home));
+        world.settle(20 * SECOND).unwrap();
+    }
+    assert!(late.iter().all(|id| read.contains(id)));
+}
+
 /// Stores that have no room to catch up are all needed for a page, though each has restarted.
 #[test]
 fn so_does_one_among_full_stores_that_lose_power_in_its_laps() {
