@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Clock, steadyTime } from "../src/client/clock.ts";
-import { LedgerpostError } from "../src/client/error.ts";
+import { LedgerpostError, wasUnsent } from "../src/client/error.ts";
 import type { Link } from "../src/client/link.ts";
 import { Outbox } from "../src/client/outbox.ts";
 import type { Stamp } from "../src/client/types.ts";
@@ -42,3 +42,23 @@ for (const saves of [false, true]) {
     assert.equal(stored.map(({ base64 }) => base64).join(), "1,2,3,4");
   });
 }
+
+test("a message that may be stored is not called unsent because a later try was", async () => {
+  const causes = ["too few keepers"];
+  const link = {
+    clock: new Clock(),
+    rest: () => setImmediate(),
+    async attemptStamped(request: () => unknown) {
+      request();
+      await setImmediate();
+      throw new LedgerpostError("unavailable", causes.pop() ?? "wait (this try was not sent)");
+    },
+  };
+  const outbox = new Outbox(link as unknown as Link, "topic", () => undefined);
+  const publish = () => outbox.publish("", performance.now() + 500, {});
+  const [doubtful, unsent] = [publish(), publish()];
+  await Promise.all([
+    assert.rejects(doubtful, (error: LedgerpostError) => error.temporary && !wasUnsent(error)),
+    assert.rejects(unsent, wasUnsent),
+  ]);
+});

@@ -90,18 +90,24 @@ impl Client {
             }
             let is_invalid = refusal.is_some_and(|it| it.code == Code::Invalid);
             let is_disowned = is_invalid && sent.is_some_and(|stamp| clock.disowns(stamp));
-            if error == clock_jumped() || (is_disowned && !place.may_be_stored()) {
+            if is_disowned && !place.may_be_stored() {
                 place.renew_stamps();
-            } else if !error.is_temporary() || Instant::now() >= deadline {
+            } else if error != clock_jumped()
+                && (!error.is_temporary() || Instant::now() >= deadline)
+            {
                 break error;
             }
             place.failed(error);
         };
-        if place.may_be_stored() && !error.is_temporary() {
-            let message = format!("it may have been stored; the last try got {error}");
-            return Err(Refusal::new(Code::Unavailable, message).into());
-        }
-        Err(error)
+        Err(match error {
+            _ if !place.may_be_stored() => error,
+            _ if !error.is_temporary() => {
+                let message = format!("it may have been stored; the last try got {error}");
+                Refusal::new(Code::Unavailable, message).into()
+            }
+            Error::Refused(refusal) => refusal.doubtful().into(),
+            other => other,
+        })
     }
 
     /// Up to `limit` messages, with none missing. `limit` goes up to 500.

@@ -67,6 +67,12 @@ impl Refusal {
         self
     }
 
+    /// Takes that back, for a publish of which another try may have been stored.
+    pub(crate) fn doubtful(self) -> Self {
+        let message = self.message.strip_suffix(UNSENT).unwrap_or(&self.message).to_owned();
+        Self { message: message.into(), ..self }
+    }
+
     /// Whether the try at a publish that got this refusal may have stored the message.
     pub fn may_have_stored(&self) -> bool {
         self.code.is_temporary() && !self.message.ends_with(UNSENT)

@@ -5,6 +5,7 @@
 //!
 //! History is in the order of stamps, so each takes its own as it joins. When the node's clock jumps, all
 //! wait until none is in flight. Those that cannot have been stored then get new stamps, in their order.
+//! One that a later message has passed keeps its stamp, until the node refuses that.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem;
@@ -29,6 +30,10 @@ struct Queue {
     /// Of the members that cannot have been stored, by their numbers.
     loose_stamps: BTreeMap<u64, Stamp>,
     needs_stamps: bool,
+    /// The last member that may be stored. None before it gets a new stamp.
+    passed: u64,
+    /// Except from this one on, whose stamp the node has refused.
+    refused: u64,
     joined: u64,
     /// By their numbers. Every other member is in flight.
     waiting: BTreeMap<u64, oneshot::Sender<Turn>>,
@@ -88,6 +93,8 @@ impl Queue {
             jumps: clock.jumps(),
             loose_stamps: BTreeMap::new(),
             needs_stamps: false,
+            passed: 0,
+            refused: u64::MAX,
             joined: 0,
             waiting: BTreeMap::new(),
             in_flight: 0,
@@ -114,7 +121,9 @@ impl Queue {
         if self.window == 0 && self.in_flight == 0 {
             (self.window, turn) = (1, Turn::AfterPause);
             if mem::take(&mut self.needs_stamps) {
-                self.loose_stamps.values_mut().for_each(|stamp| *stamp = self.clock.stamp());
+                let from = mem::replace(&mut self.refused, u64::MAX).min(self.passed + 1);
+                let renewed = self.loose_stamps.range_mut(from..);
+                renewed.for_each(|(_, stamp)| *stamp = self.clock.stamp());
             }
         }
         while self.in_flight < self.window
@@ -143,7 +152,10 @@ impl Place<'_> {
 
     /// Notes that a try may have stored it.
     pub fn fix_stamp(&mut self) {
-        let loose = self.with_queue(|queue| queue.loose_stamps.remove(&self.number));
+        let loose = self.with_queue(|queue| {
+            queue.passed = queue.passed.max(self.number);
+            queue.loose_stamps.remove(&self.number)
+        });
         self.fixed_stamp = self.fixed_stamp.or(loose);
     }
 
@@ -153,7 +165,10 @@ impl Place<'_> {
 
     /// Notes that its stamp will not do.
     pub fn renew_stamps(&self) {
-        self.with_queue(|queue| (queue.needs_stamps, queue.window) = (true, 0));
+        self.with_queue(|queue| {
+            queue.refused = queue.refused.min(self.number);
+            (queue.needs_stamps, queue.window) = (true, 0);
+        });
     }
 
     /// Waits for leave to send.
@@ -177,7 +192,8 @@ impl Place<'_> {
         }));
     }
 
-    pub fn succeeded(self) {
+    pub fn succeeded(mut self) {
+        self.fix_stamp();
         self.with_queue(|queue| queue.window = queue.window.saturating_add(queue.window.min(1)));
     }
 
@@ -207,6 +223,24 @@ mod tests {
 
     fn turns(places: &mut [Place<'_>]) -> Vec<Option<Turn>> {
         places.iter_mut().map(|it| it.turn.as_mut()?.try_recv().ok()).collect()
+    }
+
+    #[test]
+    fn a_jump_of_the_clock_puts_no_message_after_a_later_one_that_is_stored() {
+        let clock = Arc::new(Clock::default());
+        clock.set(1 << 50, Some(clock.steady()));
+        let outbox = Outbox::new(clock.clone());
+        let [mut first, second, mut third] = [(); 3].map(|()| outbox.join("t"));
+        let stamps = [&first, &second, &third].map(|it| it.stamp().unwrap());
+        second.succeeded();
+        clock.set((1 << 50) + 5_000_000, Some(clock.steady()));
+        for place in [&mut first, &mut third] {
+            assert_eq!(place.stamp(), Err(clock_jumped()));
+        }
+        first.failed(clock_jumped());
+        third.failed(clock_jumped());
+        assert_eq!(first.stamp(), Ok(stamps[0]));
+        assert!(third.stamp().unwrap().sent_at > stamps[2].sent_at + 4_000_000);
     }
 
     #[test]

@@ -196,6 +196,8 @@ export class Channel {
     return this.history.restart(KEPT_AT_A_CUT, (first) => {
       const cut = this.messages.splice(0, this.messages.indexOf(this.add(first)));
       for (const { id } of cut) this.byId.delete(id);
+      // What came before a gap has expired too, and will not be loaded again.
+      if (cut.some(({ id }) => this.gaps.has(id))) this.gaps.add(null);
     });
   }
 }

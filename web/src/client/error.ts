@@ -1,5 +1,6 @@
 const TEMPORARY = ["throttled", "over_quota", "overloaded", "unavailable", "disconnected"] as const;
 const LASTING = ["invalid", "unauthorized", "forbidden", "not_found", "too_large"] as const;
+const UNSENT = " (this try was not sent)";
 
 /**
  * The API's codes, `disconnected` when the node gave no answer, and `unconfirmed` for a message that
@@ -41,8 +42,13 @@ export const hasCode = (error: unknown, code: ErrorCode): error is LedgerpostErr
   error instanceof LedgerpostError && error.code === code;
 
 /** Whether the node says of a refused publish that this try never left it. */
-export const wasUnsent = ({ message }: LedgerpostError) =>
-  message.endsWith("(this try was not sent)");
+export const wasUnsent = ({ message }: LedgerpostError) => message.endsWith(UNSENT);
+
+/** Takes that back, for a publish of which another try may have been stored. */
+export const doubtful = (error: LedgerpostError) =>
+  wasUnsent(error)
+    ? new LedgerpostError(error.code, error.message.slice(0, -UNSENT.length))
+    : error;
 
 export const isTemporary = (error: unknown): error is LedgerpostError =>
   error instanceof LedgerpostError && error.temporary;

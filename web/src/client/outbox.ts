@@ -7,7 +7,7 @@
 // reach, so no reading of history can show that it did not, and its message never gets another stamp.
 
 import { timeOf } from "./clock.ts";
-import { hasCode, isTemporary, LedgerpostError, wasUnsent } from "./error.ts";
+import { doubtful, hasCode, isTemporary, LedgerpostError, wasUnsent } from "./error.ts";
 import type { Link } from "./link.ts";
 import type { Receipt, Stamp } from "./types.ts";
 
@@ -162,7 +162,9 @@ export class Outbox {
 
   private report(trouble: LedgerpostError): void {
     const now = performance.now();
-    for (const item of this.waiting) if (now >= item.deadline) item.reject(trouble);
+    for (const item of this.waiting) {
+      if (now >= item.deadline) item.reject(item.mayBeStored ? doubtful(trouble) : trouble);
+    }
     this.waiting = this.waiting.filter((item) => now < item.deadline && !item.signal?.aborted);
     for (const item of [...this.waiting]) item.onRetry?.(trouble);
   }

@@ -49,7 +49,7 @@ export async function subscribe(
     for (let failures = 0; ; failures++) {
       try {
         answers = await link.ask(() => ({ type: "subscribe", topic, after }));
-        for (;;) {
+        for (let isFirst = true; ;) {
           signal?.throwIfAborted();
           const answer = await answers.next<Answer>();
           signal?.throwIfAborted();
@@ -60,7 +60,9 @@ export async function subscribe(
           const { cursor, message } = answer;
           after = cursor;
           if (message) failures = 0;
-          else report();
+          // A later cursor that comes alone may only stand for a blocked message.
+          else if (isFirst) report();
+          isFirst = false;
           if (message ? seen.add(message) : !announced) yield message;
           announced = true;
         }

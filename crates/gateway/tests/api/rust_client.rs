@@ -239,6 +239,23 @@ async fn a_message_that_may_be_stored_is_not_called_refused() {
 }
 
 #[tokio::test]
+async fn nor_is_it_called_unsent_because_its_last_try_was() {
+    let node = Node::start();
+    let client = node.client().await.retry_for(Duration::from_secs(4));
+    let may_have_stored = |error| match error {
+        Error::Refused(refusal) => refusal.may_have_stored(),
+        other => panic!("{other}"),
+    };
+    node.core().refusal = Some(Refusal::Unreachable);
+    let change = async {
+        eventually(async || node.core().publishes >= 1).await;
+        node.core().refusal = Some(Refusal::OwnClock);
+    };
+    assert!(may_have_stored(tokio::join!(client.publish("a", "doubtful"), change).0.unwrap_err()));
+    assert!(!may_have_stored(client.publish("a", "never sent").await.unwrap_err()));
+}
+
+#[tokio::test]
 async fn a_message_whose_answer_makes_no_sense_is_not_called_refused() {
     const NONSENSE: [u8; 3] = [0x82, 1, 0xff];
     let node = Node::start();
