@@ -18,4 +18,4 @@ Revoked stores are now left out of the digest, which [generations](generations.m
 
 That left two of 4,900 trials. Their guests had shared an epoch only with one another, and were revoked before any live store had their listings. Keepers drop the notes of a node that is
 neither listed nor a member, so those waited for good. A ready keeper now answers such a node's beat by saying that it takes nothing from it, and keeps no state for it. It hears the node only if it waits
-for it, as for one that was replaced on its serial and then revoked. `a_revoked_store_hands_over_though_nobody_has_listed_it` shows it.
+for it, as for one that was replaced on its serial and then revoked. `a_revoked_store_hands_over_though_nobody_has_listed_it` shows it. That answer could lose data, and [a merge has replaced it](revoked-and-unlisted.md).

@@ -35,6 +35,8 @@ pub struct Link {
     pub peer: NodeId,
     pub account: AccountId,
     pub member: bool,
+    /// It is no member, though it has shown a true credential: that is revoked, or its serial has too many keys.
+    pub outcast: bool,
     /// That of a member.
     pub pedigree: Option<Box<membership::Pedigree>>,
     /// Where the peer says that it can be reached.
@@ -72,6 +74,7 @@ impl Link {
             peer,
             account,
             member: false,
+            outcast: false,
             pedigree: None,
             address: None,
             reached_at,

@@ -408,7 +408,7 @@ impl CatchUp {
         let earlier = self.quorum(cx, memory).earlier_groups();
         let earlier = earlier.iter().flat_map(|past| &past.keepers);
         // A former keeper speaks up, in case every keeper is too new to know of it.
-        let former = cx.fellows.table.keys();
+        let former = cx.fellows.table.keys().filter(|id| !cx.is_unlisted_outcast(id));
         let former = former.filter(|id| cx.fellows.role(id, &memory.epoch) == Some(Role::Former));
         let candidates: Set<_> =
             memory.keepers.iter().chain(earlier).chain(former).copied().collect();

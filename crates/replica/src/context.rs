@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub now: Now,
     pub directory: Directory,
     pub fellows: Fellows,
+    /// The linked peers that were admitted to the network, and are no members.
+    pub outcasts: Set<NodeId>,
     pub lives: Lives,
     pub absent: Absent,
     pub outages: Outages,
@@ -91,6 +93,15 @@ impl Context {
     /// directory alone cannot say.
     pub fn knows(&self, id: &NodeId) -> bool {
         self.directory.ever_listed(id).is_some() || self.fellows.table.contains_key(id)
+    }
+
+    /// Whether `id` is a revoked store. Only its link shows that, if a successor has replaced its listing.
+    pub fn is_revoked(&self, id: &NodeId) -> bool {
+        self.directory.is_revoked_store(id) || self.is_unlisted_outcast(id)
+    }
+
+    pub fn is_unlisted_outcast(&self, id: &NodeId) -> bool {
+        self.outcasts.contains(id) && self.directory.ever_listed(id).is_none()
     }
 
     pub fn check_company(&mut self) {

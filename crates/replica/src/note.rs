@@ -67,9 +67,6 @@ pub(crate) enum Body {
         losses: u64,
         reply: Reply,
     },
-    /// For a former keeper that is neither listed nor a member: the sender is ready in these epochs,
-    /// and takes nothing from it.
-    Dismissal(Vec<Epoch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

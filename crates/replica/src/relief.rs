@@ -180,6 +180,7 @@ impl Relief {
         self.showings.on_merged(cx, memory, &merged);
         self.unpaid
             .retain(|id, _| cx.fellows.table.contains_key(id) || cx.directory.is_revoked_store(id));
+        self.merged.retain(|id, _| cx.knows(id));
         self.latecomers.clear();
         self.due = Some(now + RETRY);
     }
@@ -187,7 +188,7 @@ impl Relief {
 
 /// Whether `id` is revoked. One that a catch-up had to do without counts as a member until it is heard.
 fn is_cast_out(cx: &Context, unheard: &[NodeId], id: &NodeId) -> bool {
-    cx.directory.is_revoked_store(id) && !unheard.contains(id)
+    cx.is_revoked(id) && !unheard.contains(id)
 }
 
 /// The stores that say that they have yet to hand the span over, or to be merged from as keepers.

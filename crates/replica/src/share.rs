@@ -21,8 +21,6 @@ pub(crate) struct Share {
     /// Idle unless we are ready.
     pub relief: Relief,
     errands: Errands,
-    /// The keepers that have said that they take nothing from us. See [`Dismissal`](crate::note::Body::Dismissal).
-    dismissed_by: Set<NodeId>,
 }
 
 #[derive(Debug)]
@@ -87,13 +85,7 @@ pub(crate) fn follow(
 
 impl Share {
     pub fn new(memory: Memory, state: State) -> Self {
-        Self {
-            memory,
-            state,
-            relief: Relief::default(),
-            errands: Errands::default(),
-            dismissed_by: Set::default(),
-        }
+        Self { memory, state, relief: Relief::default(), errands: Errands::default() }
     }
 
     pub fn is_in(&self, epoch: &Epoch) -> bool {
@@ -184,10 +176,6 @@ impl Share {
             State::Former => self.memory.keepers.contains(id),
             State::Dormant | State::Ready(_) => false,
         }
-    }
-
-    pub fn on_dismissal(&mut self, peer: NodeId) {
-        self.dismissed_by.extend(self.memory.keepers.iter().filter(|id| **id == peer));
     }
 
     /// Whether `id` is the first keeper, and we are the next that is in reach.
@@ -339,8 +327,7 @@ impl Share {
         let merged = |id: &NodeId| self.is_merged_by(cx, id);
         let ready = |id: &NodeId| cx.fellows.role(id, epoch).is_some_and(Role::is_ready);
         matches!(self.state, State::Former)
-            && keepers.iter().filter(|id| merged(id) || self.dismissed_by.contains(*id)).count()
-                >= COPIES
+            && keepers.iter().filter(|id| merged(id)).count() >= COPIES
             && keepers.iter().all(|id| ready(id) || cx.is_silent(id))
     }
 }

@@ -209,6 +209,9 @@ impl Core {
     pub(super) fn keeper_link_up(&mut self, peer: NodeId) {
         if let Some(keeper) = &mut self.keeper {
             keeper.handle_link_up(self.now, peer);
+            if self.links.to(&peer).is_some_and(|(_, link)| link.outcast) {
+                keeper.replica_mut().cast_out(peer);
+            }
         }
     }
 

@@ -88,9 +88,11 @@ impl Overlay {
             let referrals = joining::referrals(cx, &mut self.rng);
             return self.turn_away(cx, id, referrals);
         }
-        let credential = hello.credential.filter(|it| {
+        let shown =
+            hello.credential.filter(|it| directory.verify(&self.charter, it, &peer).is_ok());
+        let was_admitted = shown.is_some();
+        let credential = shown.filter(|it| {
             !directory.is_revoked(it)
-                && directory.verify(&self.charter, it, &peer).is_ok()
                 && (directory.live_store(&peer).is_some() || room::has_serial_for(cx, it))
         });
         let member = credential.is_some();
@@ -138,6 +140,7 @@ impl Overlay {
         }
         let link = Link {
             member,
+            outcast: was_admitted && !member,
             pedigree: credential.as_ref().map(|it| Box::new(it.pedigree())),
             address: hello.address,
             dialed: greeting.dialed,

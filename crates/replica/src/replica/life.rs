@@ -76,6 +76,7 @@ impl Replica {
                 now,
                 directory: Directory::default(),
                 fellows: Fellows { seen: seen.into_iter().collect(), ..Fellows::default() },
+                outcasts: <_>::default(),
                 port: Port::default(),
                 saves,
                 hold_paid_until: now.instant,

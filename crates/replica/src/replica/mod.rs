@@ -159,8 +159,14 @@ impl Replica {
         }
     }
 
+    /// Call after [`Replica::link_up`], for a peer that was admitted to the network and is no member.
+    pub fn cast_out(&mut self, peer: NodeId) {
+        self.cx.outcasts.insert(peer);
+    }
+
     pub fn link_down(&mut self, now: Now, peer: NodeId) {
         self.cx.now = now;
+        self.cx.outcasts.swap_remove(&peer);
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
         if self.cx.knows(&peer) {
             self.server.link_down(&peer);

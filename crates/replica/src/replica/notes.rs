@@ -31,10 +31,6 @@ impl Replica {
             }
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
             Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
-            Body::Dismissal(epochs) => {
-                let named = self.shares.iter_mut().filter(|it| epochs.contains(&it.memory.epoch));
-                named.for_each(|share| share.on_dismissal(peer));
-            }
         }
         self.advance();
     }
@@ -54,21 +50,18 @@ impl Replica {
     }
 
     /// Takes a note from a node that is neither listed nor a member. It may be a revoked store whose
-    /// listing never spread, or has been replaced. It is heard only if we wait for it, or had to
-    /// do without it.
+    /// listing never spread, or has been replaced. It is heard if we wait for it, or had to do without
+    /// it, or once it has shown its credential and asked to hand over a span that we serve.
     pub fn on_outsiders_note(&mut self, now: Now, peer: NodeId, note: Note) {
         let is_missed = |share: &Share| share.memory.unheard.contains(&peer);
-        if self.cx.fellows.is_wanted(&peer) || self.shares.iter().any(is_missed) {
-            return self.on_note(now, peer, note);
-        }
-        let Body::Beat(beat) = note.0 else { return };
-        let ready = self.shares.iter().filter(|it| it.is_ready()).map(|it| it.memory.epoch);
-        let is_claimed = |epoch: &Epoch| {
-            beat.news.statuses.iter().any(|it| it.role == Role::Former && it.epoch == *epoch)
-        };
-        let epochs: Vec<_> = ready.filter(is_claimed).collect();
-        if !epochs.is_empty() {
-            self.cx.port.send(peer, Body::Dismissal(epochs));
+        let is_served = |epoch| self.shares.iter().any(|it| it.is_ready() && it.is_in(epoch));
+        let claims = matches!(&note.0, Body::Beat(beat)
+            if beat.news.statuses.iter().any(|it| it.role == Role::Former && is_served(&it.epoch)));
+        if self.cx.fellows.is_wanted(&peer)
+            || self.shares.iter().any(is_missed)
+            || (self.cx.outcasts.contains(&peer) && (claims || self.cx.knows(&peer)))
+        {
+            self.on_note(now, peer, note);
         }
     }
 

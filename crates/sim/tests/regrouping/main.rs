@@ -5,6 +5,7 @@
 mod formers;
 mod heirs;
 mod leavers;
+mod outcasts;
 mod revoked;
 mod upgrades;
 
