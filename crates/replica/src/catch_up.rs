@@ -1,5 +1,6 @@
 //! Becoming ready in a span: fence enough stores, then merge from them.
 
+mod laggards;
 mod room;
 
 use std::time::Duration;
@@ -269,7 +270,8 @@ impl CatchUp {
 
     /// Returns whether we are now ready.
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory) -> bool {
-        let needless: Vec<_> = self.needless(cx, memory).chain(self.laggard(cx, memory)).collect();
+        let slow = self.laggard(cx, memory).map_or_else(|| self.overdue(cx, memory), |it| vec![it]);
+        let needless: Vec<_> = self.needless(cx, memory).chain(slow).collect();
         if let Some((merge, _)) = &mut self.merge {
             needless.iter().for_each(|id| merge.lose(id));
             merge.advance(cx, &self.memos[self.aim as usize]);
@@ -349,16 +351,6 @@ impl CatchUp {
     fn needless(&self, cx: &Context, memory: &Memory) -> impl Iterator<Item = NodeId> {
         let unsaved = self.standings().filter(|it| !it.1.is_saved).map(|it| it.0);
         unsaved.filter(|id| self.quorum(cx, memory).sources.iter().all(|it| it.0 != *id))
-    }
-
-    /// A keeper that holds the merge up, and that we can do without. A store that is short of room
-    /// needs the word of all.
-    fn laggard(&self, cx: &Context, memory: &Memory) -> Option<NodeId> {
-        let (merge, _) = self.merge.as_ref().filter(|_| self.trouble.is_none())?;
-        let laggard = merge.laggard().filter(|id| memory.keepers.contains(id))?;
-        let mut rest = self.quorum(cx, memory);
-        rest.sources.retain(|(id, _)| *id != laggard && merge.has_source(id));
-        rest.awaited(Access::Write).is_none().then_some(laggard)
     }
 
     /// The stores to name as those that we wait for. One that cannot save may never be read either.

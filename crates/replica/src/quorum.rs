@@ -122,6 +122,12 @@ impl<'a> Quorum<'a> {
         })
     }
 
+    /// Whether we or a source have been ready in the span, under any group.
+    pub fn has_been_ready(&self) -> bool {
+        let earlier = self.accounts().flat_map(|it| it.history).map(|past| past.settled);
+        self.accounts().map(|it| it.settled).chain(earlier).any(|it| it > Generation::default())
+    }
+
     /// Whether most keepers have been in this epoch since `generation`. No other group can then
     /// have fenced it.
     fn has_lasted_since(&self, generation: Generation) -> bool {

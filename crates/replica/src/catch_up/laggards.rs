@@ -1,0 +1,56 @@
+//! Going on without sources that hold a merge up.
+
+use std::time::Duration;
+
+use base::NodeId;
+
+use super::CatchUp;
+use crate::Access;
+use crate::context::Context;
+use crate::memory::Memory;
+use crate::merge::Merge;
+use crate::quorum::Quorum;
+
+/// How long a merge waits for revoked stores that it could do without.
+const REVOKED_TURN: Duration = Duration::from_secs(30);
+
+impl CatchUp {
+    /// A keeper that holds the merge up, and that we can do without. A store that is short of room
+    /// needs the word of all.
+    pub(super) fn laggard(&self, cx: &Context, memory: &Memory) -> Option<NodeId> {
+        let (merge, _) = self.merge.as_ref().filter(|_| self.trouble.is_none())?;
+        let laggard = merge.laggard().filter(|id| memory.keepers.contains(id))?;
+        self.enough_without(cx, memory, merge, &[laggard]).map(|_| laggard)
+    }
+
+    /// The revoked sources that have had their turn, and that we can do without. They are left to
+    /// [`relief`](crate::relief), as if they had come once we were ready.
+    pub(super) fn overdue(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
+        let is_due = |it: &&(Merge, _)| cx.now.instant - it.1 >= REVOKED_TURN;
+        let Some((merge, _)) = self.merge.as_ref().filter(is_due) else { return Vec::new() };
+        let mut revoked: Vec<_> = self.standings().map(|it| it.0).collect();
+        revoked.retain(|id| merge.has_source(id) && cx.is_revoked(id));
+        // Each may name a group that needs the others.
+        let choices = [&revoked[..]].into_iter().chain(revoked.chunks(1));
+        let is_spare = |gone: &&[NodeId]| {
+            self.enough_without(cx, memory, merge, gone).is_some_and(|rest| {
+                let told = rest.sources.iter().flat_map(|it| &it.1.unheard);
+                rest.has_been_ready() && told.chain(&memory.unheard).all(|id| !gone.contains(id))
+            })
+        };
+        choices.filter(|it| !it.is_empty()).find(is_spare).unwrap_or_default().to_vec()
+    }
+
+    /// The sources of `merge` that are not `gone`, if they are enough to make us ready.
+    fn enough_without<'a>(
+        &'a self,
+        cx: &'a Context,
+        memory: &'a Memory,
+        merge: &Merge,
+        gone: &[NodeId],
+    ) -> Option<Quorum<'a>> {
+        let mut rest = self.quorum(cx, memory);
+        rest.sources.retain(|(id, _)| !gone.contains(id) && merge.has_source(id));
+        rest.awaited(Access::Write).is_none().then_some(rest)
+    }
+}
