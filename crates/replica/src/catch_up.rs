@@ -147,6 +147,13 @@ impl CatchUp {
         all.into_iter().filter(|id| !is_merged(id) && !cx.directory.has_handed_over(id)).collect()
     }
 
+    /// Takes them from the sources that we know ourselves to keep the span, or to have kept it.
+    pub fn learn_forebears(&self, memory: &mut Memory) {
+        let members: Set<_> = memory.members().copied().collect();
+        let told = self.standings().filter(|it| members.contains(&it.0));
+        memory.forebears.learn(told.map(|it| &it.1.forebears));
+    }
+
     fn standings(&self) -> impl Iterator<Item = (NodeId, &Standing)> {
         self.probes.iter().filter_map(|(id, probe)| Some((*id, &probe.standing.as_ref()?.0)))
     }

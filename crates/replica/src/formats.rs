@@ -49,6 +49,7 @@ impl Unnumbered {
             unheard: Vec::new(),
             brings: false,
             ahead: Vec::new(),
+            forebears: <_>::default(),
             whole: <_>::default(),
             resuming: false,
         }

@@ -16,6 +16,7 @@ mod clock;
 mod context;
 mod errand;
 mod fellows;
+mod forebears;
 mod formats;
 mod generation;
 mod heart;

@@ -8,6 +8,7 @@ use store::Condition;
 use crate::absent::Absent;
 use crate::clock::Anchor;
 use crate::fellows::Seen;
+use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Life, Unsealed};
 use crate::whole::Whole;
@@ -115,6 +116,7 @@ pub(crate) struct Memory {
     pub brings: bool,
     /// The stores that have shown messages which this group lacks, until we have merged from them.
     pub ahead: Vec<NodeId>,
+    pub forebears: Forebears,
     pub whole: Whole,
     /// The disk was sound when our last life ended, and is as that life left it.
     #[serde(skip)]
@@ -172,6 +174,10 @@ impl Memory {
         let strangers = group.keepers.iter().filter(|id| previous.ever_listed(id).is_none());
         let whole = old().find(|old| old.epoch.span.covers(&span));
         let whole = whole.map(|old| old.whole.beside(strangers.count()));
+        let mut forebears = Forebears::default();
+        old().for_each(|old| forebears.extend(&old.forebears));
+        let served = old().filter(|old| same.is_none() && old.stage == Stage::Settled);
+        served.for_each(|old| forebears.add(&old.keepers));
         let mut memory = Self {
             epoch,
             keepers: group.keepers.to_vec(),
@@ -184,6 +190,7 @@ impl Memory {
             unheard: unheard.into_iter().collect(),
             brings: old().any(|old| old.brings || (same.is_none() && old.stage == Stage::Settled)),
             ahead: same.map(|same| same.ahead.clone()).unwrap_or_default(),
+            forebears,
             whole: same.map(|same| same.whole).or(whole).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),

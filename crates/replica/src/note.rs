@@ -10,6 +10,7 @@ use store::{Bucket, Entry};
 
 use crate::absent::Absence;
 use crate::clock::{Basis, Reading};
+use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::Known;
 use crate::memory::{Epoch, Past};
@@ -234,12 +235,13 @@ pub(crate) struct Standing {
     /// False if the source's disk has failed. It can give its messages, and promises nothing.
     pub is_saved: bool,
     pub integrity: Integrity,
-    /// See [`Memory`](crate::memory::Memory) for these five.
+    /// See [`Memory`](crate::memory::Memory) for these six.
     pub entered: Generation,
     pub generation: Generation,
     pub settled: Generation,
     pub history: Vec<Past>,
     pub unheard: Vec<NodeId>,
+    pub forebears: Forebears,
     /// The groups that it has handed any of the span over to.
     pub heirs: Vec<Heirs>,
     pub own: Known,

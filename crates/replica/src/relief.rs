@@ -101,7 +101,7 @@ impl Relief {
         self.advance_pass(cx, memory);
         memory.ahead.retain(|id| !is_cast_out(cx, &memory.unheard, id));
         let is_there = |id: &&NodeId| cx.fellows.status(id, &memory.epoch).is_some();
-        self.hold.on_owing(cx, self.unpaid.keys().filter(is_there));
+        self.hold.on_owing(cx, memory, self.unpaid.keys().filter(is_there));
         self.hold.advance(cx, memory);
         if memory.ahead != before {
             cx.saves.request();
@@ -119,7 +119,7 @@ impl Relief {
             let is_long = pass.ends.is_some() || !memory.ahead.is_empty();
             let late = members.keys().filter(|id| is_long && !pass.claimants.contains_key(*id));
             let known = self.latecomers.len();
-            self.latecomers.extend(late.filter_map(|id| party(cx, id)));
+            self.latecomers.extend(late.filter_map(|id| party(cx, memory, id)));
             if self.latecomers.len() == known {
                 return;
             }
@@ -156,7 +156,7 @@ impl Relief {
         };
         claimants.keys().filter(is_over).for_each(|id| merge.lose(id));
         merge.advance(cx, &self.memo);
-        merge.take_lacking().iter().for_each(|holders| self.hold.on_lacking(cx, holders));
+        merge.take_lacking().iter().for_each(|holders| self.hold.on_lacking(cx, memory, holders));
         for id in merge.ahead() {
             if !memory.ahead.contains(&id) {
                 memory.ahead.push(id);

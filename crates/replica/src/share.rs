@@ -165,6 +165,7 @@ impl Share {
             settled: self.memory.settled,
             history: self.memory.history.clone(),
             unheard: self.memory.unheard.clone(),
+            forebears: self.memory.forebears.clone(),
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
         }
     }
@@ -251,6 +252,7 @@ impl Share {
             if !catch_up.advance(cx, &self.memory) {
                 return false;
             }
+            catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
             self.relief = Relief::after(catch_up.merged(), &mut self.memory);
             self.state = State::Ready(Repair::new(cx.now.instant));

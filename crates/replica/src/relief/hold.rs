@@ -1,7 +1,8 @@
 //! Refusing reads while claimants hold messages that the group lacks.
 //!
 //! One member must not be able to stop a topic, so a claimant gets only about as long as its messages
-//! take to copy. Three parties that hold the same message are believed for however long they need.
+//! take to copy. Three that hold the same message are believed for however long they need, if they are
+//! of three families, or have [served the span together](crate::forebears).
 
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 /// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
 const SLACK: f64 = 16.0;
 
-/// A family, or one of a founder's own stores: a founder can make any number of families anyway.
+/// A family, or a store that may count by itself.
 pub(super) type Party = (OperatorId, Option<NodeId>);
 
 #[derive(Debug, Default)]
@@ -26,7 +27,7 @@ pub(super) struct Hold {
     /// The family that we refuse reads for, and up to when that is counted.
     current: Option<(OperatorId, Instant)>,
     held: Map<OperatorId, Bucket>,
-    /// The claimants that have been among three parties with one message.
+    /// The claimants that have been among three that are believed, with one message.
     attested: Set<NodeId>,
     /// Until then no family's time is counted.
     believed_until: Instant,
@@ -38,16 +39,21 @@ impl Hold {
     }
 
     /// We are about to ask these claimants, or to ask them again, for messages that they all hold.
-    pub fn on_lacking(&mut self, cx: &Context, holders: &[NodeId]) {
-        if parties(cx, holders.iter()) >= COPIES {
+    pub fn on_lacking(&mut self, cx: &Context, memory: &Memory, holders: &[NodeId]) {
+        if witnesses(cx, memory, holders.iter()) >= COPIES {
             self.attested.extend(holders);
         }
-        self.on_owing(cx, holders.iter());
+        self.on_owing(cx, memory, holders.iter());
     }
 
     /// These claimants have more to bring. One of three may have been lost since they showed it.
-    pub fn on_owing<'a>(&mut self, cx: &Context, claimants: impl Iterator<Item = &'a NodeId>) {
-        if parties(cx, claimants.filter(|id| self.attested.contains(*id))) >= COPIES - 1 {
+    pub fn on_owing<'a>(
+        &mut self,
+        cx: &Context,
+        memory: &Memory,
+        claimants: impl Iterator<Item = &'a NodeId>,
+    ) {
+        if witnesses(cx, memory, claimants.filter(|id| self.attested.contains(*id))) >= COPIES - 1 {
             self.believed_until = cx.now.instant + FREE_HOLD;
         }
     }
@@ -87,12 +93,21 @@ fn time_to_bring(cx: &Context, bytes: usize) -> Duration {
     Duration::from_secs_f64(SLACK * bytes as f64 / cx.config.repair_rate.max(1) as f64)
 }
 
-/// `None` for a store that is revoked, or was never listed.
-pub(super) fn party(cx: &Context, id: &NodeId) -> Option<Party> {
+/// What `id` adds to the [`witnesses`] of a message, at most.
+pub(super) fn party(cx: &Context, memory: &Memory, id: &NodeId) -> Option<Party> {
+    let has_served = memory.forebears.together([id].into_iter()) > 0;
+    family(cx, id).map(|(family, own)| (family, own.or(has_served.then_some(*id))))
+}
+
+/// `None` for a store that is revoked, or was never listed. Each of a founder's own stores counts by
+/// itself, since a founder can make any number of families anyway.
+fn family(cx: &Context, id: &NodeId) -> Option<Party> {
     let store = cx.directory.ever_listed(id).filter(|_| !cx.directory.is_revoked_store(id))?;
     Some((store.family, (store.family == store.founder).then_some(*id)))
 }
 
-fn parties<'a>(cx: &Context, stores: impl Iterator<Item = &'a NodeId>) -> usize {
-    stores.filter_map(|id| party(cx, id)).collect::<Set<_>>().len()
+/// The most of `stores` that are of different families, or of one earlier group.
+fn witnesses<'a>(cx: &Context, memory: &Memory, stores: impl Iterator<Item = &'a NodeId>) -> usize {
+    let families: Map<_, _> = stores.filter_map(|id| Some((*id, family(cx, id)?))).collect();
+    families.values().collect::<Set<_>>().len().max(memory.forebears.together(families.keys()))
 }

@@ -177,6 +177,7 @@ impl Replica {
                 settled: Generation::default(),
                 history: Vec::new(),
                 unheard: Vec::new(),
+                forebears: <_>::default(),
                 heirs: heirs::in_span(&cx.heirs, epoch.span),
                 own: cx.lives.own(),
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
