@@ -11,3 +11,15 @@
 **Tests.** `stores_that_leave_together_never_leave_too_few` fails without it. `…all_hand_over_if_three_stay` shows that the order holds nobody up for good.
 
 **Cost.** Such leaves take turns.
+
+## A leave beside dead stores
+
+**Found by** a tester of that fix. With three of six stores dead, a fourth left within a second. The topics that had still taken publishes stopped, and a restart did not bring them back.
+
+**Cause.** The same way out opened when fewer than three stayed because fellows were silent.
+
+**Fix.** Beside a silent fellow, a store takes it only if three keepers of each group that would follow are in reach, and three of each that would end are in reach or given up.
+
+**Tests.** `a_store_that_leaves_beside_dead_ones_stops_no_topic` fails without it. `two_stores_leave_beside_a_dead_one` shows that the way stays open.
+
+**Cost.** Such a store links to a few more, and its leave waits.

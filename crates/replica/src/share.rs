@@ -320,7 +320,8 @@ impl Share {
             *id < cx.me && cx.fellows.health(id) == Health::Retiring && !cx.is_silent(id)
         };
         let is_next = cx.directory.len() > GROUP && !self.memory.keepers.iter().any(goes_first);
-        self.is_safe_without(cx, &cx.me) || (staying < COPIES && is_next)
+        let stops_nothing = cx.may_depart || !self.memory.keepers.iter().any(|id| cx.is_silent(id));
+        self.is_safe_without(cx, &cx.me) || (staying < COPIES && is_next && stops_nothing)
     }
 
     /// Whether we were a keeper, three of today's have merged from us, and no live one still needs us.

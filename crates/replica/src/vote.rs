@@ -12,7 +12,7 @@ use membership::{Group, Store};
 use crate::Action;
 use crate::context::Context;
 use crate::memory::Epoch;
-use crate::note::Role;
+use crate::note::{Health, Role};
 use crate::share::Share;
 
 const PERIOD: Duration = Duration::from_secs(60);
@@ -36,6 +36,22 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
             cx.port.actions.push_back(Action::VoteOut(id));
         }
     }
+}
+
+/// Sets [`Context::may_depart`]. Call after [`cast`]. Each group that we would end must be fenced by
+/// three, and each that follows needs three that run.
+pub(crate) fn review_departure(cx: &mut Context) {
+    let directory = cx.directory.clone();
+    let mut fellows = directory.groups_of(&cx.me).flat_map(|group| &group.keepers);
+    cx.may_depart = cx.health == Health::Retiring && fellows.any(|id| cx.is_silent(id)) && {
+        let after = directory.groups_after(&[cx.me]);
+        let before = after.iter().flat_map(|group| directory.groups_in(group.span));
+        cx.consulted.extend(before.chain(&after).flat_map(|group| &group.keepers));
+        after.iter().all(|group| {
+            group.keepers.iter().filter(|id| answers(cx, id)).count() >= COPIES
+                && directory.groups_in(group.span).all(|before| can_begin(cx, before))
+        })
+    };
 }
 
 /// Whether we cast the one vote that lets a successor take the serial of `id`, which is given up. Its
@@ -97,8 +113,9 @@ fn left<'a>(cx: &'a Context, keepers: &'a [NodeId]) -> impl Iterator<Item = &'a 
 
 /// Whether enough keepers of `group` are in reach, or given up and so not waited for.
 fn can_begin(cx: &Context, group: &Group) -> bool {
-    let answers = |id: &&NodeId| {
-        **id == cx.me || cx.is_dead(id) || (cx.fellows.beat(id).is_some() && !cx.is_silent(id))
-    };
-    group.keepers.iter().filter(answers).count() >= COPIES
+    group.keepers.iter().filter(|id| cx.is_dead(id) || answers(cx, id)).count() >= COPIES
+}
+
+fn answers(cx: &Context, id: &NodeId) -> bool {
+    *id == cx.me || (cx.fellows.beat(id).is_some() && !cx.is_silent(id))
 }

@@ -89,6 +89,7 @@ impl Replica {
                 clock_in_use: false,
                 left_off,
                 consulted: <_>::default(),
+                may_depart: false,
                 alone_at: now.instant,
             },
         };

@@ -3,7 +3,7 @@
 use mesh::Command;
 use sim::World;
 
-use crate::{SECOND, TOPICS, assert_none, filled, lossy, refused, topic};
+use crate::{SECOND, TOPICS, assert_none, filled, leave, lossy, refused, topic};
 
 fn after_leaves(seed: u64, stores: usize, leavers: usize) -> World {
     let mut settings = lossy(seed, stores);
@@ -36,4 +36,41 @@ fn stores_that_leave_together_all_hand_over_if_three_stay() {
             Some(!leavers.all(|store| world.status(store).store.unwrap().replica.handed_over))
         });
     }
+}
+
+/// Three of six stores are dead. A fourth is told to leave, and does once they are back.
+#[test]
+fn a_store_that_leaves_beside_dead_ones_stops_no_topic() {
+    assert_none(4, |seed| {
+        let mut world = filled(lossy(seed, 6));
+        let (stores, relay) = (world.stores(), world.relays()[0]);
+        let served = |world: &mut World| {
+            (0..TOPICS).filter(|&n| world.publish(relay, &topic(n), b"n").is_ok()).count()
+        };
+        stores[..3].iter().for_each(|&store| world.kill(store));
+        world.run_for(15 * SECOND);
+        let before = Some(served(&mut world)).filter(|it| *it > 0)?;
+        leave(&mut world, stores[3]);
+        let after = served(&mut world);
+        stores[..3].iter().for_each(|&store| world.start(store));
+        world.run_for(60 * SECOND);
+        assert!(world.status(stores[3]).store?.replica.handed_over && refused(&mut world) == 0);
+        Some(after < before)
+    });
+}
+
+/// Too few stay in some groups, and a dead store cannot be voted out by those that retire.
+#[test]
+fn two_stores_leave_beside_a_dead_one() {
+    assert_none(4, |seed| {
+        let mut world = filled(lossy(seed, 8));
+        let stores = world.stores();
+        world.kill(stores[0]);
+        world.run_for(15 * SECOND);
+        stores[1..3].iter().for_each(|&store| _ = world.command(store, Command::Leave));
+        world.run_for(90 * SECOND);
+        let mut leavers = stores[1..3].iter();
+        let have_left = leavers.all(|&it| world.status(it).store.unwrap().replica.handed_over);
+        Some(!have_left || refused(&mut world) > 0)
+    });
 }
