@@ -67,3 +67,15 @@ An acknowledged message then shows three holders, or two if a liar hides its cop
 started on disks from just before. Every disk holds the same bytes in both. Ready keepers serve a page without any one of them, so in the second run that page has a hole, with only two disks lost.
 
 Passing over what is older than every disk's last arrival was only reasoned about. A copy keeps its source's date, so a disk can be later than a message and still be from before it copied that.
+
+## A replacement that is no larger
+
+**Found by** a tester of those fixes. Two of five full stores died and were given up, and the other three served. A replacement of the same size took one serial, and all four were then unready, and refused streams.
+Pages stay whole, and larger stores end it (`they_are_ready_again_once_three_larger…`).
+
+**Not fixed** (`full_stores_stay_ready_beside_a_replacement_that_is_no_larger`, expected to fail). Both ways out were only reasoned about.
+
+| option | verdict |
+|---|---|
+| the survivors go on counting the dead stores' copies | A keeper that has been ready stands for the earlier group. A later catch-up could then take the replacement and two survivors for a majority, while only the third has some message. |
+| a replacement stays unlisted unless it brings enough room | It cannot know what it will have to hold, and of several small ones that are enough together none would be first. |

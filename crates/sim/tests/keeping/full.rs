@@ -248,13 +248,17 @@ fn replacements_take_the_serials_of_dead_stores_among_full_ones() {
 
 /// Starts a larger store on the serial of one of five, and asserts that it is listed.
 fn replace(world: &mut World, seed: u64, store: Node) {
+    replace_with(world, seed, store, 4_000_000);
+}
+
+fn replace_with(world: &mut World, seed: u64, store: Node, max_bytes: u64) {
     let mut mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
     let mut invitations =
         [(); 5].map(|()| mint.operator_with(Allowance { operators: 1, nodes: 8 }));
     let successor = world.add(Role::Store);
     let credential = invitations[store.index()].admit_nth(&world.id(successor), 0);
     world.setup_mut(successor).credential = credential.ok();
-    world.log_mut(successor).max_bytes = 4_000_000;
+    world.log_mut(successor).max_bytes = max_bytes;
     world.start(successor);
     world.run_for(60 * SECOND);
     let status = world.status(successor);
@@ -297,5 +301,31 @@ fn full_stores_stay_ready_after_give_up_though_one_of_them_is_leaving() {
 fn a_dead_store_is_voted_out_though_nobody_has_room_for_its_share() {
     let (mut world, ..) = with_dead_among_full(0, 1);
     assert!(world.status(Node(0)).stores == 4, "it is still listed");
+    assert_eq!(world.settle(120 * SECOND), Ok(()));
+}
+
+/// The three that are left were ready until it came.
+#[test]
+#[should_panic(expected = "cannot catch up: the store is full")]
+fn full_stores_stay_ready_beside_a_replacement_that_is_no_larger() {
+    let (mut world, _, dead) = with_dead_among_full(0, 2);
+    let max_bytes = world.log_mut(Node(0)).max_bytes;
+    replace_with(&mut world, 0, dead[0], max_bytes);
+    assert_eq!(world.settle(120 * SECOND), Ok(()));
+}
+
+#[test]
+fn they_are_ready_again_once_three_larger_stores_have_joined() {
+    let (mut world, sent, dead) = with_dead_among_full(0, 2);
+    let max_bytes = world.log_mut(Node(0)).max_bytes;
+    replace_with(&mut world, 0, dead[0], max_bytes);
+    assert_eq!(refusals(&mut world, &sent), []);
+    for _ in 0..3 {
+        let store = world.add(Role::Store);
+        world.log_mut(store).max_bytes = 4_000_000;
+        world.start(store);
+        world.run_for(20 * SECOND);
+        world.give_up(store, dead[1]);
+    }
     assert_eq!(world.settle(120 * SECOND), Ok(()));
 }
