@@ -20,6 +20,8 @@
 
 **Fix.** Beside a silent fellow, a store takes it only if three keepers of each group that would follow are in reach, and three of each that would end are in reach or given up.
 
+**Too wide at first.** A newcomer could not back out of groups that had stopped already. The rule now holds only where a group still serves.
+
 **Tests.** `a_store_that_leaves_beside_dead_ones_stops_no_topic` fails without it. `two_stores_leave_beside_a_dead_one` shows that the way stays open.
 
 **Cost.** Such a store links to a few more, and its leave waits.

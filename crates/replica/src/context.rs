@@ -55,7 +55,7 @@ pub(crate) struct Context {
     pub left_off: Option<Stamp>,
     /// The keepers of other spans whose word a vote of ours depends on.
     pub consulted: Set<NodeId>,
-    /// We are retiring beside silent fellows, and the groups that follow could begin without those.
+    /// We are retiring beside silent fellows, and our departure would stop no span that is served.
     pub may_depart: bool,
     /// When we last had no fellow in reach.
     pub alone_at: Instant,

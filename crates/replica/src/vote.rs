@@ -38,20 +38,30 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
     }
 }
 
-/// Sets [`Context::may_depart`]. Call after [`cast`]. Each group that we would end must be fenced by
-/// three, and each that follows needs three that run.
-pub(crate) fn review_departure(cx: &mut Context) {
+/// Sets [`Context::may_depart`]. Call after [`cast`].
+pub(crate) fn review_departure(cx: &mut Context, shares: &[Share]) {
+    let mut fellows = shares.iter().filter(|it| it.is_kept()).flat_map(|it| &it.memory.keepers);
+    cx.may_depart = cx.health == Health::Retiring
+        && fellows.any(|id| cx.is_silent(id))
+        && stops_nothing(cx, shares);
+}
+
+/// Whether each group that serves would have successors that can, if we departed. Those need three
+/// keepers that run, and must fence three of each group that they replace.
+fn stops_nothing(cx: &mut Context, shares: &[Share]) -> bool {
     let directory = cx.directory.clone();
-    let mut fellows = directory.groups_of(&cx.me).flat_map(|group| &group.keepers);
-    cx.may_depart = cx.health == Health::Retiring && fellows.any(|id| cx.is_silent(id)) && {
-        let after = directory.groups_after(&[cx.me]);
-        let before = after.iter().flat_map(|group| directory.groups_in(group.span));
-        cx.consulted.extend(before.chain(&after).flat_map(|group| &group.keepers));
-        after.iter().all(|group| {
-            group.keepers.iter().filter(|id| answers(cx, id)).count() >= COPIES
-                && directory.groups_in(group.span).all(|before| can_begin(cx, before))
-        })
+    let after = directory.groups_after(&[cx.me]);
+    let before = |group: &Group| directory.groups_in(group.span);
+    cx.consulted.extend(after.iter().flat_map(before).chain(&after).flat_map(|it| &it.keepers));
+    let serves = |group: &Group| {
+        let roles = group.keepers.iter().filter_map(|id| role_in(cx, shares, group, id));
+        roles.filter(|role| role.is_ready()).count() >= COPIES
     };
+    let follows = |group: &Group| {
+        group.keepers.iter().filter(|id| answers(cx, id)).count() >= COPIES
+            && before(group).all(|it| can_begin(cx, it))
+    };
+    has_consulted(cx) && after.iter().all(|group| follows(group) || !before(group).any(serves))
 }
 
 /// Whether we cast the one vote that lets a successor take the serial of `id`, which is given up. Its
@@ -72,12 +82,16 @@ fn is_safe_to_vote(cx: &mut Context, shares: &[Share], id: NodeId) -> bool {
     others.retain(|other| hindered(cx, shares, &[*other]).is_empty());
     let mut together: Vec<_> = others.iter().map(|other| vec![id, *other]).collect();
     together.extend((others.len() > 1).then(|| [&[id], &others[..]].concat()));
-    let is_known = |cx: &Context, it| cx.fellows.beat(it).is_some() || cx.is_silent(it);
     hindered(cx, shares, &[id]).is_empty()
         && together
             .iter()
             .all(|gone| !hindered(cx, shares, gone).iter().any(|it| can_begin(cx, it)))
-        && cx.consulted.iter().all(|it| *it == cx.me || is_known(cx, it))
+        && has_consulted(cx)
+}
+
+/// Whether each store that we consult has answered, or is silent.
+fn has_consulted(cx: &Context) -> bool {
+    cx.consulted.iter().all(|id| answers(cx, id) || cx.is_silent(id))
 }
 
 /// Today's groups whose successors could not catch up, if these stores were `gone`. It has us consult
@@ -96,14 +110,18 @@ fn hindered(cx: &mut Context, shares: &[Share], gone: &[NodeId]) -> Vec<Group> {
 
 /// Whether three keepers that are not `gone` hold all that `group` keeps, or no more will ever be had.
 fn can_spare(cx: &Context, shares: &[Share], group: &Group, gone: &[NodeId]) -> bool {
-    let epoch = Epoch::of(group, &cx.directory);
-    let role = |keeper: &NodeId| match *keeper == cx.me {
-        true => shares.iter().find(|share| share.is_in(&epoch))?.role(cx),
-        false => cx.fellows.role(keeper, &epoch),
-    };
+    let role = |keeper: &NodeId| role_in(cx, shares, group, keeper);
     let (keepers, is_home) = (&group.keepers, |it: &&NodeId| role(it) == Some(Role::Home));
     keepers.iter().filter(|keeper| !gone.contains(keeper)).filter(is_home).count() >= COPIES
         || (left(cx, keepers).count() < COPIES && left(cx, keepers).all(|it| role(it).is_some()))
+}
+
+fn role_in(cx: &Context, shares: &[Share], group: &Group, keeper: &NodeId) -> Option<Role> {
+    let epoch = Epoch::of(group, &cx.directory);
+    match *keeper == cx.me {
+        true => shares.iter().find(|share| share.is_in(&epoch))?.role(cx),
+        false => cx.fellows.role(keeper, &epoch),
+    }
 }
 
 /// Those that have not been given up.

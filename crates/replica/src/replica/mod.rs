@@ -250,7 +250,7 @@ impl Replica {
             self.cx.saves.request();
         }
         vote::cast(&mut self.cx, &self.shares);
-        vote::review_departure(&mut self.cx);
+        vote::review_departure(&mut self.cx, &self.shares);
         self.advance();
     }
 
