@@ -20,7 +20,8 @@ impl CatchUp {
     pub(super) fn laggard(&self, cx: &Context, memory: &Memory) -> Option<NodeId> {
         let (merge, _) = self.merge.as_ref().filter(|_| self.trouble.is_none())?;
         let laggard = merge.laggard().filter(|id| memory.keepers.contains(id))?;
-        self.enough_without(cx, memory, merge, &[laggard]).map(|_| laggard)
+        let rest = self.without(cx, memory, merge, &[laggard]);
+        rest.awaited(Access::Write).is_none().then_some(laggard)
     }
 
     /// The revoked sources that have had their turn, and that we can do without. They are left to
@@ -30,27 +31,33 @@ impl CatchUp {
         let Some((merge, _)) = self.merge.as_ref().filter(is_due) else { return Vec::new() };
         let mut revoked: Vec<_> = self.standings().map(|it| it.0).collect();
         revoked.retain(|id| merge.has_source(id) && cx.is_revoked(id));
-        // Each may name a group that needs the others.
-        let choices = [&revoked[..]].into_iter().chain(revoked.chunks(1));
+        // A merge that has lost a source which we need must end, so that another can begin.
+        let is_in_vain = || self.without(cx, memory, merge, &[]).awaited(Access::Read).is_some();
+        if revoked.is_empty() || is_in_vain() {
+            return revoked;
+        }
         let is_spare = |gone: &&[NodeId]| {
-            self.enough_without(cx, memory, merge, gone).is_some_and(|rest| {
-                let told = rest.sources.iter().flat_map(|it| &it.1.unheard);
-                rest.has_been_ready() && told.chain(&memory.unheard).all(|id| !gone.contains(id))
-            })
+            let rest = self.without(cx, memory, merge, gone);
+            let told = rest.sources.iter().flat_map(|it| &it.1.unheard);
+            told.chain(&memory.unheard).all(|id| !gone.contains(id))
+                && rest.has_been_ready()
+                && rest.awaited(Access::Write).is_none()
         };
-        choices.filter(|it| !it.is_empty()).find(is_spare).unwrap_or_default().to_vec()
+        // Each may name a group that needs the others.
+        let mut choices = [&revoked[..]].into_iter().chain(revoked.chunks(1));
+        choices.find(is_spare).unwrap_or_default().to_vec()
     }
 
-    /// The sources of `merge` that are not `gone`, if they are enough to make us ready.
-    fn enough_without<'a>(
+    /// The sources of `merge` that are not `gone`.
+    fn without<'a>(
         &'a self,
         cx: &'a Context,
         memory: &'a Memory,
         merge: &Merge,
         gone: &[NodeId],
-    ) -> Option<Quorum<'a>> {
+    ) -> Quorum<'a> {
         let mut rest = self.quorum(cx, memory);
         rest.sources.retain(|(id, _)| !gone.contains(id) && merge.has_source(id));
-        rest.awaited(Access::Write).is_none().then_some(rest)
+        rest
     }
 }
