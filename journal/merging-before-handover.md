@@ -23,7 +23,7 @@ from when a claimant shows a message that fewer than three keepers hold, until i
 
 Nothing tells restored stores from one that makes messages up and sends them slowly, so at first that refusal ended after 30 s, and a longer merge gave holes again.
 Now each byte that a claimant brings, and pays for, buys 16 times the time that it takes at the keeper's own `repair_rate`. Only the rest counts towards the 30 s in a day.
-The tests are `no_page_is_served_though_that_copying_takes_minutes` and `former_keepers_that_bring_next_to_nothing…`.
+The tests are `no_page_is_served_though_that_copying_takes_minutes` and `posers_that_bring_next_to_nothing…`.
 
 **Cost.** At the default rate, a member that spends 500 MB of its allowance at a store can have that store's reads refused for eight minutes.
 
@@ -34,12 +34,7 @@ The tests are `…far_slower_than_the_rest` and the three after it.
 **Cost.** Three families that collude can stop the reads of all topics, also of those that they never kept, until they are revoked (`those_of_three_families_hold…`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
 That was chosen since a refusal that names its cause is better than a hole.
 
-**What is left.** Pages lack those messages until the first comparison, and beyond the old limit if the stores are of one or two families (`nor_if_they_are_all_of_one_family`, expected to fail).
-No rule mends that. Up to any moment, three slow stores have sent just what one member's three would that never mean to send the rest. Keepers that serve a page by then give a hole in the first case,
-and those that never do let one member stop every topic. `former_keepers_that_bring_next_to_nothing…` is that second case.
-
-That limit is only on keepers that are ready. A catch-up merges from every claimant for as long as it keeps sending, even a revoked one (`a_revoked_store_that_trickles…`, expected to fail).
-Leaving it out was not tried: it may be the only one that knows of an earlier group.
+**What is left.** Pages lack those messages until the first comparison. Stores of fewer families were [mended later](forebears.md), and so was [a catch-up beside revoked ones](a-revoked-store-that-trickled.md).
 
 ## Anybody could claim to have kept a span
 

@@ -31,19 +31,27 @@ fn run_by(
     world
 }
 
-/// Three operators, of so many families.
-fn of_families(settings: Settings, count: usize) -> World {
-    let (seed, mut heads) = (settings.seed, Vec::new());
-    let invite = |by: &mut Invitation, role, n, operators| {
+/// Admits each store under an operator of its own, in one of so many families.
+pub fn families(
+    seed: u64,
+    count: usize,
+) -> impl FnMut(&mut Invitation, usize, &NodeId) -> Credential {
+    let invite = move |by: &mut Invitation, role, n, operators| {
         let allowance = Allowance { operators, nodes: 8 * operators };
         by.invite(mint::identity(seed, role, n), allowance, Vec::new()).unwrap()
     };
-    run_by(settings, |founder, n, id| {
+    let mut heads = Vec::new();
+    move |founder, n, id| {
         if n < count {
             heads.push(invite(founder, "head", n, 5));
         }
         invite(&mut heads[n % count], "guest", n, 1).admit(id).unwrap()
-    })
+    }
+}
+
+fn of_families(settings: Settings, count: usize) -> World {
+    let admit = families(settings.seed, count);
+    run_by(settings, admit)
 }
 
 fn island_in(mut world: World) -> (World, Cut) {
@@ -383,32 +391,54 @@ fn nor_if_they_hold_more_than_their_allowances() {
     });
 }
 
-/// Keepers cannot tell such stores from one member's that only want to stop their reads. See the next test.
+/// The keepers remember that these three once served the span together.
 #[test]
-#[should_panic(expected = "4 of 4 seeds")]
 fn nor_if_they_are_all_of_one_family() {
     assert_none(4, |seed| {
         page_is_short_within(meeting_in(of_families(lossy(seed, 3), 1), 10_000)?, 333)
     });
 }
 
+/// Three of one family join the island and take it over, so the rest never knew them as keepers.
+#[test]
+#[should_panic(expected = "of 3 seeds")]
+fn nor_if_they_took_over_while_apart() {
+    assert_none(3, |seed| {
+        let (mut world, cut) = with_an_island(lossy(seed, 3));
+        let (mut founder, mut admit) = (invitations(seed).0.founder(0).clone(), families(seed, 1));
+        let own = [0, 1, 2].map(|n| trickler(&mut world, 10_000, |id| admit(&mut founder, n, id)));
+        world.heal(cut);
+        let cut = world.partition(&[ISLAND, own].concat(), Blocks::Both);
+        for store in own {
+            world.setup_mut(store).bootstrap = vec![ISLAND[0].address()];
+            world.start(store);
+            world.run_for(10 * SECOND);
+        }
+        assert!(ISLAND.iter().all(|&store| leave(&mut world, store)));
+        let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 5000]).unwrap().0;
+        let sent: Vec<_> = (0..2000).map(publish).collect();
+        world.heal(cut);
+        world.run_for(90 * SECOND);
+        let of_topic = |n| sent.iter().copied().skip(n).step_by(TOPICS).collect::<Vec<_>>();
+        Some((0..TOPICS).any(|n| has_hole(&mut world, &topic(n), &of_topic(n))))
+    });
+}
+
+/// A store that is yet to be started, and hands out so many bytes a second.
+pub fn trickler(world: &mut World, rate: u64, admit: impl FnOnce(&NodeId) -> Credential) -> Node {
+    let store = world.add(Role::Store);
+    world.setup_mut(store).credential = Some(admit(&world.id(store)));
+    world.setup_mut(store).store.as_mut().unwrap().replica.repair_rate = rate;
+    store
+}
+
 /// How many of the pages that are asked for every 10 s, for five minutes, are refused.
-fn refused_pages(world: &mut World, topic: &Topic) -> usize {
+pub fn refused_pages(world: &mut World, topic: &Topic) -> usize {
     let is_refused = |_: &u32| {
         world.run_for(10 * SECOND);
         world.page(world.relays()[0], topic, Start::Latest, 1).is_err()
     };
     (0..30).filter(is_refused).count()
-}
-
-/// They are of one family or of two, and each has its own 30 s.
-#[test]
-fn former_keepers_that_bring_next_to_nothing_stop_reads_only_briefly() {
-    assert_none(6, |seed| {
-        let world = of_families(lossy(seed, 3), 1 + seed as usize % 2);
-        let (mut world, topic, _) = meeting_in(world, 1000)?;
-        Some(!(1..=10).contains(&refused_pages(&mut world, &topic)))
-    });
 }
 
 /// The island brings next to nothing for five minutes, and is then revoked.
@@ -430,9 +460,7 @@ fn those_of_three_families_hold_them_up_until_they_are_revoked() {
     });
 }
 
-/// A catch-up merges from every store that claims the span, since it may know of a group that no keeper does.
 #[test]
-#[should_panic(expected = "3 of 3 seeds")]
 fn a_revoked_store_that_trickles_does_not_stop_keepers_that_catch_up() {
     assert_none(3, |seed| {
         let (mut world, topic) = revoked_for_trickling(seed)?;
@@ -478,30 +506,11 @@ fn with_claimants(seed: u64) -> Option<(World, [Node; 3], Set<MessageId>)> {
     let mut settings = lossy(seed, 5);
     settings.log.max_bytes = 40 << 20;
     let (mut world, mut invitation) = (filled(settings), invitations(seed).1.pop()?);
-    let relay = world.relays()[0];
     let own = [0, 1, 2].map(|index| add_store(&mut world, &mut invitation, index));
-    let (cut, mut directory) = (world.partition(&own, Blocks::Both), provision(&world, &own));
-    for store in own {
-        world.setup_mut(store).directory = directory.clone();
-        world.start(store);
-    }
-    world.run_for(10 * SECOND);
-    let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 10_000]).unwrap().0;
-    let sent: Set<_> = (0..600).map(publish).collect();
-    for store in own {
-        world.stop(store);
-        let setup = world.setup(store).clone();
-        let mut gossip = Gossip::new(setup.charter, setup.identity, directory, Vec::new());
-        gossip.leave(world.now());
-        gossip.tick(world.now() + 60 * SECOND);
-        directory = gossip.directory().clone();
-    }
-    world.heal(cut);
-    for store in own {
-        world.setup_mut(store).directory = directory.and(&world.setup(relay).directory);
-        world.start(store);
-        world.command(store, Command::Leave);
-    }
+    let sent = super::posers::pose(&mut world, own, |world| {
+        let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 10_000]).unwrap().0;
+        (0..600).map(publish).collect()
+    });
     Some((world, own, sent))
 }
 

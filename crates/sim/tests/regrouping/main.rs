@@ -6,6 +6,7 @@ mod formers;
 mod heirs;
 mod leavers;
 mod outcasts;
+mod posers;
 mod revoked;
 mod upgrades;
 
