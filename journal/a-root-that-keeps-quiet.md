@@ -30,7 +30,17 @@ A tip names 32 messages at most, so a root could hide one in a burst. A check no
 **Cost.** Two more small frames for each subscription, and some hundreds of bytes on each spare, which sends tips only for what a home missed. One read after each burst. `Overhear` is a byte longer.
 Under overload the spares take many writes, and a saturated network then served 5,735 requests where its test asks for 5,760. So a strained node now tips only every 40 s, and it serves 6,029.
 
-**What is left.** A root can hold a message back from a far subscriber whose entry is dead unnoticed (`nor_while_the_entry_that_passes_tips_on_is_dead`). Asking both entries would double the tips.
+## While the entry was dead
+
+**Found by** reading the code. A far subscriber has its tips from one entry, and nothing showed that entry's death. So a root could still hold a message back for 20 minutes.
+
+**Fix.** That link gets a beat after 40 s of silence. When it ends, the next entry has the keepers name their last eight messages of the last 90 s (`nor_for_over_a_minute_while_the_entry…`).
+
+**Tried first: a read for each stream whose entry has gone.** That broke `a_tree_is_mended_at_the_break…`, by which only a stream that has missed something reads.
+
+**Cost.** A frame in 40 s on each such link that is otherwise idle. `Overhear` is a byte longer, and a lost entry costs some frames more for each topic. A stream that has forgotten one of those eight reads once.
+
+**What is left.** That minute (`nor_while_the_entry_that_passes_tips_on_is_dead`, which allows 9 s). A second entry would double the tips, and may die with the first. Beats every few seconds would be most of what a quiet node sends.
 
 ## A throttled listener waited too long
 

@@ -45,7 +45,7 @@ use self::lookout::Lookout;
 use self::outbox::Outbox;
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
-use self::tips::{MAX_PRINTS, Tips};
+use self::tips::Tips;
 use crate::api::{Call, Command};
 use crate::client;
 use crate::link::{LOCAL, Link};
@@ -126,7 +126,7 @@ impl Streams {
         let (cx, tips, feeds) = &mut self.tips(host);
         match frame {
             Frame::Overhear { topic, interest } => {
-                let lately = feeds.lately(cx, topic, MAX_PRINTS);
+                let lately = feeds.lately(cx, topic, interest.lookback());
                 return tips.on_overhear(cx, link, (topic, interest), lately);
             }
             Frame::Tip { topic, number, prints } => {

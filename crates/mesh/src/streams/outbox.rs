@@ -31,6 +31,8 @@ const MAX_WAITING: usize = 64;
 const BEAT_SPACING: Duration = Duration::from_millis(1500);
 const QUICKEST_BEAT: Duration = Duration::from_secs(1);
 const SLOWEST_BEAT: Duration = Duration::from_secs(60);
+/// For a link that brings only tips, which are seldom needed.
+const INFORMANTS_BEAT: Duration = Duration::from_secs(40);
 /// A silence of this many usual gaps is worth a beat. One in twenty is that long by chance.
 const UNUSUAL: u32 = 3;
 /// Nodes often fail together, so a dead neighbour makes every link beat, at most this often.
@@ -46,7 +48,7 @@ pub struct Outbox {
     next_alarm: Instant,
 }
 
-/// Exists while a link feeds a stream or has something waiting.
+/// Exists while a link feeds a stream, brings tips from afar or has something waiting.
 struct Lane {
     frames: Vec<Frame>,
     receipts: Vec<u64>,
@@ -56,6 +58,7 @@ struct Lane {
     /// When what waits must leave, even alone.
     deadline: Instant,
     sources: usize,
+    informants: usize,
     heard: Instant,
     sent: Instant,
     /// The usual time between its items.
@@ -72,6 +75,7 @@ impl Lane {
             receipts_due: Instant::MAX,
             deadline: Instant::MAX,
             sources: 0,
+            informants: 0,
             heard: now,
             sent: now,
             gap: SLOWEST_BEAT / UNUSUAL,
@@ -81,7 +85,15 @@ impl Lane {
     fn next_beat(&self, slowest: Duration) -> Instant {
         let silence = self.sent - self.heard;
         let wait = (UNUSUAL * self.gap).max(UNUSUAL * silence).clamp(QUICKEST_BEAT, slowest);
-        if self.sources == 0 { Instant::MAX } else { self.sent.max(self.heard) + wait }
+        match (self.sources, self.informants) {
+            (0, 0) => Instant::MAX,
+            (0, _) => self.sent.max(self.heard) + INFORMANTS_BEAT,
+            _ => self.sent.max(self.heard) + wait,
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.sources > 0 || self.deadline != Instant::MAX
     }
 
     fn take(&mut self, with_receipts: bool) -> Vec<Frame> {
@@ -193,6 +205,15 @@ impl Outbox {
         self.links.get_mut(&link).into_iter().for_each(|lane| lane.sources -= 1);
     }
 
+    /// The entry at `link` passes one more topic's tips on.
+    pub fn add_informant(&mut self, now: Instant, link: LinkId) {
+        self.links.entry(link).or_insert_with(|| Lane::new(now)).informants += 1;
+    }
+
+    pub fn remove_informant(&mut self, link: LinkId) {
+        self.links.get_mut(&link).into_iter().for_each(|lane| lane.informants -= 1);
+    }
+
     pub fn has_sources(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|lane| lane.sources > 0)
     }
@@ -223,12 +244,13 @@ impl Outbox {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let slowest = (BEAT_SPACING * (self.links.len() as u32 + 1)).min(SLOWEST_BEAT);
+        let busy = self.links.values().filter(|lane| lane.is_busy()).count();
+        let slowest = (BEAT_SPACING * (busy as u32 + 1)).min(SLOWEST_BEAT);
         self.links.retain(|&link, lane| {
             if lane.deadline.min(lane.next_beat(slowest)) <= now {
                 lane.flush(now, link, &mut self.actions);
             }
-            lane.sources > 0 || lane.deadline != Instant::MAX
+            lane.is_busy() || lane.informants > 0
         });
         self.actions.shrink_to(64);
     }

@@ -23,6 +23,10 @@ pub const MAX_PRINTS: usize = 32;
 const PAUSE: Duration = Duration::from_secs(4);
 const PAUSE_PER_LISTENER: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(40);
+/// How far back a keeper tells a new listener of its messages, and of how many.
+const LATELY: (Duration, usize) = (Duration::from_secs(1), MAX_PRINTS);
+/// The same for one that has lost its entry. Any more would be older than a busy stream remembers.
+const RECALLED: (Duration, usize) = (Duration::from_secs(90), 8);
 /// An ear that has nobody to ask tries again after this time.
 const RETRY: Duration = Duration::from_secs(10);
 /// The most ears that are moved in one tick. A lost neighbour can move a million.
@@ -61,6 +65,8 @@ struct Ear {
     listeners: Vec<(LinkId, Interest)>,
     informants: Vec<(LinkId, Interest)>,
     is_unsettled: bool,
+    /// It or a listener has lost its entry, which may have been dead for a while.
+    recalls: bool,
     /// While it pauses: the prints that it has heard, and how many of those it has told.
     pause: Option<(Vec<Print>, usize)>,
 }
@@ -80,7 +86,7 @@ impl Tips {
         cx: &mut Cx,
         link: LinkId,
         (topic, interest): (TopicId, Interest),
-        lately: Vec<Print>,
+        mut lately: Vec<Print>,
     ) {
         let ears = [&self.ears, &self.direct].map(|ears| ears.get(&topic));
         let is_newer = |it: &(LinkId, Interest)| it.0 == link && it.1.number >= interest.number;
@@ -93,7 +99,12 @@ impl Tips {
         if cx.host.room().has_channel_for_neighbour(ears.len(), taken)
             && cx.host.may_overhear(link, taken)
         {
-            let listeners = &mut ears.entry(topic).or_default().listeners;
+            let Ear { listeners, recalls, pause, .. } = &mut **ears.entry(topic).or_default();
+            if interest.recalls && !interest.is_direct {
+                *recalls = true;
+                // It would not pass those on a second time.
+                lately.extend(pause.iter().flat_map(|it| it.0.iter().rev().take(RECALLED.1)));
+            }
             listeners.reserve_exact(base::growth(listeners.len(), listeners.capacity()));
             listeners.push((link, interest));
             self.taken.insert(link, taken + 1);
@@ -180,6 +191,8 @@ impl Tips {
         for (&topic, ear) in &mut self.ears {
             let before = ear.listeners.len() + ear.informants.len();
             ear.listeners.retain(|it| it.0 != link);
+            let was_entry = ear.entries().any(|it| it == link);
+            ear.recalls |= was_entry;
             ear.informants.retain(|it| it.0 != link);
             if ear.listeners.len() + ear.informants.len() < before {
                 ear.unsettle(&mut self.unsettled, now, topic);
@@ -223,10 +236,14 @@ impl Tips {
             is_from_first_home: is_far && ear.is_from_first_home(),
             is_direct: !is_far,
             relayed: ear.own.is_none(),
+            recalls: false,
         };
+        let recalls = ear.recalls;
+        ear.recalls &= wanted.is_empty();
+        ear.entries().for_each(|link| cx.out.remove_informant(link));
         for (link, old) in std::mem::take(&mut ear.informants) {
             match wanted.contains(&link) {
-                true if Interest { number: 0, ..old } == interest => {
+                true if !recalls && Interest { number: 0, ..old } == interest => {
                     ear.informants.push((link, old))
                 }
                 true => {}
@@ -237,11 +254,15 @@ impl Tips {
             if ear.informants.iter().all(|it| it.0 != link) {
                 self.numbers += 1;
                 let interest = Interest { number: self.numbers, ..interest };
-                cx.out.send(link, Frame::Overhear { topic, interest });
+                cx.out.send(
+                    link,
+                    Frame::Overhear { topic, interest: Interest { recalls, ..interest } },
+                );
                 ear.informants.push((link, interest));
             }
         }
         ear.informants.shrink_to_fit();
+        ear.entries().for_each(|link| cx.out.add_informant(cx.now, link));
         if ear.is_unused() {
             self.ears.swap_remove(&topic);
         } else if is_short {
@@ -250,9 +271,20 @@ impl Tips {
     }
 }
 
+impl Interest {
+    pub(super) fn lookback(self) -> (Duration, usize) {
+        if self.recalls { RECALLED } else { LATELY }
+    }
+}
+
 impl Ear {
     fn is_unused(&self) -> bool {
         self.own.is_none() && self.listeners.is_empty()
+    }
+
+    /// The informants that pass tips on, and whose death no other would make up for.
+    fn entries(&self) -> impl Iterator<Item = LinkId> {
+        self.informants.iter().filter(|it| !it.1.is_direct).map(|it| it.0)
     }
 
     fn is_from_first_home(&self) -> bool {

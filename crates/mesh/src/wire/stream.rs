@@ -38,6 +38,8 @@ pub struct Interest {
     pub is_direct: bool,
     /// It is for others, and not for the sender's own users.
     pub relayed: bool,
+    /// It may have missed tips, and wants the last ones again.
+    pub recalls: bool,
 }
 
 /// The start of a message's id.

@@ -321,11 +321,9 @@ fn nor_from_anybody_in_any_crowd_with_or_without_that_home() {
     assert_eq!(cases.map(lacking).collect::<Vec<_>>(), [0; 6]);
 }
 
-/// Nobody watches a relay, and an idle link sends nothing. Asking two would double the tips.
-#[test]
-#[should_panic(expected = "is withheld")]
-fn nor_while_the_entry_that_passes_tips_on_is_dead() {
-    let (mut world, homes) = beside_a_mute_home(7, 12, 0);
+/// Whether far subscribers have a message so many seconds after it has come, just as their entries died.
+fn is_heard_past_dead_entries(seed: u64, seconds: u32) -> bool {
+    let (mut world, homes) = beside_a_mute_home(seed, 12, 0);
     let is_far = |it: &Node| {
         Cell::new(world.id(*it).prefix(), 40, Some(4)).distance(topic(0).id().prefix()) > 0
     };
@@ -335,6 +333,18 @@ fn nor_while_the_entry_that_passes_tips_on_is_dead() {
     world.run_for(60 * SECOND);
     near.into_iter().for_each(|entry| world.kill(entry));
     world.publish(homes[1], &topic(0), b"live").unwrap();
-    world.run_for(9 * SECOND);
-    assert!(streams.into_iter().all(|it| world.events(it).len() == 1), "the message is withheld");
+    world.run_for(seconds * SECOND);
+    streams.into_iter().all(|it| world.events(it).len() == 1)
+}
+
+#[test]
+fn nor_for_over_a_minute_while_the_entry_that_passes_tips_on_is_dead() {
+    assert_eq!([7, 8, 9, 10].map(|seed| is_heard_past_dead_entries(seed, 60)), [true; 4]);
+}
+
+/// Nobody watches a relay, and an idle link sends nothing until its beat.
+#[test]
+#[should_panic(expected = "is withheld")]
+fn nor_while_the_entry_that_passes_tips_on_is_dead() {
+    assert!(is_heard_past_dead_entries(7, 9), "the message is withheld");
 }

@@ -301,11 +301,11 @@ impl Feeds {
         }
     }
 
-    /// The last messages of a topic that has a feed, if they have only just arrived.
-    pub fn lately(&self, cx: &Cx, topic: TopicId, most: usize) -> Vec<Print> {
+    /// The last messages of a topic that has a feed, if they have arrived within `span`.
+    pub fn lately(&self, cx: &Cx, topic: TopicId, (span, most): (Duration, usize)) -> Vec<Print> {
         let Some(feed) = self.feeds.get(&topic) else { return Vec::new() };
-        let Some(at) = feed.stored.filter(|at| cx.now - *at < BRISK) else { return Vec::new() };
-        let since = feed.tail.last() - (BRISK - (cx.now - at));
+        let Some(at) = feed.stored.filter(|at| cx.now - *at < span) else { return Vec::new() };
+        let since = feed.tail.last() - (span - (cx.now - at));
         feed.tail.keys_after(since).take(most).map(Print::of).collect()
     }
 
