@@ -6,7 +6,7 @@
 |---|---|---|
 | One or two cut-off keepers showed the named message. It came over 5 s into the cut, has a fast stamp, or is named by its time. | A skip, during the cut and after it. | A warning, unless three keepers can have taken it from its sender. |
 | A home took it just after its return, before it had copied what it missed. | The backlog was given for 5 s only. | All that this home copied later is given. |
-| The home that missed it is not read. | No skip: a spare lists the same. | The other homes are read from 5 s before too, so that this rests on no spare. |
+| The home that missed it is not read. | A skip, until a spare has copied what that home had. | The other homes are read from 5 s before in its place. |
 | All its holders were replaced within seconds. | No skip: the late message's dates drift with its own. | It is given, with the warning. |
 | A reader paused between answers over chapters (`paging_on.rs`). | A skip, if the next answer ended with a message from a slow clock. | An answer goes on with laps for at most 10 s, and then begins them anew. |
 | Its stream had gone on for over 15 s without one chapter (`outages.rs`). | A skip. | The node notes each such hold-up, and reads that part from where the stream stood. |
@@ -15,6 +15,8 @@
 
 **Cost.** `LATE_MESSAGES` comes in vain for a named message from before its home's disk was replaced. So it does for a time that names none while a home is down, or slow: in 3 of 900 reads at 2% loss.
 A first answer repeats a returning home's backlog, and up to 20 s more of a part that was held up.
+
+`it_does_so_though_one_part…` then showed no skip in 81 more seeds, with at most 4% of its reads refused. `a_first_answer_repeats_at_most…` bounds the repeats.
 
 ## What is left
 
