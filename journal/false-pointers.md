@@ -47,3 +47,13 @@ Nothing was built, since each of these failed on paper.
 | raise the limits, and name no empty chapter in a cursor | An open chapter can take a message at any moment, so each page must read each. The liar writes more. |
 | readers and writers use only the first few, in some fixed order | A writer may have used one before the liar wrote those that come ahead of it. |
 | readers ask who holds a pointer, as writers do | Fellows take the liar's pointers as they take any, and a true one is held only as copies once its keepers have changed. |
+
+## Built: read only the first that came
+
+A page that met too many open chapters asked all five keepers when each pointer had come. It kept the first 32 by the second keeper's word, those from a publish before those from repair.
+Both open tests then passed. It was not kept, for two reasons that scripts showed:
+
+- Once the other four keepers had had new disks in turn, a true pointer was held only as copies. 130 false ones then came ahead of it, and a complete page lacked 195 of 200 acknowledged messages. A refusal is better than that.
+- 17,000 pointers to closed chapters, on the liar's own disk, still had the topic refused. No choice among pointers helps while a reader must first list them all.
+
+Ranking by date alone might mend the first, and was not tried. The second needs pointers that a keeper cannot make alone, which is a new format.
