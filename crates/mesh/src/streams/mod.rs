@@ -157,7 +157,15 @@ impl Streams {
                 feeds.close(link, topic, stream);
                 channels.on_unsubscribe(cx, link, topic, stream);
             }
-            Frame::Item { stream, seq, item } => channels.on_item(cx, link, (stream, seq), item),
+            Frame::Item { stream, seq, item } => {
+                if link == LOCAL
+                    && seq == 0
+                    && let Some(newest) = feeds.newest(item.topic())
+                {
+                    channels.note_newest(item.topic(), newest);
+                }
+                channels.on_item(cx, link, (stream, seq), item)
+            }
             Frame::Ended { topic, stream, reason } => {
                 let reason = cx.host.believed(link, reason);
                 channels.on_ended(cx, link, (topic, stream), reason)

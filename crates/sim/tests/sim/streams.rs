@@ -2,6 +2,7 @@
 
 mod callbacks;
 mod feeds;
+mod fresh;
 mod spoilers;
 mod stragglers;
 

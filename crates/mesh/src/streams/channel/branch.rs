@@ -142,9 +142,16 @@ impl Branch {
     }
 
     /// No real message is stamped far ahead, and a source that says so must not make all that
-    /// follow look late.
-    pub fn advance(&mut self, wall: Stamp, key: Key) {
-        self.through = self.through.max(key.min(Key::first_at(wall + MAX_AHEAD)));
+    /// follow look late. Our `wall` clock may be slow, so the keepers' word counts too, in `reports`
+    /// and in those that stand.
+    pub fn advance(&mut self, wall: Stamp, reports: &[Report], key: Key) {
+        let mut most = Key::first_at(wall + MAX_AHEAD);
+        if key > most {
+            let reports = self.standing.iter().chain(reports);
+            let marks: Marks = reports.map(|report| (report.keeper, report.to)).collect();
+            most = most.max(Key::first_at(marks.covered() + MAX_AHEAD));
+        }
+        self.through = self.through.max(key.min(most));
     }
 
     /// `later`: reports that have yet to go down.
@@ -204,7 +211,7 @@ impl Branch {
         self.note(reports, retired);
         self.heard = reports.last().map_or(self.heard, |report| (report.to, cx.now));
         for parcel in parcels {
-            self.advance(cx.host.now().wall, parcel.record.key());
+            self.advance(cx.host.now().wall, &[], parcel.record.key());
             self.last_message = Some(cx.now);
         }
         self.sinks.retain_mut(|sink| match cx.billing.charge(cx.host, sink, parcels) {

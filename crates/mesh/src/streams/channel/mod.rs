@@ -157,6 +157,12 @@ impl Channels {
         self.tidy(cx, topic);
     }
 
+    /// Our own log is about to report on `topic`, and this is its newest message.
+    pub fn note_newest(&mut self, topic: TopicId, newest: base::Key) {
+        let root = self.channels.get_mut(&topic).and_then(|channel| channel.root.as_mut());
+        root.into_iter().for_each(|root| root.note_newest(newest));
+    }
+
     pub fn on_item(&mut self, cx: &mut Cx, link: LinkId, (stream, seq): (u64, u64), item: Item) {
         let (topic, agenda) = (item.topic(), &mut self.agenda);
         let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) else {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Refusal, Stamp};
+use base::{COPIES, Instant, Key, Map, NodeId, Refusal, Stamp};
 use store::{Came, REARRIVAL};
 
 use super::Channel;
@@ -43,6 +43,8 @@ pub struct Root {
     marks: Marks,
     unsent: Vec<Report>,
     retired: Vec<Name>,
+    /// The newest message in our log when it first reported. Wrong clocks can put it after our time.
+    newest: Option<Key>,
     /// It has been live, so what it gathers goes down.
     begun: bool,
     /// Subscribers may have missed something that they must read from history.
@@ -71,6 +73,10 @@ impl Root {
         let witness = Witness { name, blocked, blocked_weight, asked, is_prompt };
         self.witnesses.reserve_exact(1);
         self.witnesses.insert(link, witness);
+    }
+
+    pub fn note_newest(&mut self, newest: Key) {
+        self.newest = Some(newest);
     }
 
     pub fn dismiss(&mut self, link: LinkId) {
@@ -204,7 +210,9 @@ impl Channel {
         }
         let root = self.root();
         if !std::mem::replace(&mut root.begun, true) | std::mem::take(&mut root.has_gap) {
-            self.branch.advance(cx.host.now().wall, base::Key::first_at(cx.host.now().wall));
+            let wall = cx.host.now().wall;
+            let through = root.newest.unwrap_or(Key::MIN).max(Key::first_at(wall));
+            self.branch.advance(wall, &[], through);
             self.branch.depth = 0;
             let start = self.start(cx);
             self.root().take_unsent();

@@ -121,7 +121,7 @@ impl Channel {
         self.check_start(cx, &start, !has_sinks)?;
         let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
         start.passed.iter().for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
-        self.branch.advance(cx.host.now().wall, start.through);
+        self.branch.advance(cx.host.now().wall, &start.reports, start.through);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
         // One that has been sent to a spreader is meant to stay there.

@@ -73,6 +73,8 @@ struct Feed {
     due: Instant,
     /// When the last of them came.
     stored: Option<Instant>,
+    /// Of all that the log has.
+    newest: Key,
 }
 
 struct Root {
@@ -210,6 +212,7 @@ impl Feeds {
                 has_reminder: false,
                 due: cx.now,
                 stored: None,
+                newest: Key::MIN,
             };
             self.feeds.insert(topic, Box::new(feed));
         }
@@ -278,7 +281,7 @@ impl Feeds {
         }
         let is_brisk = feed.tail.came_within(BRISK, arrived);
         feed.tail.push(arrived, record.key());
-        feed.stored = Some(now);
+        (feed.stored, feed.newest) = (Some(now), feed.newest.max(record.key()));
         let takes = Duration::from_micros(record.bytes().len() as u64 * 1_000_000 / FREE_RATE);
         feed.due = (feed.due.max(now) + takes).min(now + 2 * FREE_BURST);
         if feed.opening.is_some() {
@@ -307,6 +310,10 @@ impl Feeds {
         let Some(at) = feed.stored.filter(|at| cx.now - *at < span) else { return Vec::new() };
         let since = feed.tail.last() - (span - (cx.now - at));
         feed.tail.keys_after(since).take(most).map(Print::of).collect()
+    }
+
+    pub fn newest(&self, topic: TopicId) -> Option<Key> {
+        self.feeds.get(&topic).map(|feed| feed.newest)
     }
 
     /// Sends now what waits for its batch. Returns whether there was any.
@@ -368,6 +375,7 @@ impl Feeds {
             _ if feed.opening != Some(ticket) => return,
             (Purpose::Latest, Ok(Answer::Arrivals { arrivals, more })) => {
                 let Ok(log) = cx.host.log(topic, feed.view) else { return };
+                feed.newest = arrivals.iter().map(|it| it.0).fold(feed.newest, Ord::max);
                 let oldest = arrivals.iter().map(|it| it.1 - Duration::from_micros(1)).min();
                 let floor = oldest.filter(|_| more).unwrap_or_default().min(until - REACH);
                 let floor = floor.max(log.ready_since).min(until);
