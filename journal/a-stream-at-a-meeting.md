@@ -17,9 +17,22 @@ Juries now go back from today's group to the first that can speak, and leave out
 A home now forgets that time when two stores come to its group that it had never heard of.
 
 **Tests.** `streams_do_so_however_the_meeting_falls`, `they_do_so_though_a_returning_store_is_ready_before_its_fellows`, and `the_meeting_does_not_bring_the_rests_streams_their_own_history_again`.
-In 3 of 60 seeds, one stream in 20 still got one old message. Neither rule had found it new, and its cause was not traced (`it_brings_them_not_even_one_old_message`, expected to fail).
 
 **Cost.** A store saves about 10 bytes more for each span, and saves twice more when a fellow's link drops. A home that has stood still for 5 s compares everything.
 If it is wrong about its last seconds before a failure, cursors get again what it missed in them.
+
+## One old message, now and then
+
+**Found by** the last of those tests, in 3 of 100 seeds. It needed no island: any join could do it.
+
+**Cause.** A newcomer passed over a message that three keepers held, and was ready before them. A former keeper then reached it. That merge asked only ready fellows, so the message seemed to be the former keeper's alone, and was new.
+
+**Fix.** Fellows that are not ready are asked too. They can show that three hold a message, and do nothing else: a copy from one of them might keep a date that readers have passed.
+
+**Tests.** `nor_does_a_newcomer_that_is_ready_first…`, and `it_brings_them_not_even_one_old_message`. `the_meeting_does_not_bring…` allows none again.
+
+**Cost.** One more comparison with each such fellow. One that hangs delays that handover by 20 s.
+
+**Wrong guess:** the step of the arrival clock, which might have dated a copy five minutes late. The trace showed that all such dates were right.
 
 **What is left.** Readers at the island miss what the rest took meanwhile (`streams_at_the_island_get_what_the_rest…`). The second wrong guess gave them some of it, at the price above.

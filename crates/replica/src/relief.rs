@@ -138,8 +138,13 @@ impl Relief {
         revoked.truncate(1);
         let claimants = if for_revoked { revoked } else { members };
         let ids: Vec<_> = claimants.keys().copied().collect();
-        let mut merge =
-            merge_from(cx, memory, &ids).for_relief(memory.keepers.len(), |id| ids.contains(id));
+        // What our catch-up has passed over, since three of them hold it, must not seem new now.
+        let is_unready =
+            |id: &NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(|it| !it.is_ready());
+        let unready: Vec<_> = memory.keepers.iter().copied().filter(is_unready).collect();
+        let mut merge = merge_from(cx, memory, &[&ids[..], &unready].concat())
+            .for_relief(memory.keepers.len(), |id| ids.contains(id))
+            .beside(&unready);
         match for_revoked {
             true => merge = merge.for_revoked(cx.now.wall),
             false => self.showings.ask(cx, memory, &ids),
@@ -205,9 +210,9 @@ fn formers<'a>(cx: &'a Context, memory: &'a Memory) -> impl Iterator<Item = (Nod
 }
 
 /// Our fellows take part, so that what three of them hold is not copied.
-pub(crate) fn merge_from(cx: &Context, memory: &Memory, formers: &[NodeId]) -> Merge {
+pub(crate) fn merge_from(cx: &Context, memory: &Memory, others: &[NodeId]) -> Merge {
     let is_ready = |id: &&NodeId| cx.fellows.role(id, &memory.epoch).is_some_and(Role::is_ready);
-    let ids = memory.keepers.iter().filter(is_ready).chain(formers);
+    let ids = memory.keepers.iter().filter(is_ready).chain(others);
     let sources = ids.collect::<Set<_>>().into_iter().map(|&id| Source {
         id,
         vouches: memory.keepers.contains(&id) && cx.vouches(&id),

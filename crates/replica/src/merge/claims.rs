@@ -15,6 +15,8 @@ pub(super) struct Claims {
     /// If only what claimants hold is wanted: how many fellows must lack a message with us, to show
     /// that fewer than three keepers have it.
     witnesses: Option<u32>,
+    /// Fellows that are not ready. They may show that three hold a message, and do nothing else.
+    pub bystanders: Sources,
     /// The claimants that hold such a message.
     ahead: Sources,
     /// Those that have sent what we may not take.
@@ -79,6 +81,14 @@ impl Merge {
         self.trusting(|id| !is_claimant(id))
     }
 
+    /// Takes those of these sources that are no claimants for [bystanders](Claims::bystanders).
+    pub fn beside(mut self, unready: &[NodeId]) -> Self {
+        let sources = self.alive.but(self.claims.by).iter();
+        self.claims.bystanders =
+            sources.filter(|at| unready.contains(&self.sources[*at].id)).collect();
+        self
+    }
+
     /// Its claimants are revoked, so they are never ahead, and what they bring is [screened](Claims::screen).
     pub fn for_revoked(mut self, now: Stamp) -> Self {
         self.claims.revoked = Some(now);
@@ -87,8 +97,8 @@ impl Merge {
 
     /// We lack a message that of the sources which are alive only `holders` have.
     pub(super) fn on_lacking(&mut self, holders: Sources) {
-        let Claims { by, witnesses, revoked, ahead, .. } = &mut self.claims;
-        let others = self.alive.but(*by).but(holders).len();
+        let Claims { by, witnesses, bystanders, revoked, ahead, .. } = &mut self.claims;
+        let others = self.alive.but(by.or(*bystanders)).but(holders).len();
         if revoked.is_none() && witnesses.is_some_and(|needed| others >= needed) {
             *ahead = ahead.or(by.and(holders));
             self.lacking.insert(by.and(holders));

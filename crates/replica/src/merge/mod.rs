@@ -167,7 +167,7 @@ impl Merge {
         if let Some(error) = self.error {
             return Err(error);
         }
-        let merged = self.alive.but(self.claims.unpaid);
+        let merged = self.alive.but(self.claims.unpaid.or(self.claims.bystanders));
         let merged: Vec<_> = merged.iter().map(|at| self.sources[at].id).collect();
         memo.absorb(self.learned, &merged);
         Ok(merged)
@@ -277,9 +277,10 @@ impl Merge {
         self.note_delay(cx.now.instant);
     }
 
-    fn push(&mut self, step: Step) {
-        if let Step::Fetch { from, .. } = step {
-            self.on_lacking(from);
+    fn push(&mut self, mut step: Step) {
+        if let Step::Fetch { from, .. } = &mut step {
+            *from = from.but(self.claims.bystanders);
+            self.on_lacking(*from);
         }
         let (kind, holders) = step.rank();
         self.queued += 1;
