@@ -101,9 +101,25 @@ A home took no message over a day old from a carrier. **Fix.** It does if it has
 
 **Tests.** `it_does_so_though_it_is_a_day_old_by_then` and `so_does_one_that_leaves_its_only_keeper_after_a_day`. **Cost.** A modified keeper can have cursors repeat a message of its chapter at any age.
 
+## After half a retention
+
+**Found by** reading the code. Such a copy was never new, since keepers may lack it because it has expired. But they differ on that only by their clocks, and by a retry's date.
+
+**Fix.** Only the last 64th of a retention is left out, or the last hour if that is more. Under two hours it is still the second half.
+
+**Test.** `so_does_one_that_first_spreads_after_half_a_retention`. **Cost.** A keeper that is wrong about its fellows' retention can have cursors repeat an old message.
+
 ## What is left
 
-A copy that first spreads after half a retention is never new, since keepers may lack it because it has expired. In a chapter, the miss remains past the limits above and 16,384 failed publishes or 16 MiB of them.
+Each has a test that is expected to fail.
 
-A cursor can miss one whose keeper was never cut off, if it did not read that keeper, and both other homes lose their disks before the next comparison. Every disk is then just as if the three homes had acknowledged it.
+| miss | why it stays |
+|---|---|
+| It first spreads in that last stretch (`…just_before_it_expires`). | One keeper alone then also holds an acknowledged message that has expired elsewhere. Every stream would get those again. |
+| In a chapter, it is past the limits above, or 16,384 failed publishes or 16 MiB (`…past_the_limits_on_carrying`). | The same run is `a_member_cannot_have_keepers_carry_much`. Anybody can make a message late, and without a limit would spend the keepers' allowances. |
+| A cursor did not read its keeper, which was never cut off, and both other homes lose their disks before the next comparison (`…whose_keeper_was_never_cut_off…`). | Every disk is then just as if the three homes had acknowledged it. |
+
+**Tried for the last:** a keeper says of all that it took in the ten minutes between comparisons what it says of a cut. The cursor then got the message. But cursors also got acknowledged ones again
+when two keepers were merely down, and `so_does_one_that_spreads_while_two_keepers_are_down` failed. Kept to lost disks, it would still give new streams ten minutes of old messages. It was undone.
+
 A reader that had read the lone copy may get it again.

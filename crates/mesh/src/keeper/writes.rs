@@ -22,6 +22,12 @@ use crate::wire::bundle::Bundle;
 /// Record bytes that may wait for the disk.
 const MAX_UNSYNCED: usize = 32 << 20;
 
+/// The end of the time that messages are `kept`, in which keepers can differ on whether one has expired.
+/// Their clocks and a retry each move its date by up to half an hour.
+fn dusk(kept: Duration) -> Duration {
+    (kept / 64).max(Duration::from_secs(3600)).min(kept / 2)
+}
+
 pub struct Writes {
     clock: ArrivalClock,
     /// The highest arrival that is on disk.
@@ -269,7 +275,8 @@ impl Writes {
                 Task::Copy { record, age, seen, stored_at, latest, occasion } => {
                     let age = age.saturating_add(now.instant - seen);
                     // Near the end of its time, most keepers may lack it because it has expired there.
-                    let is_young = || retention.kept(now).is_some_and(|kept| age < kept / 2);
+                    let is_young =
+                        || retention.kept(now).is_some_and(|kept| age < kept - dusk(kept));
                     let latest =
                         if occasion == Occasion::News && is_young() { Stamp::MAX } else { latest };
                     let clock = self.clock.read(now.instant);

@@ -216,6 +216,79 @@ fn so_does_one_that_spreads_after_both_other_homes_have_lost_their_disks() {
     }
 }
 
+/// Whether a stream and a cursor get one whose keeper is cut off for so many `minutes`, of a retention of 130.
+fn is_given_after(minutes: u32) -> [bool; 2] {
+    let mut settings = Settings { relays: 1, retention: 130 * 60 * SECOND, ..Settings::default() };
+    settings.replica.vote_out_after = settings.retention;
+    let mut world = World::running(settings);
+    let (lone, reader) = (keepers(&world)[1], world.relays()[0]);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    world.run_for(20 * SECOND);
+    let cut = world.partition(&[lone], Blocks::Both);
+    assert!(world.publish(lone, &topic(0), b"typed while cut off").is_err());
+    world.run_for(minutes * 60 * SECOND);
+    world.publish(reader, &topic(0), b"meanwhile").unwrap();
+    let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.heal(cut);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.history(reader, &topic(0)).unwrap().len(), 2, "it kept no copy");
+    let paged = world.page(reader, &topic(0), Start::After(cursor), 9).unwrap().messages;
+    [world.events(stream).len() == 2, paged.len() == 1]
+}
+
+#[test]
+fn so_does_one_that_first_spreads_after_half_a_retention() {
+    assert_eq!(is_given_after(66), [true; 2], "only history has it");
+}
+
+/// The others could lack an acknowledged message of that age, because it has expired there.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn so_does_one_that_first_spreads_just_before_it_expires() {
+    assert_eq!(is_given_after(75), [true; 2], "only history has it");
+}
+
+/// Hears of no such request.
+struct Deaf(fn(&Work) -> bool);
+
+impl Filter for Deaf {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !matches!(&input, Input::Frame { frame: Frame::Request(it), .. } if self.0(&it.work)) {
+            pass.inward(input);
+        }
+    }
+}
+
+/// Its keeper never loses a link. The publish reaches no other, and the cursor is read from the others.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn a_cursor_gets_one_whose_keeper_was_never_cut_off_though_both_other_homes_lose_their_disks() {
+    let mut world = World::new(Settings::default());
+    let (keepers, [reader, writer, _]) = (keepers(&world), world.relays().try_into().unwrap());
+    let is_long = |work: &Work| matches!(work, Work::Store(it) if it.bytes() > 1000);
+    for keeper in keepers {
+        let deaf = if keeper == keepers[1] { Work::is_read } else { is_long };
+        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Deaf(deaf));
+        world.set_build(keeper, Arc::new(build));
+    }
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(60 * SECOND);
+    assert!(world.publish(keepers[1], &topic(0), &[0; 1000]).is_err());
+    world.run_for(30 * SECOND);
+    world.publish(writer, &topic(0), b"meanwhile").unwrap();
+    let page = world.page(reader, &topic(0), Start::Latest, 9).unwrap();
+    assert_eq!(page.messages.len(), 1, "it has spread already");
+    for home in [keepers[0], keepers[2]] {
+        world.kill(home);
+        world.swap_disk(home, <_>::default());
+        world.start(home);
+    }
+    world.run_for(60 * SECOND);
+    assert_eq!(world.history(reader, &topic(0)).unwrap().len(), 2, "it kept no copy");
+    let paged = world.page(reader, &topic(0), Start::After(page.newer), 9).unwrap().messages;
+    assert!(paged.iter().any(|it| it.payload.len() == 1000), "only history has it");
+}
+
 /// The keeper of this rank has only the failed first try. Those of each `turn` get new disks together.
 fn skips_a_retry(seed: u64, rank: usize, turns: &[&[usize]]) -> bool {
     skips_a_retry_past(Away::Paused, seed, rank, turns)

@@ -131,14 +131,25 @@ fn so_does_one_that_leaves_its_only_keeper_after_a_day() {
 }
 
 /// It goes on their operators' allowances. Each of three may carry two of these in a day.
-#[test]
-fn a_member_cannot_have_keepers_carry_much() {
+fn count_of_twenty_large_ones() -> [usize; 3] {
     let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(47) };
     settings.log.max_bytes = 100 << 20;
     let mut closed = Closed::new(settings);
     let late = closed.write_late(closed.busy.world.relays()[1], 20, 60_000);
-    let counts = closed.count(&late);
+    closed.count(&late)
+}
+
+#[test]
+fn a_member_cannot_have_keepers_carry_much() {
+    let counts = count_of_twenty_large_ones();
     assert!(matches!(counts, [1..=6, 1..=6, 20]), "{counts:?}");
+}
+
+/// The same run, with the opposite demand.
+#[test]
+#[should_panic(expected = "only history has them")]
+fn streams_and_cursors_get_what_is_past_the_limits_on_carrying() {
+    assert_eq!(count_of_twenty_large_ones(), [20; 3], "only history has them");
 }
 
 #[test]
