@@ -211,7 +211,11 @@ impl Strays {
             match book.closes(stray.target.chapter) {
                 Some(closes) if is_timely(arrived, closes) => self.forget(call),
                 Some(closes) => (stray.target.closes, stray.due) = (Closing::At(closes), now),
-                // No reader knows of such a chapter.
+                // Its pointer may be only on revoked stores, from which nobody takes one.
+                None if is_fresh && Came::of(arrived) == Came::Copied => {
+                    (stray.target.closes, stray.due) = (Closing::At(Stamp(0)), now)
+                }
+                // No writer was sent to such a chapter.
                 None if is_fresh => self.forget(call),
                 None => self.postpone(now, call),
             }

@@ -4,10 +4,10 @@
 //! A lone record is therefore refused for its time only if we lack it, and no chapter was named for
 //! that time by a clock as wrong. Such a chapter may hold it, and may have closed.
 //!
-//! A chapter's keeper may also [carry](super::carried) home any record of that chapter's time, since it
-//! could show that in history anyway.
+//! A store may [carry](super::carried) home another's record of any age, since it could bring that as a
+//! former keeper anyway.
 
-use base::{Key, Now, Refusal, Topic, codec};
+use base::{Key, Now, Record, Refusal, Topic, codec};
 use ledger::Standing;
 use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
@@ -16,14 +16,22 @@ use super::serve::{Duty, MAX_WAITING, refusal_for};
 use super::{Keeper, Lookup};
 use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::wire::bundle::Bundle;
-use crate::wire::chapter::{GRACE, Pointer, longest_lease};
+use crate::wire::chapter::{Pointer, longest_lease};
 
 /// Wrong clocks do not last for more chapters than this.
 const MAX_POINTERS: usize = 64;
 
 impl Keeper {
-    pub(super) fn look_for_untimely(&mut self, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {
+    pub(super) fn look_for_untimely(
+        &mut self,
+        now: Now,
+        duty: Duty,
+        bundle: &Bundle,
+    ) -> Result<(), Refusal> {
         let [record] = &bundle[..] else { return Err(Refusal::BadClock) };
+        if bundle.sender() != record.origin() {
+            return self.write_untimely(now, duty, bundle);
+        }
         if self.lookups.len() >= MAX_WAITING || self.writes.is_writing(record) {
             return Err(Refusal::Overloaded);
         }
@@ -48,11 +56,11 @@ impl Keeper {
                 self.write_untimely(now, duty, &bundle)
             }
             Ok(Answer::Arrivals { .. }) if is_home => {
-                let query = self.pointers_near(&bundle);
+                let query = self.pointers_near(record);
                 return self.look_up(Lookup::Untimely(Box::new((duty, bundle))), query);
             }
             Ok(Answer::Records { records, .. })
-                if records.iter().any(|pointer| self.admits_by(now, pointer, &bundle)) =>
+                if records.iter().any(|pointer| self.admits_by(now, pointer, record)) =>
             {
                 self.write_untimely(now, duty, &bundle)
             }
@@ -67,16 +75,12 @@ impl Keeper {
         self.write(now, duty, bundle, || line)
     }
 
-    fn pointers_near(&self, bundle: &Bundle) -> Query {
-        let (record, lease) = (&bundle[0], longest_lease(self.retention.expiry().retention));
-        let (from, direction) = match bundle.sender() == record.origin() {
-            true => (record.sent_at() - lease, Direction::Newer),
-            false => (record.sent_at() + GRACE, Direction::Older),
-        };
+    fn pointers_near(&self, record: &Record) -> Query {
+        let lease = longest_lease(self.retention.expiry().retention);
         Query::Page(Scan {
             topic: record.topic().contents(),
-            from: Key::first_at(from),
-            direction,
+            from: Key::first_at(record.sent_at() - lease),
+            direction: Direction::Newer,
             until: base::Stamp::MAX,
             had: None,
             limit: MAX_POINTERS,
@@ -84,9 +88,8 @@ impl Keeper {
         })
     }
 
-    /// For its origin an ordinary pointer will not do, or anybody could date a message into a topic's past.
-    fn admits_by(&self, now: Now, pointer: &Stored, bundle: &Bundle) -> bool {
-        let (record, sender) = (&bundle[0], bundle.sender());
+    /// An ordinary pointer will not do, or anybody could date a message into a topic's past.
+    fn admits_by(&self, now: Now, pointer: &Stored, record: &Record) -> bool {
         let (named, contents) = (pointer.record.sent_at(), pointer.record.topic());
         let stored = pointer.stored_at - self.retention.head_start(contents);
         let is_wild = named > now.wall + MAX_AHEAD || named < stored - MAX_BEHIND;
@@ -95,8 +98,6 @@ impl Keeper {
         else {
             return false;
         };
-        let may_carry = || self.replica.is_keeper(&sender, terms.id(record.topic()).prefix());
-        terms.covers(record.sent_at())
-            && if sender == record.origin() { is_wild } else { may_carry() }
+        is_wild && terms.covers(record.sent_at())
     }
 }

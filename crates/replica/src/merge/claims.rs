@@ -49,15 +49,16 @@ impl Claims {
         Some(holders.but(self.by)).filter(|others| !others.is_empty()).unwrap_or(holders)
     }
 
-    /// Strikes from a revoked claimant's records those that no stranger may publish. An unsigned one
-    /// could be a false pointer, or bear another node's name.
-    pub fn screen(&mut self, steps: &mut Vec<Step>) {
+    /// Strikes from a revoked `claimant`'s records those that no stranger may publish: pointers, and
+    /// unsigned messages in another node's name.
+    pub fn screen(&mut self, claimant: NodeId, steps: &mut Vec<Step>) {
         let Some(now) = self.revoked else { return };
         steps.retain_mut(|step| {
             let Step::Store { records, count } = step else { return true };
             records.retain(|(_, it, _)| {
                 let record = &it.record;
-                record.is_signed() && !record.topic().is_contents() && record.sent_at() <= now
+                let is_genuine = record.is_signed() || record.origin() == claimant;
+                is_genuine && !record.topic().is_contents() && record.sent_at() <= now
             });
             if std::mem::replace(count, records.len()) > records.len() {
                 self.unpaid = self.by;

@@ -392,15 +392,17 @@ impl Merge {
             Step::Fetch { entries, from } => {
                 let reply = replies.into_iter().next();
                 let holders = from.and(self.alive);
-                let is_claimed = reply.as_ref().is_some_and(|it| self.claims.by.contains(it.0));
+                let claimant =
+                    reply.as_ref().map(|it| it.0).filter(|at| self.claims.by.contains(*at));
+                let is_claimed = claimant.is_some();
                 let occasion = |it: &Aged, latest| match self.review {
                     Some(_) => Occasion::Retry,
                     None if is_claimed || self.is_unread(it, latest, holders) => Occasion::News,
                     None => Occasion::Lacking,
                 };
                 let mut next = after_fetch(entries, holders, reply, occasion);
-                if is_claimed {
-                    self.claims.screen(&mut next);
+                if let Some(at) = claimant {
+                    self.claims.screen(self.sources[at].id, &mut next);
                 }
                 next
             }

@@ -43,13 +43,17 @@ fn what_was_acknowledged_apart_survives_though_all_three_stores_are_revoked_befo
     });
 }
 
+fn acknowledge(world: &mut World, record: Record) {
+    let call = world.command(ISLAND[0], Command::Publish(record));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+}
+
 /// The island also acknowledges the record that `make` gives for its time. Returns that one's copies.
 fn copies_of_a_made_up_record(seed: u64, make: fn(&mut World, Stamp) -> Record) -> (World, usize) {
     let (mut world, cut) = with_an_island(lossy(seed, 3));
     let (sent, now) = (publish_apart(&mut world), world.wall(ISLAND[0], world.now()));
     let record = make(&mut world, now);
-    let call = world.command(ISLAND[0], Command::Publish(record.clone()));
-    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    acknowledge(&mut world, record.clone());
     revoke_and_meet(&mut world, seed, cut);
     assert!(sent.iter().all(|(_, id)| copies(&world, id) >= 3), "it holds the rest up");
     let copies = copies(&world, &record.id());
@@ -67,20 +71,89 @@ fn pointer(world: &mut World, now: Stamp) -> Record {
 
 /// They keep it, and do not say that they may be switched off.
 #[test]
-fn revoked_stores_bring_no_pointer_and_nothing_unsigned_or_from_the_future() {
-    let records: [fn(&mut World, Stamp) -> Record; 3] = [
-        pointer,
-        |world, now| unsigned(world, topic(0), now),
-        |world, _| world.seal(ISLAND[0], world.now() + 600 * SECOND, &topic(0), b"m"),
-    ];
-    for (seed, make) in (0..).zip(records) {
+fn revoked_stores_bring_no_pointer_and_nothing_from_the_future() {
+    let records: [fn(&mut World, Stamp) -> Record; 2] =
+        [pointer, |world, _| world.seal(ISLAND[0], world.now() + 600 * SECOND, &topic(0), b"m")];
+    for (seed, make) in [0, 2].into_iter().zip(records) {
         let (mut world, copies) = copies_of_a_made_up_record(seed, make);
         assert_eq!(copies, 0, "seed {seed}");
         assert!(ISLAND.iter().all(|&store| !has_handed_over(&mut world, store)), "seed {seed}");
     }
 }
 
-/// Nothing tells it from the made-up pointer of the test above.
+#[test]
+fn each_brings_the_unsigned_messages_that_bear_its_own_name() {
+    let (mut world, copies) =
+        copies_of_a_made_up_record(1, |world, now| unsigned(world, topic(0), now));
+    assert!(copies >= 3 && ISLAND.iter().all(|&store| has_handed_over(&mut world, store)));
+}
+
+/// The node whose name it bears is switched off before the meeting.
+fn copies_of_anothers_unsigned_message() -> (World, usize) {
+    let (mut world, cut) = with_an_island(lossy(1, 3));
+    let (sent, now) = (publish_apart(&mut world), world.wall(ISLAND[0], world.now()));
+    let record = unsigned(&world, topic(0), now);
+    acknowledge(&mut world, record.clone());
+    world.kill(ISLAND[0]);
+    revoke_and_meet(&mut world, 1, cut);
+    assert!(sent.iter().all(|(_, id)| copies(&world, id) >= 3), "it holds the rest up");
+    let copies = copies(&world, &record.id());
+    (world, copies)
+}
+
+#[test]
+fn none_brings_one_in_another_nodes_name() {
+    let (mut world, copies) = copies_of_anothers_unsigned_message();
+    assert!(copies == 0 && ISLAND[1..].iter().all(|&store| !has_handed_over(&mut world, store)));
+}
+
+/// Nothing tells it from a forged one.
+#[test]
+#[should_panic(expected = "only revoked stores have it")]
+fn an_unsigned_message_of_another_node_survives_their_revocation_too() {
+    assert!(copies_of_anothers_unsigned_message().1 >= 3, "only revoked stores have it");
+}
+
+/// The island names a chapter, and takes so many messages of 60 kB there. Returns how many of them a page
+/// and a stream of the rest have, when they meet `hours` later.
+fn saved_from_a_chapter(seed: u64, count: u8, hours: i64) -> [usize; 2] {
+    let mut settings = lossy(seed, 3);
+    settings.log.max_bytes = 400 << 20;
+    let (mut world, cut) = with_an_island(settings);
+    let (author, relay, topic) = (ISLAND[0], world.relays()[0], topic(0));
+    let now = world.wall(author, world.now());
+    let terms = (now, now + 60 * SECOND, now + 600 * SECOND, 0u32);
+    let payload = &codec::encode(&(terms, Stamp(0)));
+    let draft = Draft { origin: world.id(author), sent_at: now, salt: 0, sender: "", payload };
+    acknowledge(&mut world, Topic::contents(topic.id()).seal_unsigned(draft).unwrap());
+    for number in 0..count {
+        let record = world.seal(author, world.now(), &topic, &[number; 60_000]);
+        acknowledge(&mut world, record.in_chapter(topic.id().chapter(&codec::encode(&terms))));
+    }
+    assert_eq!(world.history(author, &topic).unwrap().len(), usize::from(count));
+    world.nodes().for_each(|node| world.set_clock(node, hours * 3_600_000));
+    revoke_the_island(&mut world, seed);
+    world.run_for(60 * SECOND);
+    let stream = world.subscribe(relay, &topic, None).unwrap();
+    world.heal(cut);
+    world.run_for(90 * SECOND);
+    [world.history(relay, &topic).unwrap().len(), world.events(stream).len()]
+}
+
+#[test]
+fn the_messages_of_a_chapter_survive_without_its_pointer() {
+    for (seed, hours) in [(0, 0), (1, 0), (2, 25), (3, 25)] {
+        assert_eq!(saved_from_a_chapter(seed, 2, hours), [2; 2], "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no page has the rest")]
+fn so_do_more_than_its_keepers_may_carry() {
+    assert_eq!(saved_from_a_chapter(0, 20, 0), [20; 2], "no page has the rest");
+}
+
+/// Nothing tells it from a made-up one.
 #[test]
 #[should_panic(expected = "its chapter cannot be found")]
 fn a_pointer_that_was_acknowledged_apart_survives_their_revocation_too() {
