@@ -6,10 +6,13 @@
 //!
 //! The other homes may have lost their disks. So a keeper also knows when it was last cut off, and
 //! says so of what it took then.
+//!
+//! It knows too how long its group has had five keepers. Whoever has read from fewer since was on
+//! stores that served apart.
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, Stamp};
+use base::{COPIES, GROUP, Instant, Stamp};
 use serde::{Deserialize, Serialize};
 use store::{Came, Stored};
 
@@ -39,6 +42,10 @@ pub(crate) struct Whole {
     is_apart: bool,
     #[serde(skip)]
     unsure_at: Instant,
+    /// Since when it has seen five keepers without a break, and when it last did. A store that was away may
+    /// have missed a smaller group, so this is not saved.
+    #[serde(skip)]
+    five: Option<(Stamp, Instant)>,
 }
 
 /// What a store knows of that just now.
@@ -73,6 +80,13 @@ pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, 
         let goes_on = whole.is_apart || began <= whole.apart.1;
         whole.apart = (if goes_on { whole.apart.0 } else { began }, clock);
     }
+    let since = whole.five.filter(|it| now - it.1 <= cx.unseen()).map(|it| it.0);
+    let since = match state {
+        State::Ready(_) => since.or(Some(clock)),
+        State::CatchingUp(_) => since,
+        State::Dormant | State::Former => None,
+    };
+    whole.five = since.filter(|_| memory.keepers.len() == GROUP && !is_apart).map(|it| (it, now));
     if (whole.lasts, whole.is_apart) != (lasts, is_apart) {
         (whole.lasts, whole.is_apart) = (lasts, is_apart);
         cx.saves.request();
@@ -102,8 +116,12 @@ impl Whole {
     pub fn beside(self, strangers: usize) -> Self {
         match usize::from(self.strangers) + strangers {
             few @ 0..=1 => Self { strangers: few as u8, ..self },
-            _ => Self::default(),
+            _ => Self { five: self.five, ..Self::default() },
         }
+    }
+
+    pub fn five_since(&self) -> Option<Stamp> {
+        self.five.map(|it| it.0)
     }
 
     /// The process that saved it ran until `end`, at least.

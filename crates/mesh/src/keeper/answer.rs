@@ -25,6 +25,7 @@ pub struct Position {
     pub ready_for: Duration,
     pub reach: Reach,
     pub owed: Stamp,
+    pub five_since: Option<Stamp>,
     /// For a topic's contents.
     pub pace: Option<Pace>,
     /// Marks up to this one may have been given from another disk, by a twin.
@@ -125,6 +126,7 @@ impl Answering {
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
             owed: fetch.then_some(at.owed),
+            five_since: at.five_since.filter(|_| onward),
             pace: at.pace,
             earliest: if is_back { until } else { Stamp(0) },
             late: Vec::new(),

@@ -162,6 +162,7 @@ impl Keeper {
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(clock),
             owed: self.retention.owed(now).horizon(),
+            five_since: self.replica.five_since(read.topic.prefix()),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),
             excused: self.replica.excused(read.topic.prefix()),
             given_up: self.replica.given_up_at(read.topic.prefix()),

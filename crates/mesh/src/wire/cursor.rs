@@ -24,6 +24,7 @@ use store::Had;
 
 use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
+use super::reading::Finding;
 
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
@@ -68,7 +69,9 @@ pub struct Cursor {
     pub(crate) rewind: Option<Box<Rewind>>,
     /// No message that it has yet to give arrived before this. It only says what cannot have expired.
     pub(crate) unread_since: Stamp,
-    /// For a topic with chapters. The other fields, but for the last, are then about its home alone.
+    /// When it was last read from a network of three or four stores, until one of five has [vetted](Self::vet) it.
+    pub(crate) among_few: Option<Stamp>,
+    /// For a topic with chapters. The other fields, but for `unread_since`, are then about its home alone.
     pub(crate) bookmark: Option<Box<Bookmark>>,
 }
 
@@ -154,6 +157,7 @@ impl Cursor {
             is_in_step,
             rewind,
             unread_since,
+            among_few: None,
             bookmark: None,
         }
     }
@@ -193,8 +197,12 @@ impl Cursor {
     /// The cursor once a lap with `marks` has got as far as `through`.
     pub(crate) fn lapped(&self, through: Key, marks: &Marks) -> Self {
         if through >= self.through {
-            let unread_since = self.caught_up();
-            return Self { unread_since, ..Self::new(self.topic, through, marks.clone()) };
+            let (unread_since, among_few) = (self.caught_up(), self.among_few);
+            return Self {
+                unread_since,
+                among_few,
+                ..Self::new(self.topic, through, marks.clone())
+            };
         }
         let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
         Self {
@@ -225,6 +233,21 @@ impl Cursor {
         if key.sent_at < clock { Self { through: key, rewind, ..self } } else { self }
     }
 
+    /// Takes a whole read of a group of so many `keepers`.
+    ///
+    /// Restored stores may take themselves for the whole network, and give marks that cover what the rest
+    /// have acknowledged meanwhile. Once one of those says so, the reader starts again.
+    pub(crate) fn vet(&mut self, keepers: usize, findings: &[(NodeId, Finding)]) {
+        let findings = findings.iter().map(|it| &it.1);
+        if keepers < GROUP {
+            self.among_few = self.among_few.max(findings.map(|it| it.position).min());
+        } else if let Some(then) = self.among_few.take()
+            && findings.flat_map(|it| it.five_since).any(|since| then - since > LOOK_BACK)
+        {
+            self.rewind = Some(Box::new(Rewind { key: Key::MIN, is_to_start: false }));
+        }
+    }
+
     /// The cursor as URL-safe text. Any node of the network accepts it.
     pub fn encode(&self) -> String {
         self.bookmark.as_ref().map_or_else(|| self.encode_place(), |it| it.encode(self))
@@ -252,6 +275,7 @@ impl Cursor {
             bytes[0] += WITH_DIGEST;
             bytes.splice(1..1, self.lone.to_bytes());
         }
+        bytes.extend(self.among_few.iter().flat_map(|it| it.0.to_le_bytes()));
         bytes.extend(check(self.topic, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -288,12 +312,15 @@ impl Cursor {
         };
         let parts = match form & (PLAIN | FULL) {
             _ if *sum != check(topic, body) => None,
-            PLAIN => (codec::decode(rest).ok())
-                .map(|(through, each)| (through, Marks { each, floor: None }, None, Runs::new())),
-            FULL => codec::decode(rest).ok(),
+            PLAIN => codec::decode_prefix(rest).ok().map(|((through, each), rest)| {
+                ((through, Marks { each, floor: None }, None, Runs::new()), rest)
+            }),
+            FULL => codec::decode_prefix(rest).ok(),
             _ => None,
         };
-        let (through, marks, lap, runs) = parts.ok_or(CursorError)?;
+        let ((through, marks, lap, runs), rest) = parts.ok_or(CursorError)?;
+        let among_few = (!rest.is_empty()).then(|| rest.try_into().map(u64::from_le_bytes));
+        let among_few = among_few.transpose().map_err(|_| CursorError)?.map(Stamp);
         let [at_end, is_wary, is_in_step] = [AT_END, WARY, IN_STEP].map(|flag| form & flag != 0);
         let mut cursor = Self {
             lap,
@@ -303,6 +330,7 @@ impl Cursor {
             is_in_step,
             rewind,
             unread_since,
+            among_few,
             ..Self::new(topic, through, marks)
         };
         let lap = cursor.lap.iter_mut().flat_map(|lap| &mut lap.marks.each);

@@ -104,6 +104,8 @@ pub struct Finding {
     pub reach: Option<Reach>,
     /// For a fetch: a fellow may have let expire what was sent before this, whatever this keeper still has.
     pub owed: Option<Stamp>,
+    /// For a page that is read forwards: since when the topic has surely had five keepers.
+    pub five_since: Option<Stamp>,
     /// For a topic's contents.
     pub pace: Option<Pace>,
     /// For a page that is read backwards: none of its messages, nor any that is yet to come, was
@@ -137,6 +139,7 @@ impl Finding {
             has_chapters: false,
             reach: None,
             owed: None,
+            five_since: None,
             pace: None,
             earliest,
             late,

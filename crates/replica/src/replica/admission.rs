@@ -37,6 +37,11 @@ impl Replica {
         Some(repair.since)
     }
 
+    /// Since when `position` has surely had five keepers, by the arrival clock.
+    pub fn five_since(&self, position: u64) -> Option<Stamp> {
+        self.share_at(position)?.memory.whole.five_since()
+    }
+
     /// Whether a publish at `position` may be stamped `arrival`. It may not once we have heard too
     /// few fellows for minutes, nor after a step in the clock until they have followed.
     pub fn may_stamp(&self, now: Instant, position: u64, arrival: Stamp) -> bool {

@@ -2,7 +2,7 @@
 
 use base::{NodeId, Set};
 use membership::Credential;
-use mesh::{Call, Start};
+use mesh::{Call, Cursor, Start};
 
 use super::*;
 
@@ -236,11 +236,103 @@ fn nor_does_a_newcomer_that_is_ready_first_and_then_meets_a_former_keeper() {
     });
 }
 
-/// To be new to them, all that the rest have taken since the backup would have to be new to everybody.
 #[test]
-#[should_panic(expected = "3 of 3 seeds")]
 fn streams_at_the_island_get_what_the_rest_acknowledged_meanwhile() {
     assert_none(3, |seed| Some(given_at_the_meeting(seed, true)).map(|(given, all)| given < all));
+}
+
+/// Whether a cursor from the island misses any of that. It goes on at the rest, after `then`.
+fn island_cursor_misses(
+    (mut world, cut): (World, Cut),
+    then: impl FnOnce(&mut World, Cut),
+) -> Option<bool> {
+    let relay = world.relays()[0];
+    world.run_for(60 * SECOND);
+    let taken = |it: Topic| Some((world.publish(relay, &it, b"m").ok()?.0, it));
+    let taken: Vec<_> = (0..TOPICS).map(topic).filter_map(taken).collect();
+    world.run_for(60 * SECOND);
+    let read = |(number, (id, topic)): (usize, (MessageId, Topic))| {
+        let read_first = world.page(ISLAND[0], &topic, Start::Latest, 9).unwrap().newer;
+        world.publish(ISLAND[0], &topic, b"apart").unwrap();
+        let start = if number % 2 == 0 { Start::Latest } else { Start::After(read_first) };
+        (id, world.page(ISLAND[0], &topic, start, 9).unwrap().newer.encode(), topic)
+    };
+    let readers: Vec<_> = taken.into_iter().enumerate().map(read).collect();
+    assert!(readers.len() >= 10);
+    then(&mut world, cut);
+    let misses = |(id, text, topic): (MessageId, String, Topic)| {
+        let cursor = Cursor::decode(&text, topic.id()).unwrap();
+        let page = world.page(relay, &topic, Start::After(cursor), 9).unwrap();
+        let next = world.page(relay, &topic, Start::After(page.newer), 9).unwrap();
+        assert!(next.messages.is_empty(), "it starts again and again");
+        page.messages.iter().all(|it| it.key.id != id)
+    };
+    Some(readers.into_iter().any(misses))
+}
+
+fn meet(world: &mut World, cut: Cut) {
+    world.heal(cut);
+    world.run_for(90 * SECOND);
+}
+
+#[test]
+fn so_do_their_cursors_before_or_after_the_meeting() {
+    for vote_out_after in [VOTED_OUT.0, 3600 * SECOND] {
+        let island = |seed| {
+            let mut settings = lossy(seed, 3);
+            settings.replica.vote_out_after = vote_out_after;
+            with_an_island(settings)
+        };
+        assert_none(3, |seed| island_cursor_misses(island(seed), meet));
+    }
+    let mut settings = lossy(3, 3);
+    settings.replica.vote_out_after = VOTED_OUT.0;
+    assert_eq!(island_cursor_misses(with_an_island(settings), |_, _| {}), Some(false));
+}
+
+/// A keeper that was down cannot say that the network has had five stores all along.
+#[test]
+#[should_panic(expected = "3 of 3 seeds")]
+fn they_do_so_though_all_the_rest_have_restarted_since() {
+    let restart = |world: &mut World, cut| {
+        meet(world, cut);
+        joined(world).into_iter().for_each(|store| world.kill(store));
+        joined(world).into_iter().for_each(|store| world.start(store));
+        world.run_for(30 * SECOND);
+    };
+    assert_none(3, |seed| island_cursor_misses(with_an_island(lossy(seed, 3)), restart));
+}
+
+/// It grows from three stores to five, and then has four for a while. One of those is paused meanwhile.
+#[test]
+fn readers_of_a_small_network_that_only_changes_get_nothing_again() {
+    assert_none(4, |seed| {
+        let mut world = filled(lossy(seed, 3));
+        let (relay, topic) = (world.relays()[0], topic(0));
+        world.run_for(30 * SECOND);
+        let stream = world.subscribe(relay, &topic, None).unwrap();
+        let mut cursors = Vec::new();
+        for change in 0..4 {
+            world.run_for(30 * SECOND);
+            world.publish(relay, &topic, b"new").unwrap();
+            world.run_for(30 * SECOND);
+            cursors.push(world.page(relay, &topic, Start::Latest, 1).unwrap().newer);
+            if change == 2 {
+                world.pause(Node(0));
+                leave(&mut world, Node(1));
+            } else {
+                let store = world.add(Role::Store);
+                world.start(store);
+            }
+        }
+        world.run_for(30 * SECOND);
+        world.resume(Node(0));
+        world.run_for(30 * SECOND);
+        world.kill(Node(2));
+        let count = |it| world.page(relay, &topic, Start::After(it), 9).unwrap().messages.len();
+        let counts: Vec<_> = cursors.into_iter().map(count).collect();
+        Some(counts != [3, 2, 1, 0] || world.events(stream).len() != 4)
+    });
 }
 
 /// The island meets the rest with 2 MB of a topic that it no longer keeps. The rates are its

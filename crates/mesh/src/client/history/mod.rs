@@ -383,6 +383,9 @@ impl History {
             }
             (None, Ok(())) => {
                 paging.complete &= is_sure;
+                if paging.complete {
+                    paging.from.vet(group.len(), &findings);
+                }
                 paging.take_scanned(keepers(), &findings, merged, given, &copied)
             }
             (None, Err(_)) if paging.outcast.take().is_some() => Step::Scan,

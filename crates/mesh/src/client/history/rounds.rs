@@ -426,7 +426,8 @@ impl Paging {
                 let older = more.then(|| dated(cursor::previous(at.through)));
                 let through = newest.unwrap_or(Key::MIN);
                 let newer = if self.latest { boundary(through) } else { dated(through) };
-                let mut newer = Cursor { lone: self.lone, rewind, ..newer };
+                let among_few = self.from.among_few;
+                let mut newer = Cursor { lone: self.lone, rewind, among_few, ..newer };
                 if newest.is_none() && !self.topic.is_part() {
                     newer =
                         newer.past_nothing(cursor::previous(self.began.1), signs.clock, complete);

@@ -161,7 +161,8 @@ impl Follower {
         if has_missed {
             self.reads_again = queue.read_again(cx.now, self.call);
         }
-        let gap = gap.or((has_missed || was_checking).then_some((Cause::Move, true)));
+        let must_read = has_missed || was_checking || tally.needs_vetting();
+        let gap = gap.or(must_read.then_some((Cause::Move, true)));
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
             self.stage = Stage::Live;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Key, Map, Message, Refusal, Stamp};
+use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Stamp};
 use membership::Group;
 
 use crate::api::Event;
@@ -93,6 +93,19 @@ impl Tally {
     /// Reports come from this group from now on.
     pub fn regroup(&mut self, group: &Group) {
         self.panel = Panel::of(&group.keepers);
+        self.note_if_among_few();
+    }
+
+    fn note_if_among_few(&mut self) {
+        if (COPIES..GROUP).contains(&self.panel.size.into()) {
+            let Cursor { among_few, marks, .. } = &mut self.cursor;
+            *among_few = marks.checked(&self.panel).max(*among_few);
+        }
+    }
+
+    /// Whether only a read can [show](Cursor::vet) that its marks hold in this group.
+    pub fn needs_vetting(&self) -> bool {
+        self.cursor.among_few.is_some() && usize::from(self.panel.size) == GROUP
     }
 
     /// Whether a read of these `keepers` shows what any one of them leaves out.
@@ -267,6 +280,7 @@ impl Tally {
         let before = self.cursor.marks.covered();
         self.cursor.marks.advance(keeper, since, to);
         self.cursor.marks.confirm(before, &self.panel);
+        self.note_if_among_few();
     }
 
     fn follow(
