@@ -97,9 +97,9 @@ Then only the holder knows. **Fix.** A keeper notes when it last heard under two
 
 ## In a chapter, after a day
 
-A home took no message over a day old from a carrier. **Fix.** It does if it has a pointer to a chapter of that time, and the carrier keeps that chapter. Such a store could show the message in history anyway.
+A home took no message over a day old from a carrier. **Fix.** It does now. Any store could bring the message as a former keeper anyway.
 
-**Tests.** `it_does_so_though_it_is_a_day_old_by_then` and `so_does_one_that_leaves_its_only_keeper_after_a_day`. **Cost.** A modified keeper can have cursors repeat a message of its chapter at any age.
+**Tests.** `it_does_so_though_it_is_a_day_old_by_then` and `so_does_one_that_leaves_its_only_keeper_after_a_day`. **Cost.** A modified store can have cursors repeat a message of a chapter at any age.
 
 ## After half a retention
 

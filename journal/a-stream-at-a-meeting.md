@@ -35,4 +35,19 @@ If it is wrong about its last seconds before a failure, cursors get again what i
 
 **Wrong guess:** the step of the arrival clock, which might have dated a copy five minutes late. The trace showed that all such dates were right.
 
-**What is left.** Readers at the island miss what the rest took meanwhile (`streams_at_the_island_get_what_the_rest…`). The second wrong guess gave them some of it, at the price above.
+## Readers at the island
+
+They missed what the rest took meanwhile, since their marks covered that time. Making it new to them had made it new to everybody.
+
+**Fix.** The reader is told, and no message changes. A cursor notes when it was last read from fewer than five keepers, and each keeper says since when it has been one of five.
+A smaller group is fenced before a larger one is ready, so the first time is later only on an island. That reader starts again from the first message.
+
+**Tests.** `streams_at_the_island_get_what_the_rest…`, `so_do_their_cursors…`, and for the other side `readers_of_a_small_network_that_only_changes…`.
+
+**Cost.** Cursors of such networks are 11 characters longer, and an answer to a forward read up to 10 bytes. Each stream reads once when the fifth store joins.
+An island's reader gets the topic's whole history again, and a stream also what came before it began. A lying keeper can do that once to a cursor from a smaller network.
+
+**Rejected on paper: going by the names in the marks.** All three may be keepers again, and a sound stream can begin with as few marks.
+
+**What is left.** A keeper that was away may have missed a smaller group, so it counts anew. The miss remains if all have restarted since the reader's last page (`they_do_so_though_all_the_rest_have_restarted…`, expected to fail).
+It also remains on an island of five or more, which has no test.

@@ -156,7 +156,7 @@ It covers all since 251dc86, with the two tables above, and was made by a model 
 | `many_unmet_partners_are_called…` | after a day its partners answer knocks | Right: the promise is about partners that can be reached. It no longer times the calls to silent ones, which `so_they_do_if_the_heal_comes_days…` does by their effect. |
 | `sybils_that_serve_under_ever_new_keys…` | they have 1 or 32 addresses | Right: the rest is still expected to fail, as `so_do_sybils_with_ever_new_addresses`. |
 | `a_guest_expects_no_more…` | is handed the keeper's word, and must be within 30% in three cases | Stricter. `a_guest_learns_what…` shows that the word arrives. |
-| `the_meeting_does_not_bring…` | allowed no old message on a stream, failed, and now allows two | **Bent.** The first form was right, and [the cause](a-stream-at-a-meeting.md) was not traced. It is restored as `it_brings_them_not_even_one_old_message`, which is expected to fail. |
+| `the_meeting_does_not_bring…` | allowed no old message on a stream, failed, and now allows two | **Bent.** The first form was right. [The cause](a-stream-at-a-meeting.md#one-old-message-now-and-then) has since been mended, and it allows none again. |
 | `a_resumed_stream_reads_again…` | has no loss, eight seeds, and publishes 20 ms later | The old set-up was wrong: its two publishes raced the page. But **loss was also taken from the case that publishes nothing**, which had no race. That case is restored, and `under_loss_what_comes_meanwhile…` has the other under loss. Both pass. |
 | `former_keepers_that_bring_next_to_nothing…` | its stores are of one or two families, not three | Looser, as a recorded cost. It and `…far_slower_than_the_rest` asked opposite things of the same three stores, and the hole was the worse. The limits are the same. |
 | three tests of repeats in `readers/anchors.rs` | use the cursor of a reader that pages. With the other, over chapters, one allows 310 messages where it allowed 10. | Looser, as [a recorded cost](two-kinds-of-named-message.md). No test now bounds what a first `AFTER` repeats once a home has been away. |

@@ -183,6 +183,18 @@ fn revoked_stores_get_the_strangers_allowance_and_hold_no_read_up() {
     });
 }
 
+#[test]
+#[should_panic(expected = "only revoked stores have the rest")]
+fn so_does_what_exceeds_the_strangers_allowance() {
+    let mut settings = lossy(0, 3);
+    settings.log.max_bytes = 40 << 20;
+    let (mut world, cut) = with_an_island(settings);
+    (0..600).for_each(|_| _ = world.publish(ISLAND[0], &topic(0), &[0; 10_000]).unwrap());
+    revoke_and_meet(&mut world, 0, cut);
+    let held = world.history(world.relays()[0], &topic(0)).unwrap().len();
+    assert_eq!(held, 600, "only revoked stores have the rest");
+}
+
 /// Each half of the stores is revoked through a node that knows nothing of the other half's revocation.
 #[test]
 fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
