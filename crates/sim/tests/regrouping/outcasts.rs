@@ -64,12 +64,12 @@ fn what_they_acknowledged_apart_survives() {
 
 #[test]
 fn they_bring_no_more_than_other_revoked_stores() {
-    let unsigned = |world: &mut World, sent_at| {
-        let origin = world.id(ISLAND[0]);
-        topic(0).seal_unsigned(Draft { origin, sent_at, salt: 0, sender: "", payload: b"m" }).ok()
+    let pointer = |world: &mut World, sent_at| {
+        let (origin, contents) = (world.id(ISLAND[0]), Topic::contents(topic(0).id()));
+        contents.seal_unsigned(Draft { origin, sent_at, salt: 0, sender: "", payload: b"m" }).ok()
     };
     assert_none(6, |seed| {
-        let (mut world, _, made) = replaced_and_revoked(seed, unsigned)?;
+        let (mut world, _, made) = replaced_and_revoked(seed, pointer)?;
         Some(copies(&world, &made.unwrap()) > 0 || have_handed_over(&mut world) != [false; 3])
     });
 }
