@@ -248,6 +248,34 @@ fn so_does_one_that_first_spreads_just_before_it_expires() {
     assert_eq!(is_given_after(75), [true; 2], "only history has it");
 }
 
+/// A keeper without a mark is read from 13 s before the others, and a stream drops only what it has given.
+#[test]
+#[should_panic(expected = "give what came before them")]
+fn a_new_stream_gives_no_earlier_message_after_two_stores_restart() {
+    let mut world = World::running(Settings::default());
+    let ([reader, writer, _], topics) = (world.relays().try_into().unwrap(), (0..40).map(topic));
+    let publish = |world: &mut World, payload: &[u8]| {
+        let calls: Vec<_> = topics.clone().map(|it| world.send(writer, &it, payload).0).collect();
+        calls.into_iter().for_each(|call| _ = world.wait(call));
+    };
+    world.run_for(20 * SECOND);
+    (0..5).for_each(|_| publish(&mut world, b"old"));
+    world.run_for(4 * SECOND);
+    let streams: Vec<_> =
+        topics.clone().map(|it| world.subscribe(reader, &it, None).unwrap()).collect();
+    world.run_for(40 * SECOND);
+    (0..2).for_each(|store| world.kill(Node(store)));
+    world.run_for(3 * SECOND);
+    publish(&mut world, b"new");
+    world.run_for(12 * SECOND);
+    (0..2).for_each(|store| world.start(Node(store)));
+    world.run_for(5 * SECOND);
+    publish(&mut world, b"new");
+    world.run_for(60 * SECOND);
+    let gives = |it: &&_| world.events(**it).iter().any(|it| it.message.payload == b"old"[..]);
+    assert_eq!(streams.iter().filter(gives).count(), 0, "streams give what came before them");
+}
+
 /// Hears of no such request.
 struct Deaf(fn(&Work) -> bool);
 
