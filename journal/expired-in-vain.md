@@ -19,6 +19,8 @@
 | on a fresh stream of a quiet topic, under a retention of minutes (found by a tester) | A stream learnt the retention only from its first check, which may be 20 minutes away. | A node remembers it for all its streams. Until it knows, one that has been quiet for 4 s checks 8 s later. |
 | on one keeper's word, in a group of three | Only two are read, and the later counts. | If they disagree, the page is read from the other two. |
 | early by the length of an outage of all, if the clock had stepped since (found by a tester of the core) | The count made the outage up, and left its readings behind. One that was set back dropped them. | They move with it, as far as messages were dated by the wall clocks. |
+| at once, after a restart of all with two new disks of three (also found by the trials) | A store took readings only on two fellows' word, and saved them minutes later. | One will do if all the others are new, since a liar there could as well hide the messages. They are saved at once (`two_new_disks_of_three…`). |
+| after a power cut of all in a network's first seconds (found by the trials) | A store that had yet to hear its fellows said that anything might have expired, and had no reading. | Only one without a count of its own says so (`a_store_of_a_young_network…`). |
 | a stream was told only once | a flag | Each page that says so is passed on. |
 
 `Cursor::is_beyond` is now the only judge.
@@ -36,16 +38,18 @@ A cursor from a backward page is 11 characters longer too, and a keeper's answer
 A node reads one page more in its life, and a store saves and tells up to 32 more readings.
 
 **What is left.** A cursor that is made from a key alone has no such time, so its key decides (`a_cursor_from_a_key_alone…`). Keepers hold the same bytes whether or not a message after that key has come and gone.
-Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago.
+Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago (`a_quiet_socket_that_asks_for_no_cursors…`):
+a client that was away all that time sends the same bytes to any node. Ending its stream now and then would renew the cursor, but would stop a simple bot for good.
+A partial page's cursor has only its key too, since the keepers that it did not reach may have had anything (`a_partial_page_among_old_stamps…`).
 
-A store takes readings only on two fellows' word, or one liar could hide an expiry. So a step makes cursors say it that much early where most keepers have lost theirs (`two_new_disks_of_three…`), or have yet to hear their fellows.
-So do counts that began further apart than a retention. The trials excuse neither, and meet them in under 1% of seeds that have only such faults.
+New disks that have yet to hear their fellows cannot tell a step of a month from a month (`nor_before_those_have_heard…`).
+Counts that began further apart than a retention were once listed here. 210 scripts of three stores with wrong clocks, restarts and a new disk did not show that.
 
 A page over chapters samples parts that add nothing to it, and their old messages dated its cursors, as a tester of operations found. They count no more (`nor_does_it_hear_of_old_messages…`).
-A part that adds a few still dates them by all of its sample, since keepers name only the earliest arrival.
+A part that adds a few still dates them by all of its sample, since keepers name only the earliest arrival (`nor_though_the_page_has_one_message…`).
 
 A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.
-Where only two keepers can be reached, one can make a cursor say it: the reader cannot tell which lies, and silence is the greater harm.
+Where only two keepers can be reached, one can make a cursor say it: the reader cannot tell which lies, and silence is the greater harm. `expiry/vain/open.rs` shows these three.
 
 So can a liar that alone answers a partial page, by giving an old mark. That no longer works before anything can have expired (`one_liar_among_three_makes_no_new_cursor_expire`), but does later
 (`nor_does_that_liar_once_the_network_is_older_than_its_retention`). No rule can be right there for a node that has heard no other keeper. Its only other witness is its wall clock. An honest keeper a retention ago,

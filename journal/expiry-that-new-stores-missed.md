@@ -37,4 +37,17 @@ Only a store on a new disk now believes it, and only of the time before it start
 
 **Cost.** An answer about the time is a byte longer, and the saved count nine. A liar among stores that are all new can make them say `expired` in vain, for cursors from before their disks.
 
-**What is left.** Among mixed retentions such a store still takes the short one's word for other spans, so cursors that are older than most of a topic's keepers say `expired` in vain (`nor_does_it_to_those_that_get_new_disks`). The fix stays, since the silent skip was worse. Keeping what has gone by span has not been tried.
+## Among mixed retentions
+
+**Found by** a tester of the fix for a lengthened retention. A new store took the word of fellows with a short retention for all its spans. So cursors that were older than most of a topic's keepers said `expired` in vain.
+
+**Fix.** It still assumes that, but a span is *spared* as far back as its other keepers say that nothing is gone. That takes all but one of them, and at least two, who have caught up and heard all their fellows.
+What a store has deleted itself is never spared.
+
+**Rejected: keeping all that has gone by span.** A store that takes a span over, or whose spans merge, would know nothing of it, and be silent. An exception fails towards the notice.
+
+**Test.** `nor_does_it_to_those_that_get_new_disks`.
+
+**Cost.** An answer about the time is some 20 bytes longer, and 25 more for each spared span.
+
+**What is left.** The vain notice stays where three keepers are new at once (`nor_to_many_that_join_at_once`), and where most had kept a short retention before they took the span over.

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use client::wire::{Answer, Request, Stamp};
 use client::{Client, Start};
+use futures_util::{SinkExt, StreamExt};
 use lab::cluster::{Cluster, Member, Setting, Shape};
 use membership::{Allowance, Invitation, mint};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 
 // The example knows the client by its published name.
 extern crate client as ledgerpost_client;
@@ -26,11 +28,14 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const RELAYS: [usize; 2] = [4, 5];
 
 async fn cluster() -> (Cluster, TempDir) {
+    cluster_with(Setting::new("ledger.checkpoint_interval", "1s")).await
+}
+
+async fn cluster_with(setting: Setting) -> (Cluster, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let binary = Path::new(env!("CARGO_BIN_EXE_ledgerpost"));
-    let settings = [Setting::new("ledger.checkpoint_interval", "1s")];
     let shape = Shape { seed: 1, ..Shape::new(6, RELAYS[0]) };
-    let mut cluster = Cluster::open(binary, dir.path(), &shape, &settings).unwrap();
+    let mut cluster = Cluster::open(binary, dir.path(), &shape, &[setting]).unwrap();
     cluster.start().await.unwrap();
     (cluster, dir)
 }
@@ -291,4 +296,30 @@ async fn racing_retries_with_an_old_stamp_are_one_message_that_a_cursor_finds() 
     ids.dedup();
     let page = reader.history("general", Start::After(&cursor), 50).await.unwrap();
     assert_eq!(page.messages.iter().map(|message| message.id).collect::<Vec<_>>(), ids);
+}
+
+/// It takes no later cursor, and a client that was away all that time comes back with the same one.
+#[tokio::test]
+#[should_panic(expected = "it says expired")]
+async fn a_quiet_socket_that_asks_for_no_cursors_hears_of_no_expiry() {
+    let (cluster, _dir) = cluster_with(Setting::new("store.retention", "10s")).await;
+    let node = &cluster.nodes()[RELAYS[0]];
+    let address = node.api.trim_start_matches("http://");
+    let mut upgrade = format!("ws://{address}/v1/ws").into_client_request().unwrap();
+    upgrade
+        .headers_mut()
+        .insert("authorization", format!("Bearer {}", node.token).parse().unwrap());
+    let stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let mut socket = tokio_tungstenite::client_async(upgrade, stream).await.unwrap().0;
+    let subscribe = json!({ "type": "subscribe", "tag": 1, "topic": "general" });
+    socket.send(subscribe.to_string().into()).await.unwrap();
+    let (mut cursor, start) = (None, tokio::time::Instant::now());
+    // The node greets it every 15 s.
+    while start.elapsed() < Duration::from_secs(25) {
+        let said = tokio::time::timeout(PATIENCE, socket.next()).await.unwrap().unwrap().unwrap();
+        let said: Value = serde_json::from_slice(&said.into_data()).unwrap_or_default();
+        cursor = said["cursor"].as_str().map(str::to_owned).or(cursor);
+    }
+    let page = get(node, &format!("{MESSAGES}?after={}", cursor.unwrap())).send().await.unwrap();
+    assert!(!page.json::<Value>().await.unwrap()["expired"].as_bool().unwrap(), "it says expired");
 }

@@ -7,13 +7,16 @@
 //! - once most wall clocks have stayed ahead for a whole retention, as after an outage of the whole
 //!   network. By then every older message has had its time, and newer ones are dated by those clocks.
 
+mod spared;
+
 use std::cell::Cell;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
+use base::{COPIES, Instant, Map, NodeId, Now, Span, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::Expiry;
 
+use self::spared::Spared;
 use super::readings::{Calm, MAX_TOLD, Readings};
 use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::chapter::{Pace, SMALL_STEP, head_start, longest_span};
@@ -61,6 +64,11 @@ pub struct Retention {
     long: Option<(Duration, Duration)>,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
+    /// The part of that which is its own doing, and so holds even for a span that is `spared`.
+    deleted: Stamp,
+    spared: Spared,
+    /// It has heard all its fellows and caught up everywhere, so they may go by its `spared`.
+    is_sure: bool,
     /// It has no `gone` of its own for the time before this. `None` until its fellows have told theirs.
     born: Option<Stamp>,
     /// It began this life on a new disk, or on one that lacks some of its past.
@@ -97,12 +105,14 @@ struct Heard {
     wall: Stamp,
     gone: Stamp,
     is_new: bool,
+    spared: Spared,
     readings: Box<[(Duration, Stamp)]>,
     at: Instant,
     ran: Duration,
 }
 
-/// The values of `gone`, `dawn`, `readings` and `born` follow it, except from releases that did not keep them.
+/// The values of `gone`, `dawn`, `readings`, `born`, `deleted` and `spared` follow it, except from
+/// releases that did not keep them.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -125,7 +135,9 @@ impl Retention {
         let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
         let (dawn, rest) = codec::decode_prefix(rest).unwrap_or((dawn, &[]));
         let (readings, rest) = codec::decode_prefix(rest).unwrap_or_default();
-        let born = codec::decode(rest).unwrap_or((!is_reborn).then_some(Stamp(0)));
+        let (born, rest) =
+            codec::decode_prefix(rest).unwrap_or(((!is_reborn).then_some(Stamp(0)), &[]));
+        let (deleted, spared) = codec::decode(rest).unwrap_or((gone, Spared::default()));
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -144,6 +156,9 @@ impl Retention {
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             long: None,
             gone,
+            deleted,
+            spared,
+            is_sure: false,
             born,
             is_reborn,
             dawn: Cell::new(dawn),
@@ -158,7 +173,7 @@ impl Retention {
     /// Its disk has turned out to lack some of its past, as one from a backup does.
     pub fn on_loss(&mut self) {
         if !std::mem::replace(&mut self.is_reborn, true) {
-            (self.born, self.next_save) = (None, Instant(0));
+            (self.born, self.is_sure, self.spared, self.next_save) = Default::default();
         }
     }
 
@@ -260,16 +275,19 @@ impl Retention {
         if topic.is_contents() { head_start(self.expiry.retention) } else { Duration::ZERO }
     }
 
-    /// What this store has let expire, when the arrival clock shows `clock`.
-    pub fn reach(&self, clock: Stamp) -> Reach {
+    /// What has expired at this `position` of the ring, when the arrival clock shows `clock`.
+    pub fn reach(&self, position: u64, clock: Stamp) -> Reach {
+        let spared = self.spared.age(Span { first: position, last: position });
+        let spared = self.count.filter(|_| !spared.is_zero()).map(|count| count - spared);
+        let gone = spared.map_or(self.gone, |it| it.max(self.deleted).min(self.gone));
         // Not by wall clocks, whose jumps say nothing of how old the expired are.
-        let age = self.count.map_or(Duration::MAX, |count| count - self.gone);
+        let age = self.count.map_or(Duration::MAX, |count| count - gone);
         // A message from a slow clock may lie before a horizon that has yet to pass any.
-        let sent = if self.gone > self.dawn.get() { self.gone } else { Stamp(0) };
+        let sent = if gone > self.dawn.get() { gone } else { Stamp(0) };
         let age = age.min(self.expiry.retention);
         let then = self.count.map_or(Stamp::MAX, |count| self.readings.at(count - age));
-        // Only its fellows can assure it that nothing has expired.
-        let sent = sent.max(Stamp(self.group.is_none().into()));
+        // With no count of its own, only its fellows can assure it that nothing has expired.
+        let sent = sent.max(Stamp((self.group.is_none() && !self.is_grounded).into()));
         Reach { sent, arrived: then.min(clock - age), age }
     }
 
@@ -303,20 +321,39 @@ impl Retention {
             self.next_save = now;
         }
         if self.is_grounded && std::mem::take(&mut self.has_news) {
-            let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
-            // Messages may be dated by the lower of the two counts, and expire as ours passes that.
-            let told = heard.filter_map(|it| {
-                let then = it.count?.min(count - (self.ran.0 - it.ran));
-                Some(Readings::from_ages(&it.readings, then))
-            });
-            self.readings.learn(&told.collect::<Vec<_>>(), count, retention);
+            self.learn_readings(count, false);
         }
+    }
+
+    /// Call after each tick, with the spans that this store keeps and their keepers, if it is ready for all.
+    pub fn note_groups<'a>(
+        &mut self,
+        now: Instant,
+        groups: Option<impl Iterator<Item = (Span, &'a [NodeId])> + Clone>,
+    ) {
+        let are_all_heard = self.fellows.values().all(|it| it.heard.is_some());
+        self.is_sure = groups.is_some() && are_all_heard && self.born.is_some();
+        let (Some(groups), Some(count)) = (groups, self.grounded()) else { return };
+        if self.gone <= self.deleted {
+            return self.spared = Spared::default();
+        }
+        for (span, keepers) in groups.clone() {
+            let fellows = keepers.iter().filter_map(|id| self.fellows.get(id));
+            let age = |it: &Fellow| it.heard.as_ref().map(|it| it.spared.age(span));
+            let ages = fellows.map(|it| age(it).unwrap_or_default()).collect();
+            if self.spared.learn(span, ages, count - self.gone) {
+                self.next_save = now;
+            }
+        }
+        let most = self.known_retention();
+        self.spared.limit(|span| groups.clone().any(|it| it.0.overlaps(span)), most);
     }
 
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.grounded().map(|count| count + self.step(now.instant));
         let (dawn, gone) = (self.dawn.get(), self.gone);
         let readings = count.map(|count| self.readings.to_ages(count)).unwrap_or_default();
+        let spared = count.map(|count| self.spared.tell(count - gone, count - self.deleted));
         Reckoning {
             setting: self.setting,
             count,
@@ -325,6 +362,7 @@ impl Retention {
             dawn,
             gone,
             is_new: self.born.is_none(),
+            spared: spared.filter(|_| self.is_sure).unwrap_or_default(),
             readings,
         }
     }
@@ -346,6 +384,7 @@ impl Retention {
             wall: it.wall,
             gone: it.gone,
             is_new: it.is_new,
+            spared: Spared::heard(it.spared),
             readings,
             at: now,
             ran,
@@ -402,11 +441,20 @@ impl Retention {
             let saved =
                 Saved { count: self.grounded(), lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
-            let gone = self.gone.max(self.expiry.horizon() + self.period());
+            let [gone, deleted] =
+                [self.gone, self.deleted].map(|it| it.max(self.expiry.horizon() + self.period()));
             // The clock steps if the whole group starts again.
             let mut readings = self.readings.clone();
             self.last_reading.into_iter().for_each(|last| readings.end_run(last));
-            codec::encode(&(saved, gone, self.dawn.get(), readings, self.born))
+            codec::encode(&(
+                saved,
+                gone,
+                self.dawn.get(),
+                readings,
+                self.born,
+                deleted,
+                &self.spared,
+            ))
         })
     }
 
@@ -457,7 +505,9 @@ impl Retention {
         count = count.min(most.max(now.wall));
         self.headroom.set(headroom.saturating_add(before - count) - (count - before));
         // What went by a count that was too high had its time all the same.
-        self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
+        for gone in [&mut self.gone, &mut self.deleted] {
+            *gone = (*gone).min(count - (before - *gone).min(self.expiry.retention));
+        }
         // A restart must not bring back a count that was too high.
         if let Some(old) = self.count.filter(|old| *old - count > TOLERANCE) {
             self.readings = Readings::from_ages(&self.readings.to_ages(old), count);
@@ -497,7 +547,8 @@ impl Retention {
         self.is_disputed = believed < most;
         self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
-        self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
+        self.deleted = self.deleted.max(self.expiry.horizon());
+        self.gone = self.gone.max(self.deleted).max(self.gone_elsewhere(count.min(least)));
         self.learn_past(now.instant, count);
         // Not by the count, which one wrong clock may have begun.
         self.dawn.update(|dawn| dawn.min(self.latest(now)));
@@ -517,11 +568,15 @@ impl Retention {
         retention.max(held)
     }
 
+    /// The retention by the settings that it has heard.
+    fn known_retention(&self) -> Duration {
+        agreed(self.fellows.values().filter_map(|it| it.setting).chain([self.setting]))
+    }
+
     /// How far some fellow has let messages go, which we then could not copy. It may know a setting
     /// that we lack, so it is believed as far as those that we have bear it out at the time `now`.
     fn gone_elsewhere(&self, now: Stamp) -> Stamp {
-        let known = self.fellows.values().filter_map(|it| it.setting);
-        let retention = agreed(known.chain([self.setting]));
+        let retention = self.known_retention();
         let heard = self.fellows.values().filter_map(|it| it.heard.as_ref());
         let claimed = heard.map(|it| it.gone + (self.ran.0 - it.ran)).max();
         claimed
@@ -539,13 +594,28 @@ impl Retention {
         let (mut gone, are_all_heard) =
             (second(heard().filter_map(told)), heard().count() == self.fellows.len());
         if self.born.is_none() && (are_all_heard || witnesses().count() > 1) {
+            // Its disk then holds all that is left, so it could as well hide the messages themselves.
+            let trusts_one = witnesses().count() == 1 && self.logged.is_none();
             // One must do if all the others are new, since silence is worse than a vain notice.
             gone = gone.max(second(witnesses()).or(witnesses().next()));
             let vouched = self.vouched.map_or(Stamp(0), |it| it.0);
             (self.born, self.next_save) = (Some(count.max(vouched) - self.ran.0), now);
+            self.learn_readings(count, trusts_one);
         }
         let began = self.born.unwrap_or(Stamp::MAX).min(count - self.ran.0);
         self.gone = self.gone.max(gone.unwrap_or_default().min(began));
+    }
+
+    /// That takes two fellows' word, unless it `trusts_one`: the only one that is not new.
+    fn learn_readings(&mut self, count: Stamp, trusts_one: bool) {
+        let heard = self.fellows.values().filter_map(|fellow| fellow.heard.as_ref());
+        let trusted = heard.clone().filter(|it| trusts_one && !it.is_new);
+        // Messages may be dated by the lower of the two counts, and expire as ours passes that.
+        let told = heard.chain(trusted).filter_map(|it| {
+            let then = it.count?.min(count - (self.ran.0 - it.ran));
+            Some(Readings::from_ages(&it.readings, then))
+        });
+        self.readings.learn(&told.collect::<Vec<_>>(), count, self.expiry.retention);
     }
 }
 

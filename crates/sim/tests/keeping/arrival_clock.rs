@@ -279,6 +279,32 @@ fn nor_does_it_once_its_fellows_have_new_disks() {
     assert!(!page.expired, "it says that messages may have expired");
 }
 
+/// Hears no fellow's count, nor what its arrival clock has shown.
+struct Deaf;
+
+impl Filter for Deaf {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !matches!(input, Input::Frame { frame: Frame::Keeper(_), .. }) {
+            pass.inward(input);
+        }
+    }
+}
+
+/// Until then they cannot tell a step from the passing of time, and silence is the greater harm.
+#[test]
+#[should_panic(expected = "it says that messages may have expired")]
+fn nor_before_those_have_heard_what_their_fellows_have_counted() {
+    let (mut world, start) = stepped();
+    let keepers = world.setup(Node(5)).directory.group(topic(0).id().prefix()).keepers.clone();
+    let keepers: Vec<_> = keepers.iter().map(|id| world.node(*id).unwrap()).collect();
+    // A home could date no copy, and so would not be ready.
+    keepers[3..].iter().for_each(|&spare| world.set_build(spare, filtered(|| Deaf)));
+    renew_disks(&mut world);
+    world.kill(keepers[0]);
+    let page = world.page(Node(5), &topic(0), start, 10).unwrap();
+    assert!(!page.expired, "it says that messages may have expired");
+}
+
 fn renew_disks(world: &mut World) {
     for store in (1..5).map(Node) {
         world.kill(store);

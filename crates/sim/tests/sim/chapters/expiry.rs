@@ -55,6 +55,30 @@ fn nor_does_it_hear_of_old_messages_that_its_page_has_only_sampled() {
     assert!(!read_on(&mut busy.world, reader, &mut cursor).1, "it hears `expired` in vain");
 }
 
+/// Keepers name only the earliest arrival of all that they give, of which the page has one message.
+#[test]
+#[should_panic(expected = "it hears `expired` in vain")]
+fn nor_though_the_page_has_one_message_of_such_a_sample() {
+    let (retention, largest_chapter) = (120 * SECOND, u64::MAX);
+    let mut busy = Busy::new(Settings { retention, largest_chapter, ..small_chapters(25) });
+    let (reader, author) = (busy.world.relays()[0], keepers(&busy.world)[0]);
+    let (began, now) = (busy.world.now(), busy.world.wall(author, busy.world.now()));
+    for (from, until) in [(0, 15), (15, 23)] {
+        let until = now + until * SECOND;
+        point(&mut busy.world, author, (now + from * SECOND, until, until + 5 * SECOND, 0));
+    }
+    for seconds in [1, 2, 3, 14, 16, 17] {
+        busy.world.run_until(began + seconds * SECOND);
+        busy.world.publish(reader, &topic(0), b"m").unwrap();
+    }
+    let older = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().older.unwrap();
+    let mut cursor = busy.world.page(reader, &topic(0), Start::Before(older), 2).unwrap().newer;
+    busy.world.run_until(began + retention + 8 * SECOND);
+    let (read, is_told) = read_on(&mut busy.world, reader, &mut cursor);
+    assert_eq!(read.len(), 1);
+    assert!(!is_told, "it hears `expired` in vain");
+}
+
 /// "A reader that reads to the end, and comes back within the retention, never hears it."
 #[test]
 fn a_reader_that_keeps_up_with_a_topic_that_falls_silent_never_hears_expired() {

@@ -194,22 +194,81 @@ fn so_do_disks_that_are_restored_from_before_that_expired() {
 
 #[test]
 fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
-    mix_retentions(false);
+    mix_retentions(|world| {
+        for store in world.stores() {
+            restart(world, store, None);
+            world.run_for(5 * SECOND);
+        }
+    });
 }
 
-/// A new store cannot tell which spans its fellows have let go.
 #[test]
-#[should_panic(expected = "it says expired, after restarts: true")]
 fn nor_does_it_to_those_that_get_new_disks() {
-    mix_retentions(true);
+    mix_retentions(|world| {
+        for store in world.stores() {
+            restart(world, store, (store != Node(0)).then(Disk::default));
+            world.run_for(15 * SECOND);
+        }
+    });
+}
+
+/// Too few keepers are left who could say that their span was spared.
+#[test]
+#[should_panic(expected = "it says expired, after the change: true")]
+fn nor_to_many_that_join_at_once() {
+    mix_retentions(|world| {
+        for _ in 0..28 {
+            let store = world.add(Role::Store);
+            world.setup_mut(store).store.as_mut().unwrap().retention = 2000 * SECOND;
+            world.start(store);
+        }
+    });
+}
+
+/// By then no setting shows which spans had the short retention.
+#[test]
+fn new_stores_spare_no_span_whose_messages_have_expired() {
+    for (seed, joins) in (0..6).map(|it| (it / 2, it % 2 == 1)) {
+        let mut world = with_one_long_retention(seed);
+        let relay = world.relays()[0];
+        let begin =
+            |it| (topic(it), world.page(relay, &topic(it), Start::Latest, 1).unwrap().newer);
+        let cursors: Vec<_> = (0..60).map(begin).collect();
+        cursors.iter().for_each(|it| _ = world.publish(relay, &it.0, b"m").unwrap());
+        world.run_for(60 * SECOND);
+        for store in world.stores() {
+            world.setup_mut(store).store.as_mut().unwrap().retention = 2000 * SECOND;
+            restart(&mut world, store, None);
+            world.run_for(5 * SECOND);
+        }
+        for old in world.stores() {
+            let store = if joins { world.add(Role::Store) } else { old };
+            world.setup_mut(store).store.as_mut().unwrap().retention = 2000 * SECOND;
+            if joins {
+                world.start(store);
+            } else {
+                restart(&mut world, store, Some(Disk::default()));
+            }
+            world.run_for(15 * SECOND);
+        }
+        let read = |(topic, cursor)| world.page(relay, &topic, Start::After(cursor), 9).unwrap();
+        let emptied = cursors.into_iter().map(read).filter(|page| page.messages.is_empty());
+        let told: Vec<_> = emptied.map(|page| page.expired).collect();
+        assert!(!told.is_empty() && !told.contains(&false), "seed {seed}, joins {joins}: {told:?}");
+    }
 }
 
 /// The fellows of one store keep messages for as long as it asks, and their other fellows do not.
-fn mix_retentions(empties: bool) {
-    let mut world = World::new(Settings { retention: 20 * SECOND, ..crate::lossy(1, 14, 1) });
+fn with_one_long_retention(seed: u64) -> World {
+    let mut world = World::new(Settings { retention: 20 * SECOND, ..crate::lossy(seed, 14, 1) });
     world.setup_mut(Node(0)).store.as_mut().unwrap().retention = 2000 * SECOND;
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
+    world
+}
+
+fn mix_retentions(change: fn(&mut World)) {
+    let mut world = with_one_long_retention(1);
     let (relay, directory) = (world.relays()[0], world.setup(Node(0)).directory.clone());
     let is_long =
         |it: &Topic| directory.group(it.id().prefix()).keepers.contains(&world.id(Node(0)));
@@ -218,20 +277,15 @@ fn mix_retentions(empties: bool) {
     let cursors: Vec<_> = topics.iter().map(begin).collect();
     topics.iter().for_each(|it| _ = world.publish(relay, it, b"m").unwrap());
     assert!(!topics.is_empty());
-    for restarts in [false, true] {
-        for store in world.stores().into_iter().filter(|_| restarts) {
-            world.stop(store);
-            if empties && store != Node(0) {
-                world.swap_disk(store, Disk::default());
-            }
-            world.start(store);
-            world.run_for(if empties { 15 } else { 5 } * SECOND);
+    for is_changed in [false, true] {
+        if is_changed {
+            change(&mut world);
         }
         world.run_for(100 * SECOND);
         for (topic, cursor) in &cursors {
             let page = world.page(relay, topic, Start::After(cursor.clone()), 50).unwrap();
             assert_eq!(page.messages.len(), 1);
-            assert!(!page.expired, "it says expired, after restarts: {restarts}");
+            assert!(!page.expired, "it says expired, after the change: {is_changed}");
         }
     }
 }

@@ -1,5 +1,7 @@
 //! No reader hears `expired` that has kept up, whatever one keeper says and the clocks do.
 
+mod open;
+
 use std::sync::Arc;
 
 use base::{Now, Stamp, codec};
@@ -343,18 +345,21 @@ fn making_up_for_an_outage_makes_no_cursor_expire_early() {
     }
 }
 
-/// Only the third knows that the clock has stepped, and on its word alone a liar could hide an expiry.
+/// Only the third knows that the clock has stepped.
 #[test]
-#[should_panic(expected = "it says expired")]
 fn two_new_disks_of_three_make_no_cursor_expire_after_a_step() {
     let mut world = with_retention(1, 3, 100 * SECOND);
     world.run_for(200 * SECOND);
     let reader = world.relays()[0];
     let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.publish(reader, &topic(0), b"unread").unwrap();
     world.run_for(10 * SECOND);
     world.stores().into_iter().for_each(|store| world.power_cut(store));
     [Node(0), Node(1)].into_iter().for_each(|store| _ = world.swap_disk(store, Disk::default()));
     start_all(&mut world);
-    let page = world.page(reader, &topic(0), Start::After(cursor), 1).unwrap();
-    assert!(!page.expired, "it says expired");
+    assert!(!is_told(&mut world, reader, &cursor), "it says expired");
+    while world.history(reader, &topic(0)).unwrap().len() == 1 {
+        world.run_for(SECOND);
+    }
+    assert!(is_told(&mut world, reader, &cursor), "it is silent");
 }

@@ -1,0 +1,87 @@
+//! Where `expired` still comes in vain. No test here lets a message reach its age.
+
+use std::sync::Arc;
+
+use lab::adversary::filter;
+use mesh::{Core, Cursor, Start};
+use sim::{Node, Settings, World};
+
+use super::{Mourner, restart_all, start_all};
+use crate::expiry::with_retention;
+use crate::readers::partial_page;
+use crate::{SECOND, topic};
+
+fn latest(world: &mut World) -> Cursor {
+    world.page(world.relays()[0], &topic(0), Start::Latest, 1).unwrap().newer
+}
+
+fn assert_not_told(world: &mut World, cursor: Cursor) {
+    let page = partial_page(world, world.relays()[0], Start::After(cursor), 9).unwrap();
+    assert!(!page.expired, "it says expired");
+}
+
+/// The keepers that it did not reach may have had any message, so only its key can date it.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn a_partial_page_among_old_stamps_gives_a_cursor_that_hears_of_no_expiry() {
+    let mut world = with_retention(1, 5, 300 * SECOND);
+    world.run_for(600 * SECOND);
+    let reader = world.relays()[0];
+    let start = Start::Before(super::cursor_among_old_stamps(&mut world, reader, Node(0)));
+    (0..2).for_each(|store| world.kill(Node(store)));
+    let page = partial_page(&mut world, reader, start, 9).unwrap();
+    assert!(!page.complete);
+    start_all(&mut world);
+    assert_not_told(&mut world, page.newer);
+}
+
+/// The reader cannot tell which of them lies.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn one_of_only_two_keepers_in_reach_makes_no_cursor_expire() {
+    let retention = 60 * SECOND;
+    let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
+    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
+    world.set_build(Node(0), Arc::new(build));
+    start_all(&mut world);
+    world.run_for(100 * SECOND);
+    let cursor = latest(&mut world);
+    world.kill(Node(1));
+    assert_not_told(&mut world, cursor);
+}
+
+/// The keepers have saved no reading of the arrival clock between the cursor and the clock's step.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn a_power_cut_of_its_group_makes_no_cursor_from_just_before_expire_early() {
+    let retention = 4800 * SECOND;
+    let mut world = with_retention(1, 20, retention);
+    let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
+    let keepers: Vec<_> = group.keepers.iter().map(|id| world.node(*id).unwrap()).collect();
+    world.run_for(250 * SECOND);
+    let (cursor, given) = (latest(&mut world), world.now());
+    keepers.iter().for_each(|&store| world.power_cut(store));
+    let cut = world.partition(&keepers, sim::Blocks::Both);
+    keepers.iter().for_each(|&store| world.start(store));
+    world.run_for(8 * SECOND);
+    world.heal(cut);
+    world.run_until(given + retention - 60 * SECOND);
+    assert_not_told(&mut world, cursor);
+}
+
+/// Keepers have room for only so many readings.
+#[test]
+#[should_panic(expected = "it says expired")]
+fn nor_do_many_steps_of_the_arrival_clock() {
+    let retention = 48_000 * SECOND;
+    let mut world = with_retention(1, 3, retention);
+    let step = |world: &mut World| {
+        world.run_for(310 * SECOND);
+        restart_all(world);
+    };
+    (0..52).for_each(|_| step(&mut world));
+    let (cursor, given) = (latest(&mut world), world.now());
+    (0..8).for_each(|_| step(&mut world));
+    world.run_until(given + retention - 400 * SECOND);
+    assert_not_told(&mut world, cursor);
+}
