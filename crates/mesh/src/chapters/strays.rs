@@ -58,6 +58,8 @@ pub enum Closing {
     Unknown {
         arrived: Stamp,
     },
+    /// No pointer names the chapter.
+    Unlisted,
 }
 
 struct Stray {
@@ -213,7 +215,7 @@ impl Strays {
                 Some(closes) => (stray.target.closes, stray.due) = (Closing::At(closes), now),
                 // Its pointer may be only on revoked stores, from which nobody takes one.
                 None if is_fresh && Came::of(arrived) == Came::Copied => {
-                    (stray.target.closes, stray.due) = (Closing::At(Stamp(0)), now)
+                    (stray.target.closes, stray.due) = (Closing::Unlisted, now)
                 }
                 // No writer was sent to such a chapter.
                 None if is_fresh => self.forget(call),
@@ -235,13 +237,20 @@ impl Strays {
             let Some(Stray { record, target, is_paid_for, .. }) = self.all.get_mut(&call) else {
                 continue;
             };
-            let Closing::At(closes) = target.closes else { continue };
+            if let Closing::Unknown { .. } = target.closes {
+                continue;
+            }
+            // What was published to today's keepers of an unlisted chapter was meant for no reader.
+            let is_settled = |at: &&Stamp| match target.closes {
+                Closing::At(closes) => is_timely(**at, closes),
+                _ => Came::of(**at) == Came::Published,
+            };
             let arrivals: Vec<_> =
                 findings.iter().flat_map(|it| arrival(&it.1, record.key())).collect();
             // A former keeper may still hold a copy, and hand it over when it returns.
             let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
             // A chapter's end is read from all its keepers but one.
-            if arrivals.iter().filter(|at| is_timely(**at, closes)).count() > 1 {
+            if arrivals.iter().filter(is_settled).count() > 1 {
                 self.forget(call);
             } else if !arrivals.is_empty() {
                 *is_paid_for = *is_paid_for
