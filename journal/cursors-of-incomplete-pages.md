@@ -20,3 +20,14 @@ While the marks cover nothing new, each lap lists the copies that repair has dat
 **Tests.** `readers::partial` in the simulator.
 
 **Cost.** What incomplete pages gave from a backlog comes again. Such a cursor is 32 characters longer. Earlier cursors are read as before.
+
+## A first cursor from a liar alone
+
+**Found by** a sweep of fresh trial seeds (9009019). A partial page of the latest messages reached one keeper, whose mark lay a year ahead. The next page read every keeper from there, and skipped what had come meanwhile with an earlier key.
+
+**Cause.** Such a cursor has no earlier one that could bound it.
+
+**Fix.** A cursor with a single mark covers nothing, if that lies 13 s beyond the clocks of all other keepers that answer (`a_cursor_from_a_liar_alone…`). **Cost.** Its reader then gets the topic's whole history again.
+
+**What is left.** A false mark that has passed by the next page looks like a true one (`so_does_one_whose_false_mark_has_passed…`). Believing no single mark would give the whole history again after every page from one honest keeper.
+The reader's wall clock is no bound, since the arrival clock may lead it by any time.

@@ -51,3 +51,9 @@ Every such wait was short, but they added up, and each part began with a whole 8
 **Test.** `a_partial_page_over_chapters_comes_in_time…`, and the seed.
 
 **Cost.** A partial page that takes over 4 s is likelier to be incomplete, or to repeat a late message.
+
+## A partial page that needed a liar for its majority
+
+**Found by** another sweep (seed 9100283). Two keepers were still copying, and a third said "nothing, but there is more". The page left it out twice, had no majority either time, and was refused as `Invalid`.
+
+**Fix.** A partial page then drops that answer, and is made of the others' (`nor_does_it_stop_a_partial_page…`). It costs nothing.

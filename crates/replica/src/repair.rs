@@ -206,6 +206,9 @@ impl Home {
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
         merge.doubt.clone().into_iter().for_each(|it| it.add_to(&mut self.retries.doubt));
+        if merge.has_overdue {
+            self.compare_soon(now);
+        }
         merge.recount.iter().for_each(|it| self.recounted.1 = it.end.unwrap_or_default());
         let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
         // Two others suffice to show a retry, so one fellow cannot have it asked again and again.

@@ -84,6 +84,8 @@ pub(crate) struct Merge {
     review: Option<Stamp>,
     /// When the entries that it was given were published, by the arrival clock. Zero if that is not known.
     named_at: Stamp,
+    /// Some of those came [too late](Merge::leave_overdue), and were left for a comparison.
+    pub has_overdue: bool,
     /// About the messages that we hold, and that a source has had published later.
     pub doubt: Option<Doubt>,
 }
@@ -150,6 +152,7 @@ impl Merge {
             recount: None,
             review: None,
             named_at: Stamp(0),
+            has_overdue: false,
             doubt: None,
         }
     }
@@ -401,6 +404,7 @@ impl Merge {
                     None => Occasion::Lacking,
                 };
                 let mut next = after_fetch(entries, holders, reply, occasion);
+                self.leave_overdue(&mut next);
                 if let Some(at) = claimant {
                     self.claims.screen(self.sources[at].id, &mut next);
                 }

@@ -6,6 +6,7 @@ mod hindered;
 mod minorities;
 mod partial;
 mod progress;
+mod strays;
 mod undated;
 mod unsure;
 

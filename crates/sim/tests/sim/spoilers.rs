@@ -9,6 +9,7 @@ use mesh::{Core, Frame, Input, Output, Start};
 use sim::{Node, World};
 use store::Direction;
 
+use crate::readers::partial_page;
 use crate::{SECOND, ids, lossy, topic};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,5 +112,20 @@ fn one_keepers_false_answer_shortens_no_page_and_stops_no_stream() {
         let resumed: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         // A stream that changes keepers may repeat what came before its cursor.
         assert!(resumed.ends_with(&sent[20..]), "{lie:?}");
+    }
+}
+
+/// It is needed for a majority, but a page that may be incomplete can do without one.
+#[test]
+fn nor_does_it_stop_a_partial_page_while_two_other_keepers_are_down() {
+    for lie in [Lie::NothingButMore, Lie::NoPage, Lie::FalseKeys] {
+        let (mut world, user, sent) = spoiled(lie);
+        let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
+        group[3..].iter().for_each(|&spare| world.kill(world.node(spare).unwrap()));
+        world.run_for(3 * SECOND);
+        let page = partial_page(&mut world, user, Start::Latest, 50);
+        let page = page.unwrap_or_else(|reason| panic!("{lie:?}: {reason:?}"));
+        assert!(!page.complete && page.messages.len() == 50, "{lie:?}");
+        assert!(ids(&page.messages).iter().all(|id| sent.contains(id)), "{lie:?}");
     }
 }

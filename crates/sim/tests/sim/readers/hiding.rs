@@ -14,7 +14,7 @@ use super::{assert_none, five, keepers, publish, publish_one, read_on, start_all
 use crate::{SECOND, ids, topic};
 
 /// Loses the writes that a store is sent, while it is told to.
-struct Lossy(Arc<AtomicBool>);
+pub struct Lossy(pub Arc<AtomicBool>);
 
 impl Filter for Lossy {
     fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {

@@ -1,10 +1,15 @@
 //! Cursors of partial pages from one keeper of three, or two of four, whose disks are then replaced.
 
-use base::Set;
-use mesh::{Command, Reply, Start};
-use sim::{Blocks, Disk, Node, Settings, World};
+use std::sync::Arc;
+use std::time::Duration;
 
-use super::partial_page;
+use base::{Now, Set, codec};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::Finding;
+use mesh::{Command, Core, Frame, Output, Reply, Start};
+use sim::{Blocks, Build, Disk, Lie, Node, Settings, World};
+
+use super::{partial_page, publish, read_on, start_all};
 use crate::{SECOND, ids, lossy, topic};
 
 /// The last store takes a cursor far ahead of the others' disks, and then loses its own.
@@ -128,4 +133,58 @@ fn a_lap_of_two_among_four_that_loses_a_keeper_passes_nothing_over_for_good() {
         (0..3).for_each(|_| read_without(&mut world, &[b, c], 50));
         assert_eq!(unread.len(), 0, "seed {seed}");
     }
+}
+
+/// A first cursor has no earlier one to fall back on, and its only mark is the `liar`'s.
+fn read_on_from_a_liar_alone(liar: Build, away: Duration, streams: bool) {
+    let mut world = World::new(Settings { stores: 3, relays: 2, ..Settings::default() });
+    world.set_build(Node(0), liar);
+    start_all(&mut world);
+    let [reader, fast] = world.relays().try_into().unwrap();
+    world.set_clock(fast, 200_000);
+    publish(&mut world, fast, 10);
+    let cut = world.partition(&[Node(1), Node(2)], Blocks::Both);
+    let mut cursor = partial_page(&mut world, reader, Start::Latest, 2).unwrap().newer;
+    world.heal(cut);
+    world.run_for(20 * SECOND);
+    let late = publish(&mut world, reader, 10);
+    world.run_for(away);
+    let read: Set<_> = if streams {
+        let stream = world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+        world.run_for(20 * SECOND);
+        world.events(stream).iter().map(|it| it.message.key.id).collect()
+    } else {
+        read_on(&mut world, reader, &mut cursor, 10).0
+    };
+    assert!(late.iter().all(|id| read.contains(id)), "skipped; on a stream: {streams}");
+}
+
+#[test]
+fn a_cursor_from_a_liar_alone_gets_the_late_messages_that_follow() {
+    for streams in [false, true] {
+        read_on_from_a_liar_alone(Lie::HidesAhead.build(), Duration::ZERO, streams);
+    }
+}
+
+/// Gives marks that lie a minute ahead.
+struct Hasty;
+
+impl Filter for Hasty {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { frame: Frame::Done { reading: Some(reading), .. }, .. } = &mut output
+        {
+            let mut finding: Finding = codec::decode(&reading.body).unwrap();
+            finding.position = finding.position + 60 * SECOND;
+            reading.body = codec::encode(&finding).into();
+        }
+        pass.outward(output);
+    }
+}
+
+/// An honest keeper would have given the same cursor a minute later.
+#[test]
+#[should_panic(expected = "skipped")]
+fn so_does_one_whose_false_mark_has_passed_by_the_time_it_is_used() {
+    let hasty: Build = Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Hasty));
+    read_on_from_a_liar_alone(hasty, 120 * SECOND, false);
 }
