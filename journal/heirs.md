@@ -20,4 +20,6 @@ Heirs count as an earlier group, and a later one that has been ready stands for 
 
 **Cost.** Such newcomers refuse the span until the heirs answer, or are given up. The saved state, a source's answer and a farewell each have a list more. A farewell grows by about 500 bytes, and by 4.5 KB at most.
 
+**The fix's own gap.** Its tester once got holes after a relay had been cut off while the network had only two stores. Such a group never has three keepers that forget. Its heirs are now followed if all that it has may have forgotten (`so_they_do_if_the_relay_has_known_only…`, which failed in one seed of eight). The real case showed in one run of four, so no rerun can confirm the fix.
+
 **What is left.** A store names only its last 64 groups of heirs, and none that it had under an earlier release. It takes three such keepers of one group to bring the fault back.

@@ -78,7 +78,8 @@ impl<'a> Quorum<'a> {
     }
 
     /// Adds the groups that keepers of these have [handed over to](crate::heirs), if they `matter`, and so
-    /// on. A group's are not needed if any three of its keepers include one that still knows the span.
+    /// on. A group's are not needed if any three of its keepers include one that still knows the span,
+    /// or if one of a network's first two stores does.
     fn add_heirs(&self, groups: &mut Vec<Cow<'a, Past>>, matter: impl Fn(&Past) -> bool) {
         // Whether each store may have forgotten the span, and those of its heirs that are yet to be added.
         let mut told = Map::<NodeId, (bool, Vec<Past>)>::default();
@@ -92,7 +93,7 @@ impl<'a> Quorum<'a> {
         while let Some(past) = groups.get(next).filter(|_| groups.len() < most) {
             let mut forgetful = past.keepers.clone();
             forgetful.retain(|id| told.entry(*id).or_insert_with(|| ask(id)).0);
-            if forgetful.len() >= COPIES {
+            if forgetful.len() >= COPIES.min(past.keepers.len()) {
                 let heirs = forgetful.iter().flat_map(|id| std::mem::take(&mut told[id].1));
                 groups.extend(heirs.map(Cow::Owned));
             }

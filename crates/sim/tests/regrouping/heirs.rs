@@ -12,7 +12,10 @@ fn misses_the_heirs(
 ) -> Option<bool> {
     let mut settings = Settings { relays: 2, ..lossy(seed, own) };
     settings.replica.vote_out_after = 20 * SECOND;
-    let mut world = filled(settings);
+    let (mut world, sent) = match own {
+        ..3 => (too_small(settings), 1),
+        _ => (filled(settings), 2),
+    };
     let (old, relays) = (world.stores(), world.relays());
     let new: Vec<_> = (0..newcomers).map(|_| world.add(Role::Store)).collect();
     let cut = world.partition(&[&relays[1..], &old[..apart], &new].concat(), Blocks::Both);
@@ -27,12 +30,19 @@ fn misses_the_heirs(
     world.heal(cut);
     world.run_for(60 * SECOND);
     let count = |world: &mut World, n| world.history(new[0], &topic(n)).map(|page| page.len());
-    let has_hole = (0..TOPICS).any(|n| count(&mut world, n).is_ok_and(|it| it != 2));
+    let has_hole = (0..TOPICS).any(|n| count(&mut world, n).is_ok_and(|it| it != sent));
     holders.iter().for_each(|&store| world.start(store));
     world.run_for(90 * SECOND);
-    let is_mended = (0..TOPICS).all(|n| count(&mut world, n).is_ok_and(|it| it == 2));
+    let is_mended = (0..TOPICS).all(|n| count(&mut world, n).is_ok_and(|it| it == sent));
     println!("seed {seed}: a hole {has_hole}, mended {is_mended}");
     Some(has_hole || !is_mended)
+}
+
+fn too_small(settings: Settings) -> World {
+    let mut world = World::new(settings);
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(20 * SECOND);
+    world
 }
 
 fn join(world: &mut World, count: usize) -> Vec<Node> {
@@ -75,6 +85,13 @@ fn they_wait_for_stores_that_took_over_though_nobody_left() {
             world.run_for(10 * SECOND);
             successors
         })
+    });
+}
+
+#[test]
+fn so_they_do_if_the_relay_has_known_only_the_first_one_or_two() {
+    assert_none(3, |seed| {
+        misses_the_heirs(seed, [2 - seed as usize % 2, 0, 32], |world, _| join(world, 12))
     });
 }
 

@@ -93,18 +93,29 @@ fn nor_for_one_that_two_cut_off_keepers_had() {
 }
 
 /// The home takes the named message before it has copied the other.
-#[test]
-fn what_a_home_has_missed_in_a_short_cut_just_before_is_given() {
+fn fate_of_what_a_home_has_missed(away_s: u32) -> Fate {
     let (mut world, [home, ..], [reader, writer]) = five(1, None);
     world.kill(home);
     let late = publish(&mut world, writer, 1)[0];
-    world.run_for(6 * SECOND);
+    world.run_for(away_s * SECOND);
     world.start(home);
     world.run_for(SECOND / 2);
     let named = world.seal(reader, world.now(), &topic(0), b"named");
     store(&mut world, reader, &named);
     world.run_for(30 * SECOND);
-    assert_eq!(fate(&mut world, reader, named.key(), late), Fate::Given);
+    fate(&mut world, reader, named.key(), late)
+}
+
+#[test]
+fn what_a_home_has_missed_in_a_short_cut_just_before_is_given() {
+    assert_eq!(fate_of_what_a_home_has_missed(6), Fate::Given);
+}
+
+/// Its copies are then dated back to before the named message, like those of any repair.
+#[test]
+#[should_panic(expected = "it skips one")]
+fn so_is_what_a_home_has_missed_in_a_long_one() {
+    assert_ne!(fate_of_what_a_home_has_missed(40), Fate::Skipped, "it skips one");
 }
 
 #[test]
