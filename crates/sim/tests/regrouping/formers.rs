@@ -54,16 +54,20 @@ fn of_families(settings: Settings, count: usize) -> World {
     run_by(settings, admit)
 }
 
-fn island_in(mut world: World) -> (World, Cut) {
-    let old = ISLAND.map(|store| world.disk(store).snapshot());
+fn island_in(world: World) -> (World, Cut) {
+    island_of(world, &ISLAND)
+}
+
+fn island_of(mut world: World, island: &[Node]) -> (World, Cut) {
+    let old: Vec<_> = island.iter().map(|&store| world.disk(store).snapshot()).collect();
     for _ in 0..12 {
         let store = world.add(Role::Store);
         world.setup_mut(store).directory = world.setup(ISLAND[0]).directory.clone();
         world.start(store);
         world.run_for(5 * SECOND);
     }
-    let cut = world.partition(&ISLAND, Blocks::Both);
-    for (store, disk) in ISLAND.into_iter().zip(old) {
+    let cut = world.partition(island, Blocks::Both);
+    for (&store, disk) in island.iter().zip(old) {
         world.kill(store);
         world.swap_disk(store, disk);
         world.start(store);
@@ -301,6 +305,17 @@ fn they_do_so_though_all_the_rest_have_restarted_since() {
         world.run_for(30 * SECOND);
     };
     assert_none(3, |seed| island_cursor_misses(with_an_island(lossy(seed, 3)), restart));
+}
+
+/// Its cursors are like any other network's, so the rest cannot tell where they were made.
+#[test]
+#[should_panic(expected = "3 of 3 seeds")]
+fn they_do_so_from_an_island_of_five() {
+    assert_none(3, |seed| {
+        let world = filled(lossy(seed, 5));
+        let island = world.stores();
+        island_cursor_misses(island_of(world, &island), meet)
+    });
 }
 
 /// It grows from three stores to five, and then has four for a while. One of those is paused meanwhile.
