@@ -50,4 +50,4 @@ What a store has deleted itself is never spared.
 
 **Cost.** An answer about the time is some 20 bytes longer, and 25 more for each spared span.
 
-**What is left.** The vain notice stays where three keepers are new at once (`nor_to_many_that_join_at_once`), and where most had kept a short retention before they took the span over.
+**What is left.** The vain notice stays where three keepers are new at once (`nor_to_many_that_join_at_once`), and where most had kept a short retention before they took the span over (`nor_to_the_spans_that_stores…`).

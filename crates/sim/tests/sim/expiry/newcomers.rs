@@ -225,6 +225,24 @@ fn nor_to_many_that_join_at_once() {
     });
 }
 
+/// What a keeper has let go elsewhere counts for the spans that it takes over.
+#[test]
+#[should_panic(expected = "it says expired, after the change: true")]
+fn nor_to_the_spans_that_stores_with_a_short_one_take_over() {
+    mix_retentions(|world| {
+        let directory = world.setup(Node(0)).directory.clone();
+        let groups = (0..300).map(|it| directory.group(topic(it).id().prefix()));
+        let long = groups.filter(|group| group.keepers.contains(&world.id(Node(0))));
+        let keepers: Vec<_> = long.flat_map(|group| group.keepers.to_vec()).collect();
+        let mut fellows = world.stores().split_off(1);
+        fellows.retain(|&store| keepers.contains(&world.id(store)));
+        for store in fellows {
+            world.command(store, mesh::Command::Leave);
+            world.run_for(20 * SECOND);
+        }
+    });
+}
+
 /// By then no setting shows which spans had the short retention.
 #[test]
 fn new_stores_spare_no_span_whose_messages_have_expired() {
