@@ -43,7 +43,7 @@ Pages lack such messages until they are copied, or revocation would not end a st
 **Fix for chapters.** Their signed messages were copied already, and only the pointer was lacking. A keeper now carries a new copy home if no pointer names its chapter (`the_messages_of_a_chapter_survive…`).
 The home had asked for a pointer before it took one over a day old. It no longer does, since any store can bring such a message as a former keeper.
 
-**Wrong at first:** it also carried ordinary copies of what had been published in a made-up chapter, and `a_message_that_is_held_in_one_chapter…` found one too many. It now leaves what two keepers took as a publish.
+**Wrong at first:** it also carried ordinary copies of what had been published in a made-up chapter, and `a_message_that_is_held_in_one_chapter…` found one too many. Leaving what two keepers took as a publish was not enough either: a member who published to one could put a message of any date into history, which `records_with_equal_sums_are_copied…` showed. It now leaves what any keeper took as a publish. So one lying keeper can stop this carrying.
 
 **Cost.** A revoked store can use up what keepers carry in a day, as any stranger can. A copy that comes just before its pointer is kept twice, and cursors may repeat it.
 

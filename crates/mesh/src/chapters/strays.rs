@@ -240,17 +240,19 @@ impl Strays {
             if let Closing::Unknown { .. } = target.closes {
                 continue;
             }
-            // What was published to today's keepers of an unlisted chapter was meant for no reader.
-            let is_settled = |at: &&Stamp| match target.closes {
-                Closing::At(closes) => is_timely(**at, closes),
-                _ => Came::of(**at) == Came::Published,
-            };
             let arrivals: Vec<_> =
                 findings.iter().flat_map(|it| arrival(&it.1, record.key())).collect();
             // A former keeper may still hold a copy, and hand it over when it returns.
             let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
-            // A chapter's end is read from all its keepers but one.
-            if arrivals.iter().filter(is_settled).count() > 1 {
+            let is_settled = match target.closes {
+                // A chapter's end is read from all its keepers but one.
+                Closing::At(closes) => {
+                    arrivals.iter().filter(|at| is_timely(**at, closes)).count() > 1
+                }
+                // What was published to a keeper of an unlisted chapter was meant for no reader.
+                _ => arrivals.iter().any(|at| Came::of(*at) == Came::Published),
+            };
+            if is_settled {
                 self.forget(call);
             } else if !arrivals.is_empty() {
                 *is_paid_for = *is_paid_for

@@ -34,6 +34,14 @@ fn no_partial_page_is_refused_in_seed_8001301() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
+/// It is the one of `journal/a-failed-publish-among-starved-keepers.md`.
+#[test]
+#[should_panic(expected = "5cebc806 in t2")]
+fn streams_get_a_failed_publish_among_starved_keepers_in_seed_9501341() {
+    let breaches = run(9501341, &Options::default()).breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
