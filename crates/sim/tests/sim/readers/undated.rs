@@ -165,6 +165,22 @@ fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_na
     }
 }
 
+/// Only two keepers that answer can then say that they took it from its sender.
+#[test]
+#[should_panic(expected = "it warns in vain")]
+fn nor_does_it_bring_one_while_a_spare_that_took_it_is_down() {
+    let (mut world, keepers, [reader, writer]) = five(1, None);
+    let old = publish(&mut world, writer, 1)[0];
+    world.run_for(30 * SECOND);
+    world.kill(keepers[0]);
+    let named = world.seal(writer, world.now(), &topic(0), b"named");
+    store(&mut world, writer, &named);
+    world.start(keepers[0]);
+    world.run_for(60 * SECOND);
+    world.kill(keepers[3]);
+    assert_ne!(fate(&mut world, reader, named.key(), old), Fate::Warned, "it warns in vain");
+}
+
 /// Ten messages a second for a minute, in which a home goes away. The spares then copy what it had.
 #[test]
 fn a_first_answer_repeats_at_most_five_seconds_though_a_home_has_been_away() {
