@@ -1,5 +1,33 @@
 # Verdicts on the promises
 
+## At commit 432dab7
+
+**No run under load lost an acknowledged message, gave a page with a hole, or had a cursor or a stream skip one.** The outside checker's harness ran once, with fresh seeds from 4700000 and each node as its own process.
+A model that wrote some of the code started it and judged its flags, so **these verdicts are not independent.** The machine was shared with a sweep of trials, and often near its limit.
+
+| what ran | passed |
+|---|---|
+| runs under load and faults, with upgrades from both releases and a network of 36 stores | 29 of 41. The others' flags are below. |
+| reproductions of the bugs of 4ed7657 | All but the three that failed before. |
+| `tools/check` | All 30 cases, and both upgrades. `local` and `overload` each failed one verdict. |
+| scripts of later bugs | Those that failed at 1d39ab1, and ran, fail again. So does one more, below. Five did not start, for lack of a folder. |
+
+| flag | judgement |
+|---|---|
+| P11: in `overload`, 53 of a creditor's 2,947 publishes were refused. | New, and broken. The check wants cores to spare, and may have lacked them. It was not run again. |
+| P15: in `local`, adversaries got 5.7% of the publishes, where 5% are allowed. | New. It was not traced or run again. |
+| P68: after a store's pause, a first `AFTER` repeated up to 546 messages. One answer of 41 in each channel lacked a late message. | New. The repeats are [a recorded cost](a-named-message-that-too-few-saw.md). By reading, the answer before it on that connection had given that message. That was not checked. |
+| P48 in six runs, P50 in four, and P30 and P46 among full stores | Broken, as before. |
+| P1 in two runs, P25 and P45 in one each | The same set-ups had these flags at 1d39ab1, where they were judged no breaches. They were not examined again. |
+
+The rows below hold for 432dab7 too, with these changes. That leaves 35 that held, 31 that are broken and 4 that were not tried.
+
+- **P11** is now broken, and **P15** by a run.
+- **P23, P25, P28 and P54:** their scripts passed on the commits that mend them. P23, P28 and P54 stay broken, by tests of stores that served apart. P25 still counts as broken, only because its flag was not examined.
+- **P57's and P65's** verdicts partly rest on scripts that did not run this time.
+
+## At commit 1d39ab1
+
 **At commit 1d39ab1, 36 of the [70 promises](promises.md) held, 30 are broken and 4 were not tried.** At 0db368a those were 35, 31 and 4.
 No run under load lost an acknowledged message within its retention, gave a page with a hole, or had a cursor or a stream skip one. **One script did get complete pages that lacked messages (P23).**
 

@@ -166,3 +166,17 @@ It covers all since 251dc86, with the two tables above, and was made by a model 
 | the rig of `streams::tests` | its nodes know the retention | Right: no assertion changed, and `a_fresh_stream_of_a_quiet_topic…` has a node that does not know it. |
 | `a_second_keeper_is_given_up…` | asks the replica whether it is ready, not the node | Right: the node serves nothing while its fellows wait, and its health now [says so](health-while-pages-are-refused.md). The test asserts that too. |
 | the marker's test, the store's model, the gateway's fake core, `estimates.rs`, `handoff.rs`, `withholding.rs`, `takers.rs` | followed their code | As strict, or stricter. |
+
+## Changes since 1d39ab1
+
+Testers of the fixes, who wrote none of them, checked the first three rows. **Nobody but their authors has checked the rest.**
+
+| test | what had happened | outcome |
+|---|---|---|
+| `latest_looks_for_late_messages_anew…` | expects no named read, where it expected one | **Looser, and not restored.** The gateway's fake core has no laps, so no test fails if the gateway stops beginning them anew. |
+| the trials | always check failed publishes. Beside a dead store of four, half the liars turn honest in place of a `give-up`. | Stricter. |
+| `it_does_so_however_long…`, and the tests that lost their mark with the heirs | no longer expected to fail | As strict, or stricter. |
+| `former_keepers_that_bring_next_to_nothing…` | replaced by `posers_that_bring_next_to_nothing…`, with the same limits | The old test demanded pages with holes. The new one's first form failed, and is kept as `so_do_those_that_meet_keepers…`. |
+| `revoked_stores_bring_no_pointer…`, `they_bring_no_more…` | a store's unsigned message in its own name is now taken | They followed [the fix](revoked-stores-with-the-last-copy.md). |
+| `it_brings_them_not_even_one_old_message` | runs the three seeds of 100 that failed | It passes, and the bound beside it is back at none. |
+| `two_new_disks_of_three…`, `mix_retentions`, the fuzz test's first seed | followed their fixes | Their authors hold them as strict. |
