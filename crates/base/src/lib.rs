@@ -2,6 +2,7 @@
 
 mod attestation;
 mod bucket;
+mod budget;
 pub mod codec;
 mod hash;
 mod ids;
@@ -17,6 +18,7 @@ mod time;
 mod topic;
 
 pub use bucket::{Bucket, Rate};
+pub use budget::{Backoff, Budget};
 pub use hash::short_hash;
 pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;

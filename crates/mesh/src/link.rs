@@ -16,6 +16,9 @@ pub const LOCAL: LinkId = LinkId(0);
 /// Links of one kind that are weighed for a next hop.
 const SAMPLE: usize = 8;
 
+/// Names a family of operators. Strangers are one, which is `None`.
+pub type Family = Option<membership::Seat>;
+
 /// What a linked peer is to us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -93,6 +96,10 @@ impl Link {
             recalled: false,
             deposited: false,
         }
+    }
+
+    pub fn family(&self) -> Family {
+        self.pedigree.as_ref().map(|it| it.family())
     }
 
     pub fn contact(&self) -> Option<Contact> {

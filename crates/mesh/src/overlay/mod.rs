@@ -263,8 +263,7 @@ impl Overlay {
             }
             Note::Seek | Note::Introduced(_) => {}
             Note::Deposit { whole, contacts } if near => {
-                let family = cx.links[id].pedigree.as_ref().map(|it| it.family());
-                self.vault.add(peer, family, whole, contacts)
+                self.vault.add(peer, cx.links[id].family(), whole, contacts)
             }
             Note::Deposit { .. } => {}
             Note::Recall if member && cx.links.recall(id) => {
