@@ -2,12 +2,12 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked -p ledgerpost && strip target/release/ledgerpost
+RUN cargo build --profile dist --locked -p ledgerpost && strip target/dist/ledgerpost
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 770 --user-group --home-dir /var/lib/ledgerpost ledgerpost \
     && install -d -o ledgerpost -g ledgerpost -m 700 /var/lib/ledgerpost
-COPY --from=build /src/target/release/ledgerpost /usr/local/bin/
+COPY --from=build /src/target/dist/ledgerpost /usr/local/bin/
 USER ledgerpost
 WORKDIR /var/lib/ledgerpost
 VOLUME /var/lib/ledgerpost

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/profiled/release/ledgerpost, laid out by a profile of its own work. Takes about 10 minutes.
+# Builds target/profiled/dist/ledgerpost, laid out by a profile of its own work. Takes about 10 minutes.
 #
 # Needs an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or name one in $PROFDATA.
 set -euo pipefail
@@ -10,8 +10,8 @@ export CARGO_TARGET_DIR=target/profiled
 counts=$(mktemp -d)
 trap 'rm -rf "$counts"' EXIT
 
-RUSTFLAGS="-C profile-generate=$counts" cargo build --quiet --release --locked -p ledgerpost
-$CARGO_TARGET_DIR/release/ledgerpost bench workloads/main.toml --nodes 64 --duration-s 15
-$CARGO_TARGET_DIR/release/ledgerpost bench workloads/throughput.toml --rate 30000 --duration-s 5
+RUSTFLAGS="-C profile-generate=$counts" cargo build --quiet --profile dist --locked -p ledgerpost
+$CARGO_TARGET_DIR/dist/ledgerpost bench workloads/main.toml --nodes 64 --duration-s 15
+$CARGO_TARGET_DIR/dist/ledgerpost bench workloads/throughput.toml --rate 30000 --duration-s 5
 "$profdata" merge -o "$counts/merged" "$counts"/*.profraw
-RUSTFLAGS="-C profile-use=$counts/merged" cargo build --quiet --release --locked -p ledgerpost
+RUSTFLAGS="-C profile-use=$counts/merged" cargo build --quiet --profile dist --locked -p ledgerpost

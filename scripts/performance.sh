@@ -11,13 +11,13 @@ set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 out=${REPORTS:-target/performance}
 mkdir -p "$out" || exit
-[ -n "${LEDGERPOST:-}" ] || cargo build --quiet --release -p ledgerpost || exit
+[ -n "${LEDGERPOST:-}" ] || cargo build --quiet --profile dist -p ledgerpost || exit
 status=0
 
 bench() {
   local report=$out/$1.json workload=workloads/$2.toml
   shift 2
-  "${LEDGERPOST:-target/release/ledgerpost}" bench "$workload" --json "$@" >"$report" || status=1
+  "${LEDGERPOST:-target/dist/ledgerpost}" bench "$workload" --json "$@" >"$report" || status=1
   python3 scripts/summarise.py "$report" || status=1
 }
 
