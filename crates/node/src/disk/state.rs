@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use redb::backends::InMemoryBackend;
+use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
 use rustix::io::Errno;
@@ -111,14 +111,22 @@ impl State {
     }
 
     fn read(&mut self) -> Result<(u32, Saved), redb::Error> {
-        let database = match self.take_database() {
-            // redb writes as it opens a file.
-            Err(redb::Error::Io(error)) if store::is_refusal(&error) => {
+        let opened = self.take_database();
+        self.read_from(opened)
+    }
+
+    fn read_from(
+        &mut self,
+        opened: Result<Database, redb::Error>,
+    ) -> Result<(u32, Saved), redb::Error> {
+        let is_refusal = |error: &_| matches!(error, redb::Error::Io(it) if store::is_refusal(it));
+        let database = match opened {
+            // redb writes and syncs as it opens a file, and such a failure says nothing of the
+            // contents. In memory only they can fail.
+            Err(error) if is_refusal(&error) || is_damage(&error) => {
+                let copy = open_database(copy_to_memory(&self.path)?)?;
                 self.is_unsynced = true;
-                let (bytes, copy) = (std::fs::read(&self.path)?, InMemoryBackend::new());
-                copy.set_len(bytes.len() as u64)?;
-                copy.write(0, &bytes)?;
-                open_database(copy)?
+                copy
             }
             database => database?,
         };
@@ -162,16 +170,29 @@ fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
 /// Puts on the disk what the file reads as. After a failed sync, in this process or an earlier one,
 /// Linux goes on showing pages that it will never write, and later commits would build on them.
 fn write_again(file: &impl StorageBackend) -> Result<(), BackendError> {
-    let (length, mut buffer) = (file.len()?, [0; PAGE]);
+    copy_pages(file, file)?;
+    file.sync_data()
+}
+
+fn copy_pages(from: &impl StorageBackend, to: &impl StorageBackend) -> Result<(), BackendError> {
+    let (length, mut buffer) = (from.len()?, [0; PAGE]);
     for offset in (0..length).step_by(PAGE) {
         let page = &mut buffer[..PAGE.min((length - offset) as usize)];
         // A page that cannot be read may be a free one. If not, redb will say so.
         // Holes stay holes, so this needs no room.
-        if file.read(offset, page).is_ok() && page.iter().any(|&byte| byte != 0) {
-            file.write(offset, page)?;
+        if from.read(offset, page).is_ok() && page.iter().any(|&byte| byte != 0) {
+            to.write(offset, page)?;
         }
     }
-    file.sync_data()
+    Ok(())
+}
+
+/// A page that cannot be read stays zero, for redb's checksums to notice if it is in use.
+fn copy_to_memory(path: &Path) -> Result<InMemoryBackend, redb::Error> {
+    let (file, copy) = (FileBackend::new(File::open(path)?), InMemoryBackend::new());
+    copy.set_len(file.len()?)?;
+    copy_pages(&file, &copy)?;
+    Ok(copy)
 }
 
 fn is_damage(error: &redb::Error) -> bool {
@@ -244,7 +265,7 @@ mod tests {
             let failing = pages.failing;
             pages.failing = failing.and_then(|left| left.checked_sub(1));
             if failing == Some(0) {
-                return Err(std::io::Error::other("the disk failed").into());
+                return Err(std::io::Error::from(Errno::IO).into());
             }
             for at in dirty.into_iter().map(|page| page * PAGE) {
                 pages.disk[at..][..PAGE].copy_from_slice(&pages.cache[at..][..PAGE]);
@@ -333,6 +354,23 @@ mod tests {
             saved.iter().cloned().map(|(key, value)| (key, Some(value))).collect();
         state.write(&changes).unwrap();
         saved
+    }
+
+    #[test]
+    fn a_sync_that_fails_at_the_start_discards_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state.redb");
+        let saved = filled(&path);
+        let (mut state, _) = State::open(path.clone()).unwrap();
+        state.database = None;
+        let disk = std::fs::read(&path).unwrap();
+        let pages = Pages { cache: disk.clone(), disk, failing: Some(0), ..Pages::default() };
+        let opened = open_database(Cached(Arc::new(pages.into())));
+        assert!(opened.is_err());
+        assert!(state.read_from(opened).unwrap().1 == saved && state.is_unsynced);
+        state.write(&set(100..101)).unwrap();
+        drop(state);
+        assert_eq!(State::open(path).unwrap().1.len(), saved.len() + 1);
     }
 
     /// redb cuts a file whose end is free, which also frees what was set aside beyond it.
