@@ -43,4 +43,18 @@ Two stores on old directories that met each other never found a new key at their
 **Undone.** A founding that was a day old did not count either. The outside check then failed `a_founders_clock_is_two_days_ahead`, and a node that was set up on Friday did not found on Monday.
 Both are far likelier than the rollback, and look just like it. Binding the founding to one boot was only reasoned about: every power cut before the third store would need an operator.
 
-**What is left.** A snapshot on a machine that has restarted since: `nor_does_a_snapshot_after…` is expected to fail. That is a first start after a reboot, in all that the node can see.
+## The founding names the boot
+
+**Problem.** A snapshot on a machine that has restarted since is a first start after a reboot, in all that the node can see. It founded a second network.
+
+**Fix.** `founding` holds the kernel's id of the boot, and counts only in that one. Afterwards the node waits, and health and the log name `ledgerpost begin`, which writes the file anew.
+That command also replaces the advice to delete a copied first node and set it up again. It refuses once the node has `known-stores`.
+
+| option | why not |
+|---|---|
+| Turn the note in `/dev/shm` round: `join` makes it, and the third store removes it. One mechanism in place of two. | `join` and `node` in two containers share no memory, and a logout removes a user's files there. Both would stop an ordinary first start. |
+| Compare the file's birth with the time of the boot. No new format. | It goes by the wall clock, like the rule that was undone above. |
+
+**Nearly missed.** The packaged unit had `ProcSubset=pid`, which hides the boot's id, so a packaged first node would never have begun. No test runs systemd; it was found by reading the unit.
+
+**Cost.** A power cut before the third store needs the operator. So does an upgrade then, since an earlier release's file names no boot.

@@ -74,7 +74,7 @@ impl Health<'_> {
         let keepers = directory.group(self.id.prefix()).keepers.len();
         let ready = || self.links.all().filter(|link| Link::is_ready(link));
         let reason = if !directory.is_founded() {
-            "no other node can be reached that has met the network; check the bootstrap address, that its node is ready, and that UDP gets through. A network that has never run needs one node for which `join` said that it is the first. If this is that node, its log says why it has not begun"
+            "no other node can be reached that has met the network; check the bootstrap address, that its node is ready, and that UDP gets through. A network that has never run needs one node for which `join` said that it is the first. If this is that node, and the network has never had three stores, run `ledgerpost begin` and restart it"
         } else if self.links.is_isolated() {
             "no other node can be reached; check the bootstrap address, and that UDP gets through"
         } else if keepers < COPIES {

@@ -40,10 +40,24 @@ pub fn begin(config: &Config, network: NetworkId, first: &Directory) -> Result<P
     durable::create_folder(data).with_context(|| format!("cannot create {}", data.display()))?;
     let fill = |file: &mut File| {
         let birth = Birth::of(&file.metadata()?);
-        file.write_all(&encode(network, &(birth, first)))
+        file.write_all(&encode(network, &(birth, first, rollback::boot()?)))
     };
     durable::replace(&path, fill).with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)
+}
+
+/// Takes the operator's word that the network has never had three stores, so that the first node may
+/// begin it at its next start. Returns the file that says so.
+pub fn begin_again(config: &Config, network: NetworkId) -> Result<PathBuf> {
+    let is_spent = foundings(config).iter().any(|path| rollback::is_spent(path));
+    ensure!(
+        !is_spent && !config.home.join(FILE).exists(),
+        "this node has met the network, which must not begin twice"
+    );
+    let found = foundings(config).into_iter().find_map(|path| read(&path, network));
+    let ((_, first), _): ((Birth, _), _) =
+        found.context("this is not the first node of a network that has yet to begin")?;
+    begin(config, network, &first)
 }
 
 /// Whether the node can begin the network, or has noted its stores.
@@ -66,30 +80,30 @@ pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Sc
         begin(config, network, &first)?;
         remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
-    let known: Directory = read(&file, network).unwrap_or_default();
+    let (known, _): (Directory, _) = read(&file, network).unwrap_or_default();
     let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
     Ok((directory, Scribe::start(file, founding, network, known.version())?))
 }
 
-/// Only the file that [`begin`] wrote counts. The network may have run since a copy was made.
+/// Only the file that [`begin`] wrote counts, once, and until the machine restarts. Any other may be
+/// from a backup or a snapshot, and the network may have run since.
 fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
-    let (birth, first): (Birth, _) = read(path, network)?;
-    let is_original = birth.is_at(path);
-    if !is_original {
-        tracing::warn!(
-            "{} is a copy, so this node waits for the network. Only if that has never run, set the \
-             node up again with `join --first`",
-            path.display()
-        );
-    }
-    let is_spent = is_original && rollback::is_spent(path);
-    if is_spent {
-        tracing::warn!(
-            "{} has begun the network once, so this node waits for that",
-            path.display()
-        );
-    }
-    (is_original && !is_spent).then_some(first)
+    let ((birth, first), boot): ((Birth, _), _) = read(path, network)?;
+    let doubt = if !birth.is_at(path) {
+        "is a copy"
+    } else if rollback::is_spent(path) {
+        "has begun the network once"
+    } else if !rollback::boot().is_ok_and(|it| codec::encode(&it) == boot) {
+        "is from before this machine started"
+    } else {
+        return Some(first);
+    };
+    tracing::warn!(
+        "{} {doubt}, so this node waits for the network. Only if that has never had three stores, \
+         run `ledgerpost begin` and restart the node",
+        path.display()
+    );
+    None
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
@@ -101,15 +115,17 @@ fn encode(network: NetworkId, contents: &impl Serialize) -> Vec<u8> {
     [blake3::hash(&body).as_bytes(), &body[..]].concat()
 }
 
-/// An unusable file counts as none, since other nodes have the directory too.
-fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Option<T> {
+/// An unusable file counts as none, since other nodes have the directory too. Also returns the bytes
+/// that follow the value.
+fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Option<(T, Vec<u8>)> {
     let read = || {
         let bytes = std::fs::read(path)?;
         let (hash, body) = bytes.split_first_chunk().context("it is cut short")?;
         ensure!(blake3::hash(body) == *hash, "it is damaged");
         let ((format, of), contents) = codec::decode_prefix::<(u8, NetworkId)>(body)?;
         ensure!((format, of) == (FORMAT, network), "it is of another network or release");
-        Ok(codec::decode(contents)?)
+        let (value, rest) = codec::decode_prefix(contents)?;
+        Ok((value, rest.to_vec()))
     };
     let ignore = |error: anyhow::Error| tracing::warn!("ignoring {}: {error:#}", path.display());
     path.exists().then(read)?.map_err(ignore).ok()
@@ -220,7 +236,7 @@ mod tests {
     fn only_a_sound_file_of_the_same_network_is_read() {
         let home = tempfile::tempdir().unwrap();
         let ((config, [.., three]), file) = (first_node(home.path()), home.path().join(FILE));
-        let version = |network| read::<Directory>(&file, network).map(|it| it.version());
+        let version = |network| read::<Directory>(&file, network).map(|it| it.0.version());
         assert_eq!(version(NETWORK), None);
         run(&config, &three);
         assert_eq!(version(NETWORK), Some(three.version()));

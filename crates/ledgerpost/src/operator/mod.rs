@@ -1,5 +1,6 @@
 //! The operator's commands, as `docs/commands.md` describes them.
 
+mod begin;
 mod doctor;
 mod found;
 mod give_up;
@@ -35,6 +36,8 @@ pub enum Command {
     /// Sets up a node from an invitation, or from a charter as a stranger.
     #[command(visible_alias = "init")]
     Join(join::Args),
+    /// Lets the first node begin its network after a reboot. Only if that has never had three stores.
+    Begin(begin::Args),
     /// Ends the standing of the nodes under an invitation that you made, and removes its stores.
     Revoke(revoke::Args),
     /// Hands a store's messages over to others, and takes it out of the directory.
@@ -75,6 +78,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Found(args) => found::run(args),
         Command::Invite(args) => invite::run(args),
         Command::Join(args) => join::run(args),
+        Command::Begin(args) => begin::run(args),
         Command::Revoke(args) => revoke::run(args).await,
         Command::Leave(args) => leave::run(args).await,
         Command::GiveUp(args) => give_up::run(args).await,

@@ -18,6 +18,19 @@ impl Network {
         node.0.wait().unwrap();
     }
 
+    /// Its memory is lost, and its founding names another boot than this one.
+    fn reboot_the_first_node(&self) {
+        let founding = self.path("n0/data/founding");
+        let own = format!("ledgerpost-founded-{}-", founding.metadata().unwrap().ino());
+        let memory = fs::read_dir("/dev/shm").unwrap().flatten();
+        let notes = memory.filter(|it| it.file_name().to_string_lossy().starts_with(&own));
+        notes.for_each(|it| fs::remove_file(it.path()).unwrap());
+        let mut body = fs::read(&founding).unwrap().split_off(blake3::OUT_LEN);
+        assert!(body.ends_with(&fs::read("/proc/sys/kernel/random/boot_id").unwrap()));
+        *body.last_mut().unwrap() = b'0';
+        fs::write(founding, [blake3::hash(&body).as_bytes(), &body[..]].concat()).unwrap();
+    }
+
     fn empty(&self, n: usize) {
         fs::remove_dir_all(self.path(&format!("n{n}/data"))).unwrap();
     }
@@ -66,11 +79,7 @@ fn restore_the_first_node(early: usize, copy: &str, after_reboot: bool) {
     fs::remove_dir_all(network.path("n0")).unwrap();
     fs::rename(network.path("backup"), network.path("n0")).unwrap();
     if after_reboot {
-        let founding = fs::File::open(network.path("n0/data/founding")).unwrap();
-        let own = format!("ledgerpost-founded-{}-", founding.metadata().unwrap().ino());
-        let memory = fs::read_dir("/dev/shm").unwrap().flatten();
-        let notes = memory.filter(|it| it.file_name().to_string_lossy().starts_with(&own));
-        notes.for_each(|it| fs::remove_file(it.path()).unwrap());
+        network.reboot_the_first_node();
     }
     network.start(0);
     (3..5).for_each(|n| network.add_store(n));
@@ -90,21 +99,39 @@ fn a_backup_from_before_the_first_node_ran_begins_no_second_network() {
 }
 
 #[test]
-fn nor_does_one_from_when_there_were_two_stores() {
+fn a_backup_from_when_there_were_two_stores_begins_no_second_network() {
     restore_the_first_node(2, "-a", false);
 }
 
 /// Links stand for a snapshot of the disk: the files are the very ones that `join` wrote.
 #[test]
-fn nor_does_a_disk_that_is_rolled_back_to_before_the_first_start() {
+fn a_disk_that_is_rolled_back_to_before_the_first_start_begins_no_second_network() {
     restore_the_first_node(0, "-al", false);
 }
 
 /// Its disk and its memory are those of a first start.
 #[test]
-#[should_panic(expected = "it has begun a second network")]
-fn nor_does_a_snapshot_after_a_reboot() {
+fn a_snapshot_after_a_reboot_begins_no_second_network() {
     restore_the_first_node(0, "-al", true);
+}
+
+#[test]
+fn after_a_reboot_with_two_stores_the_first_node_begins_at_its_operators_word() {
+    let mut network = Network::found();
+    (0..2).for_each(|n| network.add_store(n));
+    (0..2).for_each(|n| network.await_stores(n, 2));
+    network.running.clear();
+    network.reboot_the_first_node();
+    network.start(0);
+    network.await_output(&at(0, "status"), |it| it.contains("`ledgerpost begin`"));
+    network.refused(&at(1, "begin"), "not the first node");
+    network.ok(&at(0, "begin"));
+    network.stop(0);
+    (0..2).for_each(|n| network.start(n));
+    network.add_store(2);
+    (0..3).for_each(|n| network.await_ready(n));
+    network.stop(0);
+    network.refused(&at(0, "begin"), "must not begin twice");
 }
 
 #[test]

@@ -10,6 +10,11 @@ use std::path::{Path, PathBuf};
 use base::codec;
 use durable::Birth;
 
+/// What the kernel calls this start of the machine.
+pub fn boot() -> io::Result<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
 /// Whether `founding` has been used since the machine started.
 pub fn is_spent(founding: &Path) -> bool {
     let is_noted =
@@ -25,4 +30,9 @@ pub fn spend(founding: &Path) -> io::Result<()> {
 fn receipt(file: &Metadata) -> PathBuf {
     let birth = blake3::hash(&codec::encode(&(file.dev(), Birth::of(file))));
     format!("/dev/shm/ledgerpost-founded-{}-{:.16}", file.ino(), birth.to_hex()).into()
+}
+
+#[test]
+fn the_packaged_service_can_read_the_boots_id() {
+    assert!(!include_str!("../../../../packaging/ledgerpost.service").contains("ProcSubset"));
 }
