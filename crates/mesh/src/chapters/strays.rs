@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{Bucket, GROUP, Instant, Key, Map, NodeId, Now, Record, Stamp, TopicId, codec};
+use base::{Bucket, COPIES, GROUP, Instant, Key, Map, NodeId, Now, Record, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::book::{Book, arrival, is_timely};
@@ -245,9 +245,9 @@ impl Strays {
             // A former keeper may still hold a copy, and hand it over when it returns.
             let has_answered = |keeper| findings.iter().any(|it| it.0 == keeper);
             let is_settled = match target.closes {
-                // A chapter's end is read from all its keepers but one.
+                // Its end may have been read while any two were voted out.
                 Closing::At(closes) => {
-                    arrivals.iter().filter(|at| is_timely(**at, closes)).count() > 1
+                    arrivals.iter().filter(|at| is_timely(**at, closes)).count() >= COPIES
                 }
                 // What was published to a keeper of an unlisted chapter was meant for no reader.
                 _ => arrivals.iter().any(|at| Came::of(*at) == Came::Published),

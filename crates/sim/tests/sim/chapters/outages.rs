@@ -1,6 +1,7 @@
 //! Streams and cursors of a topic with chapters, when keepers are down or cut off.
 
 mod carriers;
+mod voted_out;
 
 use base::codec;
 use mesh::{Command, Cursor, Notice, Start};
