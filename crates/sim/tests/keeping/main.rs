@@ -3,6 +3,7 @@
 mod absence;
 mod arrival_clock;
 mod copies;
+mod dates;
 mod full;
 mod laggards;
 mod stops;

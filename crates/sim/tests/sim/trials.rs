@@ -38,26 +38,6 @@ fn no_partial_page_is_refused_in_seed_8001301() {
     assert_clean(8001301);
 }
 
-/// See `journal/two-seeds-that-still-fail.md`, also for the next.
-#[test]
-#[should_panic(expected = "n9 gives 314633a3")]
-fn a_newcomer_dates_no_copy_by_a_wild_clock_in_seed_9504761() {
-    assert_clean(9504761);
-}
-
-#[test]
-#[should_panic(expected = "70483b84 in t0")]
-fn streams_get_an_unanswered_publish_beside_a_liar_in_seed_9506203() {
-    assert_clean(9506203);
-}
-
-/// It is the one of `journal/a-failed-publish-among-starved-keepers.md`.
-#[test]
-#[should_panic(expected = "5cebc806 in t2")]
-fn streams_get_a_failed_publish_among_starved_keepers_in_seed_9501341() {
-    assert_clean(9501341);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

@@ -70,3 +70,53 @@ fn a_cursor_gets_a_failed_publish_that_the_homes_fetch_late_from_a_spare() {
     let missed: Vec<_> = [0, 8, 14, 18].into_iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "it is missed if the spare takes {missed:?} s");
 }
+
+/// Gets round to no comparison, once it is told so.
+struct Starved(Arc<AtomicBool>);
+
+impl Filter for Starved {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        let compares = matches!(output, Output::Query { query: Query::Summary { .. }, .. });
+        if !(compares && self.0.load(Relaxed)) {
+            pass.outward(output);
+        }
+    }
+}
+
+/// Too few keepers say that they lack it, and no home is sure that it held everything.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn a_cursor_gets_a_failed_publish_that_spreads_while_two_keepers_are_starved() {
+    let mut world = World::new(Settings::default());
+    let (keepers, reader) = (keepers(&world), world.relays()[0]);
+    let [losing, starving, never] = [true, false, false].map(|it| Arc::new(AtomicBool::new(it)));
+    for (rank, keeper) in keepers.into_iter().enumerate() {
+        let (losing, starving) =
+            (losing.clone(), if rank < 3 { &never } else { &starving }.clone());
+        let build = move |it, now| {
+            let core = filter(Box::new(Core::new(it, now)), Lossy(losing.clone()));
+            filter(core, Starved(starving.clone()))
+        };
+        world.set_build(keeper, Arc::new(build));
+    }
+    start_all(&mut world);
+    world.run_for(30 * SECOND);
+    starving.store(true, Relaxed);
+    world.kill(keepers[4]);
+    world.start(keepers[4]);
+    world.run_for(15 * SECOND);
+    let (_, failed) = world.send(keepers[1], &topic(0), b"on one home");
+    world.run_for(SECOND);
+    world.kill(keepers[1]);
+    world.run_for(30 * SECOND);
+    losing.store(false, Relaxed);
+    world.publish(reader, &topic(0), b"later").unwrap();
+    let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    world.start(keepers[1]);
+    world.run_for(120 * SECOND);
+    assert!(ids(&world.history(reader, &topic(0)).unwrap()).contains(&failed));
+    assert!(
+        read_on(&mut world, reader, &mut cursor, 10).0.contains(&failed),
+        "only history has it"
+    );
+}

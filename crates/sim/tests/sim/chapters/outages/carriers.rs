@@ -1,8 +1,12 @@
 //! A chapter's keepers take home what reaches them too late, when its origin does not.
 
-use base::{MessageId, TopicId, codec};
-use mesh::{Call, Command, Cursor, Reply, Start};
-use sim::{Blocks, Node, Settings};
+use std::sync::Arc;
+
+use base::{MessageId, Now, Set, TopicId, codec};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Call, Command, Core, Cursor, Input, Output, Reply, Start};
+use sim::{Blocks, Node, Settings, World};
+use store::{Answer, Query};
 
 use crate::chapters::liars::keepers;
 use crate::chapters::readers::{point, read_on};
@@ -21,6 +25,14 @@ struct Closed {
 
 impl Closed {
     fn new(settings: Settings) -> Self {
+        Self::after(settings, |_, _| ()).0
+    }
+
+    /// Has something happen `while_open`.
+    fn after<T>(
+        settings: Settings,
+        while_open: impl FnOnce(&mut World, TopicId) -> T,
+    ) -> (Self, T) {
         let mut busy = Busy::new(Settings { stores: 30, ..settings });
         let (reader, author) = (busy.world.relays()[0], keepers(&busy.world)[0]);
         let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
@@ -33,11 +45,12 @@ impl Closed {
         point(&mut busy.world, author, terms(salt));
         busy.publish(5, 4, 10);
         let opened = busy.world.now();
+        let outcome = while_open(&mut busy.world, id(salt));
         busy.run_for(30 * SECOND);
         let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         busy.world.publish(reader, &topic(0), b"meanwhile").unwrap();
         read_on(&mut busy.world, reader, &mut cursor);
-        Self { busy, chapter: id(salt), opened, stream, cursor }
+        (Self { busy, chapter: id(salt), opened, stream, cursor }, outcome)
     }
 
     /// Three keepers store each, and its origin does no more about it.
@@ -162,4 +175,49 @@ fn a_stream_over_chapters_outlives_a_publish_that_was_long_held_back() {
     busy.send(writer, late);
     busy.run_for(5 * SECOND);
     assert_eq!(busy.streamed(stream), busy.expected());
+}
+
+/// Says of each message that it came a minute earlier.
+#[derive(Default)]
+struct Antedating(Set<u64>);
+
+impl Filter for Antedating {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        if let Input::Answered { ticket, result: Ok(Answer::Arrivals { arrivals, .. }) } =
+            &mut input
+            && self.0.swap_remove(ticket)
+        {
+            arrivals.iter_mut().for_each(|it| it.1 = it.1 - 60 * SECOND);
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Query { ticket, query: Query::Locate { .. } } = &output {
+            self.0.insert(*ticket);
+        }
+        pass.outward(output);
+    }
+}
+
+/// One honest keeper had it in time, while it was cut off.
+#[test]
+#[should_panic(expected = "only history has it")]
+fn a_failed_publish_is_carried_home_though_a_liar_says_that_it_had_it_in_time_too() {
+    let (mut closed, (failed, cut)) = Closed::after(small_chapters(45), |world, chapter| {
+        let keepers = world.setup(Node(0)).directory.group(chapter.prefix()).keepers.clone();
+        let [lone, liar] = [0, 1].map(|rank| world.node(keepers[rank]).unwrap());
+        let build = |it, now| filter(Box::new(Core::new(it, now)), Antedating::default());
+        world.kill(liar);
+        world.set_build(liar, Arc::new(build));
+        world.start(liar);
+        let cut = world.partition(&[lone], Blocks::Both);
+        let record = world.seal(lone, world.now(), &topic(0), b"on one keeper");
+        let call = world.command(lone, Command::Publish(record.in_chapter(chapter)));
+        assert!(matches!(world.wait(call), Reply::Published(Err(_))));
+        (record.id(), cut)
+    });
+    closed.busy.world.heal(cut);
+    closed.busy.run_for(30 * SECOND);
+    assert_eq!(closed.count(&[failed]), [1; 3], "only history has it");
 }
