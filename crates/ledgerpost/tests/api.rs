@@ -300,7 +300,6 @@ async fn racing_retries_with_an_old_stamp_are_one_message_that_a_cursor_finds() 
 
 /// It takes no later cursor, and a client that was away all that time comes back with the same one.
 #[tokio::test]
-#[should_panic(expected = "it says expired")]
 async fn a_quiet_socket_that_asks_for_no_cursors_hears_of_no_expiry() {
     let (cluster, _dir) = cluster_with(Setting::new("store.retention", "10s")).await;
     let node = &cluster.nodes()[RELAYS[0]];

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Identity, NodeId, Record, Stamp};
+use base::{Identity, NodeId, Record, Span, Stamp};
 use serde::{Deserialize, Serialize};
-use store::{Condition, Query};
+use store::{Condition, Expired, Query};
 
 use crate::Note;
 
@@ -141,6 +141,8 @@ pub enum Action {
     Overtaken,
     /// The readiness of some span has changed, or the stores that we want links to.
     Changed,
+    /// A source has let this much expire, so we could not copy it. Save that before any later save.
+    Expired(Span, Expired),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

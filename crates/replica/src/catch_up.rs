@@ -311,7 +311,7 @@ impl CatchUp {
             });
             let named = self.named(cx, memory);
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
-            let merge = self.quorum(cx, memory).empanel(merge);
+            let merge = self.quorum(cx, memory).empanel(merge.with_expired());
             let mut merge = match self.aim {
                 Aim::All => merge,
                 Aim::Acknowledged => merge.for_acknowledged(self.groups(memory)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{NodeId, Record, Span, Stamp};
 use membership::Heirs;
 use serde::{Deserialize, Serialize};
-use store::{Bucket, Entry};
+use store::{Bucket, Entry, Expired};
 
 use crate::absent::Absence;
 use crate::clock::{Basis, Reading};
@@ -204,6 +204,7 @@ pub(crate) enum Question {
         since: Stamp,
         after: Option<Entry>,
     },
+    Expired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,6 +228,8 @@ pub(crate) enum Reply {
     /// A fetch has waited long for the source's `repair_rate`, and is dropped.
     Busy,
     Failed,
+    /// It covers all that has expired in the span.
+    Expired(Expired),
 }
 
 /// What a source's answers are worth.

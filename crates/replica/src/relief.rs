@@ -218,6 +218,6 @@ pub(crate) fn merge_from(cx: &Context, memory: &Memory, others: &[NodeId]) -> Me
         vouches: memory.keepers.contains(&id) && cx.vouches(&id),
         losses: None,
     });
-    let merge = Merge::new(cx, memory.epoch, sources);
+    let merge = Merge::new(cx, memory.epoch, sources).with_expired();
     merge.with_fellows(&cx.me, memory, |id| is_ready(&id))
 }

@@ -137,6 +137,7 @@ impl Server {
                 self.fetched.entry(asker.0).or_default().spend(now, rate, weigh(&records) as f64);
                 Reply::Records { records, more, clock }
             }
+            Ok(Answer::Expired(expired)) => Reply::Expired(expired),
             _ => Reply::Failed,
         };
         self.reply(cx, asker, reply);
@@ -178,6 +179,7 @@ impl Server {
 fn query(span: Span, question: Question) -> Option<Query> {
     match question {
         Question::Standing(..) => None,
+        Question::Expired => Some(Query::Expired(span)),
         Question::Summary { sent, shift, salt } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
             let bounded = SHIFTS.contains(&shift)

@@ -79,7 +79,9 @@ impl Filter for Liar {
                 self.hidden.insert(Print::of(append.record.key()));
             }
             Output::Query { ticket, query } => match query {
-                Query::Page(_) | Query::Keys(_) => _ = self.queries.insert(*ticket, false),
+                Query::Page(_) | Query::Keys(_) | Query::Expired(_) => {
+                    _ = self.queries.insert(*ticket, false)
+                }
                 Query::Locate { .. } => _ = self.queries.insert(*ticket, true),
                 _ => {}
             },
@@ -162,5 +164,6 @@ fn falsify(answer: &mut Answer, is_locating: bool) {
         Answer::Arrivals { arrivals, .. } => arrivals.retain(|it| shows(it.0)),
         Answer::Records { records, .. } => records.retain(|it| shows(it.record.key())),
         Answer::Buckets(_) | Answer::Entries { .. } => {}
+        Answer::Expired(expired) => *expired = <_>::default(),
     }
 }

@@ -7,6 +7,7 @@ use base::{Map, MessageId, Record, Stamp, TopicId};
 
 use crate::config::{MAX_SEGMENT_BYTES, SECRET_NUMBERS};
 use crate::disk::unless_gone;
+use crate::notes::{Note, note_of};
 use crate::reader::Reader;
 use crate::row::{Period, Row};
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
@@ -37,6 +38,14 @@ struct Planned<'a> {
     copy: bool,
 }
 
+/// What a batch comes to.
+struct Plan<'a> {
+    frames: Vec<Planned<'a>>,
+    added: Vec<Added>,
+    /// The messages that have expired already.
+    overdue: Vec<Note>,
+}
+
 impl Store {
     /// [`Store::take`], for a caller that need not know what was new.
     pub fn append(&self, batch: &[Append]) -> Result<(), StoreError> {
@@ -53,14 +62,15 @@ impl Store {
         }
         self.mending(|_| {
             let mut writer = self.writer.lock();
-            let (plan, added) = self.plan(batch)?;
-            let result = if plan.is_empty() { Ok(()) } else { self.commit(&mut writer, &plan) };
+            let Plan { frames, added, overdue } = self.plan(batch)?;
+            self.note_overdue(&overdue)?;
+            let result = if frames.is_empty() { Ok(()) } else { self.commit(&mut writer, &frames) };
             Ok(result.map(|()| Synced { last_arrival: self.last_arrival(), added }))
         })?
     }
 
     /// Sorts `batch` into new messages, new arrivals, and what changes nothing.
-    fn plan<'a>(&self, batch: &'a [Append]) -> Result<(Vec<Planned<'a>>, Vec<Added>), Fault> {
+    fn plan<'a>(&self, batch: &'a [Append]) -> Result<Plan<'a>, Fault> {
         let mut sent = Period::default();
         batch.iter().for_each(|append| sent.add(append.record.sent_at()));
         let all = self.segments();
@@ -74,7 +84,7 @@ impl Store {
         // Each message's last place in `plan`.
         let mut planned = Map::<(TopicId, MessageId), usize>::default();
         planned.reserve(batch.len());
-        let mut added = vec![Added::Nothing; batch.len()];
+        let (mut added, mut overdue) = (vec![Added::Nothing; batch.len()], Vec::new());
         for (&Append { ref record, arrived, stored_at, copy }, added) in
             batch.iter().zip(&mut added)
         {
@@ -93,6 +103,10 @@ impl Store {
             let whole = (Added::Record, stored_at, frame::HEADER + record.bytes().len());
             let (kind, stored_at, len) = match held {
                 None if stored_at >= horizon => whole,
+                None => {
+                    overdue.push(note_of(Entry { topic, key }, arrived, stored_at));
+                    continue;
+                }
                 // The old frame goes with its segment, so a later date needs the record again.
                 Some((_, date)) if !copy && stored_at - date > expiry.renewal() => whole,
                 Some((last, date)) if !copy && arrived - last > REARRIVAL => {
@@ -104,7 +118,7 @@ impl Store {
             planned.insert((topic, key.id), plan.len());
             plan.push(Planned { record, arrived, stored_at, len, copy });
         }
-        Ok((plan, added))
+        Ok(Plan { frames: plan, added, overdue })
     }
 
     fn commit(&self, writer: &mut Writer, plan: &[Planned]) -> Result<(), StoreError> {

@@ -10,6 +10,7 @@ mod envelope;
 mod frame;
 mod index;
 mod manifest;
+mod notes;
 mod ops;
 mod query;
 mod reader;

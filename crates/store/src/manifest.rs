@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Chore, Owing, salvage};
 use crate::envelope::{self, Unreadable};
+use crate::notes::Noted;
 use crate::{Disk, FileName};
 
 const COPIES: u64 = 2;
@@ -33,6 +34,9 @@ pub struct History {
     pub damage: u64,
     /// No lost message was stored after this. Zero once they would all have expired.
     pub last_lost: Stamp,
+    /// In a second envelope, which earlier releases did not write.
+    #[serde(skip)]
+    pub noted: Noted,
 }
 
 impl History {
@@ -72,9 +76,10 @@ impl Saved {
             let Some(&len) = files.get(&name) else { continue };
             saved.exists[copy as usize] = true;
             let bytes = salvage(disk, name, 0, len.min(MAX_BYTES) as usize)?;
-            match envelope::unwrap(&bytes) {
-                Ok((generation, manifest)) if generation > saved.generation => {
+            match unwrap(&bytes) {
+                Ok(((generation, manifest), noted)) if generation > saved.generation => {
                     (saved.generation, saved.manifest) = (generation, manifest);
+                    saved.manifest.history.noted = noted;
                     saved.outdated = envelope::is_outdated(&bytes);
                 }
                 Ok(_) | Err(Unreadable::Damaged) => {}
@@ -141,7 +146,19 @@ impl Saved {
             self.exists[copy as usize] = true;
         }
         let mut bytes = envelope::wrap(&(generation, manifest));
+        bytes.extend(envelope::wrap(&(generation, manifest.history.noted)));
         bytes.resize(bytes.len().next_multiple_of(STEP), 0);
         disk.write(name, 0, &bytes).map(|()| name)
+    }
+}
+
+/// Both envelopes must be from one write. Earlier releases have only padding after the first.
+fn unwrap(bytes: &[u8]) -> Result<((u64, Manifest), Noted), Unreadable> {
+    let (first, rest): ((u64, _), _) = (envelope::unwrap(bytes)?, envelope::after(bytes));
+    let mut padding = rest.iter().take(rest.len() % STEP);
+    match envelope::unwrap::<(u64, _)>(rest) {
+        Ok((generation, noted)) if generation == first.0 => Ok((first, noted)),
+        _ if padding.all(|byte| *byte == 0) => Ok((first, Noted::default())),
+        _ => Err(Unreadable::Damaged),
     }
 }

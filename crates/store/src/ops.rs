@@ -71,6 +71,40 @@ impl Expiry {
     }
 }
 
+/// The latest arrival and the greatest key of some messages that have expired. By default, of none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expired {
+    pub arrived: Stamp,
+    pub key: Key,
+}
+
+impl Default for Expired {
+    fn default() -> Self {
+        Self { arrived: Stamp(0), key: Key::MIN }
+    }
+}
+
+impl Expired {
+    pub const ALL: Self = Self { arrived: Stamp::MAX, key: Key::MAX };
+
+    /// Any that had arrived, and been sent, by these times.
+    pub fn up_to(arrived: Stamp, sent_at: Stamp) -> Self {
+        Self { arrived, key: Key { sent_at, ..Key::MAX } }
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self { arrived: self.arrived.max(other.arrived), key: self.key.max(other.key) }
+    }
+
+    pub fn at_most(self, other: Self) -> Self {
+        Self { arrived: self.arrived.min(other.arrived), key: self.key.min(other.key) }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.and(other) == self
+    }
+}
+
 /// What an append has added to the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Added {
@@ -188,6 +222,9 @@ pub enum Query {
     /// The message at the byte that `lot` picks, if it was stored in this time. Answered by
     /// [`Answer::Records`].
     Draw { stored: Range<Stamp>, lot: u64 },
+    /// What covers all that has expired in a span, and so all that an earlier answer has left out for
+    /// its age. Answered by [`Answer::Expired`].
+    Expired(Span),
 }
 
 /// `more` says that a limit cut the answer short.
@@ -197,6 +234,7 @@ pub enum Answer {
     Arrivals { arrivals: Vec<(Key, Stamp)>, more: bool },
     Buckets(Vec<Bucket>),
     Entries { entries: Vec<(Entry, Stamp)>, more: bool },
+    Expired(Expired),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

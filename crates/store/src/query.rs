@@ -9,14 +9,9 @@ use base::{Key, Set, Span, Stamp};
 use crate::reader::{Held, Reader};
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
-use crate::summary::Summaries;
-use crate::{Answer, Came, Direction, Entry, Had, Query, Scan, frame};
+use crate::{Answer, Came, Direction, Entry, Had, Query, Scan, Store, frame};
 
-pub fn answer(
-    reader: &mut Reader<'_>,
-    summaries: &Summaries,
-    query: &Query,
-) -> Result<Answer, Fault> {
+pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<Answer, Fault> {
     Ok(match *query {
         Query::Page(ref scan) => {
             let (page, more) = page(reader, scan)?;
@@ -36,7 +31,7 @@ pub fn answer(
             Answer::Records { records: reader.records(&found)?, more }
         }
         Query::Summary { span, ref sent, shift, salt } => {
-            Answer::Buckets(summaries.buckets(reader, span, Period::of(sent), shift, salt)?)
+            Answer::Buckets(store.summaries.buckets(reader, span, Period::of(sent), shift, salt)?)
         }
         Query::List { span, ref sent, after, limit } => {
             list(reader, parts(reader, span, Period::of(sent), after), limit)?
@@ -48,6 +43,7 @@ pub fn answer(
             let drawn = draw(reader, Period::of(stored), lot)?;
             Answer::Records { records: reader.records(drawn.as_slice())?, more: false }
         }
+        Query::Expired(span) => Answer::Expired(store.expired(reader.segments, span)?),
     })
 }
 

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::append::Writer;
 use crate::disk::Owing;
 use crate::manifest::{Extent, History, Manifest, Saved};
+use crate::notes::Notes;
 use crate::reader::Reader;
 use crate::recover::{Survey, recover, segment_lengths};
 use crate::scrub::Scrub;
@@ -43,11 +44,12 @@ pub struct Store {
     pub(crate) config: Config,
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) writer: Mutex<Writer>,
-    /// Held while a closed segment's files are written or removed.
+    /// Held while a closed segment's files, or the notes, are written or removed.
     pub(crate) files: Mutex<()>,
     pub(crate) saved: Mutex<Saved>,
+    pub(crate) notes: RwLock<Notes>,
     pub(crate) state: RwLock<State>,
-    summaries: Summaries,
+    pub(crate) summaries: Summaries,
     /// The count of damage that the caller has been told of.
     reported: AtomicU64,
 }
@@ -61,6 +63,8 @@ pub(crate) struct State {
     pub active: Option<(u64, Stamp)>,
     pub history: History,
     pub expiry: Expiry,
+    /// The horizon goes back when the retention grows.
+    pub furthest_horizon: Stamp,
     pub fault: Option<DiskFault>,
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
@@ -73,14 +77,16 @@ impl Store {
     pub fn open(disk: impl Disk, config: Config, now: Stamp) -> Result<Self, StoreError> {
         let disk = Owing::new(disk);
         let found = recover(&disk, &config, now)?;
+        let notes = Notes::load(&disk, found.history.noted)?;
         let last = found.segments.last().filter(|_| found.resumes);
         let active = last.map(|it| (it.facts.number, it.facts.stored.first.min(now)));
         let (segments, expiry) = (Arc::new(found.segments), Expiry::default());
         let state = State {
             segments,
             active,
-            history: found.history,
+            history: History { noted: notes.noted(), ..found.history },
             expiry,
+            furthest_horizon: Stamp(0),
             fault: disk.settle().err().as_ref().map(DiskFault::of),
             doomed: BTreeSet::new(),
             duty: None,
@@ -93,6 +99,7 @@ impl Store {
             writer: Mutex::default(),
             files: Mutex::default(),
             saved: Mutex::new(found.saved),
+            notes: RwLock::new(notes),
             state: RwLock::new(state),
             summaries: Summaries::default(),
         };
@@ -102,7 +109,9 @@ impl Store {
 
     /// Hides what has expired, which upkeep then deletes. It never waits for the disk.
     pub fn set_expiry(&self, expiry: Expiry) {
-        self.state.write().expiry = expiry;
+        let mut state = self.state.write();
+        state.expiry = expiry;
+        state.furthest_horizon = state.furthest_horizon.max(expiry.horizon());
     }
 
     pub(crate) fn horizon(&self) -> Stamp {
@@ -120,7 +129,7 @@ impl Store {
                 return Ok(Err(StoreError::Damaged));
             }
             let mut reader = Reader::new(&*self.disk, segments, self.horizon());
-            query::answer(&mut reader, &self.summaries, query).map(Ok)
+            query::answer(self, &mut reader, query).map(Ok)
         })?
     }
 
@@ -134,7 +143,8 @@ impl Store {
             Query::Summary { .. }
             | Query::List { .. }
             | Query::Published { .. }
-            | Query::Draw { .. } => return None,
+            | Query::Draw { .. }
+            | Query::Expired(_) => return None,
         };
         let (segments, horizon) = {
             let state = self.state.read();
@@ -144,7 +154,7 @@ impl Store {
         };
         let mut reader = Reader::new(&*self.disk, &segments, horizon);
         reader.blocks.cached_only = Some(SMALL_QUERY_BLOCKS);
-        query::answer(&mut reader, &self.summaries, query).ok()
+        query::answer(self, &mut reader, query).ok()
     }
 
     /// The highest arrival on the disk. An append that repeats a message does not raise it.

@@ -73,9 +73,12 @@ impl Store {
         if doomed.is_empty() {
             return Ok(());
         }
+        let segments = self.segments();
+        let going = segments.iter().filter(|it| doomed.contains(&it.facts.number));
+        going.for_each(|segment| self.note_segment(segment));
         // The manifest takes over the last arrival, and stops promising these segments. If even
         // that has no room, freeing some comes first.
-        match self.save_manifest().map_err(StoreError::from) {
+        match self.save_notes().map_err(StoreError::from) {
             Ok(()) | Err(StoreError::Full) => {}
             Err(error) => return Err(error),
         }
@@ -84,7 +87,11 @@ impl Store {
             Arc::make_mut(&mut self.state.write().segments).retain(|it| it.facts.number != number);
             unless_gone(self.disk.remove(FileName::Index(number)))?;
         }
-        Ok(self.disk.sync_folder()?)
+        self.disk.sync_folder()?;
+        if self.notes.read().is_unsaved {
+            self.save_notes()?;
+        }
+        Ok(())
     }
 
     /// Moves the index of each closed segment from memory to a file.

@@ -26,6 +26,7 @@ pub enum Shelf {
     Replays = b'y',
     /// The rest of the key is a chapter's id and a message's.
     Strays = b'f',
+    Floors = b'x',
 }
 
 /// The saves that are not yet on disk.

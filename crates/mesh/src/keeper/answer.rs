@@ -1,8 +1,8 @@
-//! A keeper's answer to a read, from one query of its log.
+//! A keeper's answer to a read, from its log.
 
 use std::time::Duration;
 
-use base::{Identity, Key, NodeId, Refusal, Stamp, codec};
+use base::{Identity, Key, NodeId, Refusal, Span, Stamp, codec};
 use replica::Access;
 use store::{Answer, Direction, Entry, Query, Scan, Stored};
 
@@ -52,6 +52,8 @@ pub struct Answering {
     passed: Option<Key>,
     /// Earlier arrivals are left out, lest the reader take them for ones that it has read.
     hidden: Stamp,
+    /// The topic's place, while the log has yet to be asked what has expired there.
+    unnoted: Option<Span>,
 }
 
 /// The arrival that the reader has seen some keeper reach.
@@ -125,6 +127,7 @@ impl Answering {
             renewed: until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
+            expired: None,
             owed: fetch.then_some(at.owed),
             five_since: at.five_since.filter(|_| onward),
             pace: at.pace,
@@ -138,13 +141,21 @@ impl Answering {
         let query = query_for(me, read, until, at.foreign)?;
         let hidden = if let Question::Locate(_) = read.question { at.foreign } else { Stamp(0) };
         let have = read.have.clone();
-        Ok((Self { duty, first_hand, fetch, have, finding, passed, hidden }, query))
+        let place = Span { first: read.topic.prefix(), last: read.topic.prefix() };
+        let unnoted =
+            matches!(read.question, Question::Scan { with_note: true, .. }).then_some(place);
+        Ok((Self { duty, first_hand, fetch, have, finding, passed, hidden, unnoted }, query))
     }
 
-    pub fn finish(&mut self, me: &Identity, answer: Answer) -> Reading {
+    /// Returns the next query, if it needs one. The note comes last, to cover all that the page lacks.
+    pub fn take(&mut self, answer: Answer) -> Option<Query> {
         if !matches!(self.finding.found, Found::Load(_)) {
             self.add(answer);
         }
+        self.unnoted.take().map(Query::Expired)
+    }
+
+    pub fn finish(&self, me: &Identity) -> Reading {
         let signer = (!self.first_hand).then_some(me);
         Reading::new(codec::encode(&self.finding), self.duty.leg.lock, &self.duty.key, signer)
     }
@@ -177,6 +188,7 @@ impl Answering {
                 shown.for_each(|(key, arrived)| list(key, arrived, false));
                 more
             }
+            Answer::Expired(expired) => return self.finding.expired = Some(expired),
             Answer::Buckets(_) | Answer::Entries { .. } => {
                 unreachable!("only the replica asks for these")
             }

@@ -9,6 +9,7 @@ mod audit;
 pub mod auditor;
 mod backlog;
 mod carried;
+mod floors;
 mod inspection;
 mod legibility;
 mod readings;
@@ -26,9 +27,10 @@ use std::sync::Arc;
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
 use membership::{Credential, Directory, Gossip, View};
 use replica::{Access, Replica};
-use store::{Answer, Append, Condition, DiskFault, Expiry, Query, StoreError, Synced};
+use store::{Answer, Append, Condition, DiskFault, Expired, Expiry, Query, StoreError, Synced};
 
 use self::answer::Answering;
+use self::floors::Floors;
 use self::inspection::Inspections;
 use self::legibility::Legibility;
 use self::retention::Retention;
@@ -58,6 +60,8 @@ pub enum Action {
     Spans(Option<Vec<Span>>),
     /// Replaces [`Saved::count`].
     SaveCount(Vec<u8>),
+    /// Replaces [`Saved::floors`].
+    SaveFloors(Vec<u8>),
     Send(NodeId, KeeperNote),
     /// A leg that [`Keeper::serve`] took has ended.
     Served(Served),
@@ -91,6 +95,7 @@ pub enum Action {
 pub struct Saved {
     pub replica: Option<Vec<u8>>,
     pub count: Option<Vec<u8>>,
+    pub floors: Option<Vec<u8>>,
 }
 
 pub struct Keeper {
@@ -98,6 +103,7 @@ pub struct Keeper {
     id: NodeId,
     replica: Replica,
     retention: Retention,
+    floors: Floors,
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
@@ -107,7 +113,8 @@ pub struct Keeper {
     so_far: Result<(), Refusal>,
     /// Copies that are on disk, of which the replica has yet to hear.
     copied: usize,
-    lookups: Slots<Lookup>,
+    /// Each with its span, if it asks what has expired.
+    lookups: Slots<(Lookup, Option<Span>)>,
     condition: Condition,
     save_fault: Option<DiskFault>,
     /// How long that has lasted.
@@ -147,6 +154,7 @@ impl Keeper {
     ) -> Self {
         let StoreSetup { condition, holdings, largest_chapter, retention, replica: config, intact } =
             setup;
+        let has_past = saved.replica.is_some() || condition.last_arrival > Stamp(0);
         let replica = replica::Setup {
             config,
             identity: identity.clone(),
@@ -159,10 +167,12 @@ impl Keeper {
         let mut retention =
             Retention::new(now, retention, condition.last_stored, saved.count.as_deref());
         replica.left_off().into_iter().for_each(|clock| retention.resume(clock));
+        let unnoted = if has_past { retention.expired_before() } else { Expired::default() };
         Self {
             id: identity.id(),
             replica,
             retention,
+            floors: Floors::new(saved.floors.as_deref(), unnoted),
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
@@ -185,7 +195,9 @@ impl Keeper {
 
     pub fn poll(&mut self, now: Now) -> Option<Action> {
         loop {
-            if let Some(action) = self.actions.pop_front() {
+            if let Some(floors) = self.floors.take_save() {
+                return Some(Action::SaveFloors(floors));
+            } else if let Some(action) = self.actions.pop_front() {
                 return Some(action);
             } else if let Some(append) = self.writes.take_append() {
                 return Some(Action::Append(append));
@@ -237,6 +249,11 @@ impl Keeper {
         self.follow_clock(now.instant);
         let (clock, durable) = (self.writes.clock(now.instant), self.writes.durable());
         self.retention.note_clock(now.instant, clock, self.replica.shares_clock());
+        if let Some(present) =
+            self.retention.present(now, clock).filter(|_| self.replica.shares_clock())
+        {
+            self.floors.limit(present);
+        }
         self.replica.tick(now, replica::Arrival { clock, durable });
     }
 
@@ -302,8 +319,12 @@ impl Keeper {
             self.replica.damaged(now);
         }
         self.legibility.on_answered(ticket, matches!(result, Err(StoreError::Io(_))));
-        match self.lookups.remove(ticket) {
-            Some(Lookup::Read(read)) => self.on_read(*read, result),
+        let (lookup, span) = self.lookups.remove(ticket).unzip();
+        if let (Ok(Answer::Expired(expired)), Some(span)) = (&mut result, span.flatten()) {
+            *expired = expired.and(self.floors.within(span));
+        }
+        match lookup {
+            Some(Lookup::Read(read)) => self.on_read(read, result),
             Some(Lookup::Untimely(publish)) => self.on_untimely(now, *publish, result),
             Some(Lookup::Replica(ticket)) => {
                 match &mut result {
@@ -470,7 +491,8 @@ impl Keeper {
             Lookup::Retry(since) => Some(since),
             _ => None,
         };
-        let ticket = self.lookups.push(lookup);
+        let span = if let Query::Expired(span) = query { Some(span) } else { None };
+        let ticket = self.lookups.push((lookup, span));
         since.inspect(|&since| self.legibility.on_asked(ticket, query.clone(), since));
         self.actions.push_back(Action::Query { ticket, query: Box::new(query) });
     }
@@ -483,6 +505,7 @@ impl Keeper {
             replica::Action::Copy { record, age, stored_at, latest, occasion } => {
                 self.writes.copy(now, &self.retention, record, (age, latest), stored_at, occasion)
             }
+            replica::Action::Expired(span, expired) => self.floors.raise(span, expired),
             other => {
                 if matches!(other, replica::Action::Changed) {
                     self.changed = now.instant;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, Map, NodeId, Now, Span, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
-use store::Expiry;
+use store::{Expired, Expiry};
 
 use self::spared::Spared;
 use super::readings::{Calm, MAX_TOLD, Readings};
@@ -289,6 +289,20 @@ impl Retention {
         // With no count of its own, only its fellows can assure it that nothing has expired.
         let sent = sent.max(Stamp((self.group.is_none() && !self.is_grounded).into()));
         Reach { sent, arrived: then.min(clock - age), age }
+    }
+
+    /// All that may have expired before this start, going by what was saved.
+    pub fn expired_before(&self) -> Expired {
+        match self.born {
+            None => Expired::ALL,
+            Some(_) if self.gone <= self.dawn.get() => Expired::default(),
+            Some(_) => Expired::up_to(self.readings.at(self.gone), self.gone),
+        }
+    }
+
+    /// All that can have come by now, once most fellows have told their time.
+    pub fn present(&self, now: Now, clock: Stamp) -> Option<Expired> {
+        self.group.map(|_| Expired::up_to(clock, self.latest(now).max(clock)))
     }
 
     pub fn pace(&self, now: Instant, clock: Stamp) -> Pace {

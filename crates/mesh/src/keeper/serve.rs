@@ -178,10 +178,13 @@ impl Keeper {
         Ok(())
     }
 
-    pub(super) fn on_read(&mut self, mut read: Answering, result: Result<Answer, StoreError>) {
+    pub(super) fn on_read(&mut self, mut read: Box<Answering>, result: Result<Answer, StoreError>) {
         let duty = read.duty;
         let result = self.still_admits(&duty, duty.topic).and(result.map_err(refusal_for));
-        self.prove(duty, result.map(|answer| Some(Box::new(read.finish(&self.identity, answer)))));
+        match result.map(|answer| read.take(answer)) {
+            Ok(Some(next)) => self.look_up(Lookup::Read(read), next),
+            ended => self.prove(duty, ended.map(|_| Some(Box::new(read.finish(&self.identity))))),
+        }
     }
 
     /// A bundle is proven only if every one of its records is on disk under the same view.

@@ -193,6 +193,7 @@ impl Rig {
             bare: false,
             late: None,
             as_of: None,
+            with_note: false,
         };
         let read = Read {
             origin: ORIGIN,

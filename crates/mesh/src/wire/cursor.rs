@@ -20,7 +20,7 @@ use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use store::Had;
+use store::{Expired, Had};
 
 use super::chapter::{Bookmark, JOINT};
 use super::digest::Digest;
@@ -162,8 +162,7 @@ impl Cursor {
         }
     }
 
-    /// Whether a message that this cursor has yet to give can have expired. Nobody remembers what
-    /// has, so that is also true if there was none.
+    /// Whether a message that this cursor has yet to give would be old enough to have expired.
     pub(crate) fn is_beyond(&self, reach: Reach) -> bool {
         let covered = Some(self.marks.covered()).filter(|it| *it > Stamp(1));
         let read_to = covered.unwrap_or(self.marks.newest());
@@ -173,6 +172,17 @@ impl Cursor {
         reach.sent > Stamp(0)
             && self.unread_since < reach.arrived
             && (may_lack_late || may_lack_next)
+    }
+
+    /// Whether it would give none of the messages that a keeper has noted as `expired`.
+    pub(crate) fn has_passed(&self, expired: Expired) -> bool {
+        let key = match self.rewind.as_deref() {
+            Some(Rewind { is_to_start: true, .. }) => Key::MIN,
+            Some(rewind) => rewind.key,
+            None if self.at_end => Key::MAX,
+            None => self.through,
+        };
+        Expired { arrived: self.marks.covered() - LOOK_BACK, key }.covers(expired)
     }
 
     /// When its reader last lacked nothing, by the arrival clock. Zero if that is not known.

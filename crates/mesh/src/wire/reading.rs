@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Key, NodeId, Record, Signature, Stamp, TopicId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use store::Direction;
+use store::{Direction, Expired};
 
 use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::{Marks, Place, Reach};
@@ -55,6 +55,8 @@ pub enum Question {
         late: Option<Place>,
         /// Nothing that arrived after these.
         as_of: Option<Marks>,
+        /// It asks for [`Finding::expired`] too.
+        with_note: bool,
     },
     /// Those of these messages that the keeper holds.
     Fetch(Vec<Key>),
@@ -102,6 +104,8 @@ pub struct Finding {
     pub has_chapters: bool,
     /// For a fetch, and for a page that is read forwards.
     pub reach: Option<Reach>,
+    /// If it was asked for: what covers every message of the topic that has expired here.
+    pub expired: Option<Expired>,
     /// For a fetch: a fellow may have let expire what was sent before this, whatever this keeper still has.
     pub owed: Option<Stamp>,
     /// For a page that is read forwards: since when the topic has surely had five keepers.
@@ -138,6 +142,7 @@ impl Finding {
             given_up: 0,
             has_chapters: false,
             reach: None,
+            expired: None,
             owed: None,
             five_since: None,
             pace: None,

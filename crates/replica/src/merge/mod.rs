@@ -19,13 +19,13 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
-use crate::Occasion;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
 use crate::port::weigh;
 use crate::relief;
 use crate::retries::Doubt;
+use crate::{Action, Occasion};
 use claims::Claims;
 pub(crate) use claims::Contents;
 use jury::Jury;
@@ -69,6 +69,8 @@ pub(crate) struct Merge {
     /// By [`Step::rank`], then by age.
     queue: BTreeMap<(u8, u32, u64), Step>,
     queued: u64,
+    /// It starts once all the others have ended.
+    last_step: Option<Step>,
     running: Vec<Running>,
     /// Buckets that will have been merged once the whole merge has.
     learned: Memo,
@@ -142,6 +144,7 @@ impl Merge {
             lacking: BTreeSet::new(),
             queue: BTreeMap::new(),
             queued: 0,
+            last_step: None,
             running: Vec::new(),
             learned: Memo::default(),
             error: None,
@@ -157,8 +160,17 @@ impl Merge {
         }
     }
 
+    /// Has it end by asking what the sources have let expire, before the merge or during it.
+    pub fn with_expired(self) -> Self {
+        Self { last_step: Some(Step::Expired), ..self }
+    }
+
     pub fn is_over(&self) -> bool {
-        self.error.is_some() || (self.queue.is_empty() && self.running.is_empty())
+        self.error.is_some() || (self.is_idle() && self.last_step.is_none())
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.running.is_empty()
     }
 
     /// Returns the sources that were merged in full.
@@ -221,6 +233,9 @@ impl Merge {
             // The first comparison is of the whole span.
             self.contents.entry(at).or_insert_with(|| Contents::of(buckets));
         }
+        if let Reply::Expired(expired) = reply {
+            cx.port.actions.push_back(Action::Expired(self.epoch.span, expired));
+        }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
             if self.claims.by.contains(at) && self.claims.revoked.is_none() {
@@ -273,6 +288,10 @@ impl Merge {
                 } else {
                     self.start(cx, step);
                 }
+            } else if self.is_idle()
+                && let Some(step) = self.last_step.take()
+            {
+                self.start(cx, step);
             } else {
                 break;
             }
@@ -301,6 +320,7 @@ impl Merge {
             }
         };
         match &mut step {
+            Step::Expired => ask(self.alive, Question::Expired),
             Step::Compare { sent, shift, salt, from, .. } => {
                 let (span, sent, shift, salt) = (self.epoch.span, sent.clone(), *shift, *salt);
                 ask(*from, Question::Summary { sent: sent.clone(), shift, salt });
@@ -410,7 +430,7 @@ impl Merge {
                 }
                 next
             }
-            Step::Store { .. } => Vec::new(),
+            Step::Store { .. } | Step::Expired => Vec::new(),
         };
         next.into_iter().for_each(|step| self.push(step));
     }
@@ -485,7 +505,7 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
             records.len() <= MAX_FETCH && records.iter().all(|aged| latest(entries, aged).is_some())
         }
-        (Step::Fetch { .. }, Reply::Busy) => true,
+        (Step::Fetch { .. }, Reply::Busy) | (Step::Expired, Reply::Expired(_)) => true,
         _ => false,
     }
 }

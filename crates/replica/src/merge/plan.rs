@@ -100,13 +100,15 @@ pub(super) enum Step {
         records: Vec<(Occasion, Aged, Stamp)>,
         count: usize,
     },
+    /// Asks the sources what they have let expire.
+    Expired,
 }
 
 impl Step {
     /// The lowest starts first: later steps, which bounds the queue, then the fewest copies.
     pub fn rank(&self) -> (u8, u32) {
         match self {
-            Self::Store { .. } => (0, 0),
+            Self::Store { .. } | Self::Expired => (0, 0),
             Self::Fetch { from, .. } => (1, from.len()),
             Self::Check(_) => (2, 0),
             Self::List { from, .. } => (3, from.len()),
@@ -117,7 +119,7 @@ impl Step {
     pub fn missing(&self) -> u64 {
         match self {
             Self::Compare { missing, .. } | Self::List { missing, .. } => *missing,
-            Self::Check(_) => 0,
+            Self::Check(_) | Self::Expired => 0,
             Self::Fetch { entries, .. } => entries.len() as u64,
             Self::Store { count, .. } => *count as u64,
         }

@@ -292,7 +292,6 @@ impl Filter for Deaf {
 
 /// Until then they cannot tell a step from the passing of time, and silence is the greater harm.
 #[test]
-#[should_panic(expected = "it says that messages may have expired")]
 fn nor_before_those_have_heard_what_their_fellows_have_counted() {
     let (mut world, start) = stepped();
     let keepers = world.setup(Node(5)).directory.group(topic(0).id().prefix()).keepers.clone();

@@ -1,6 +1,7 @@
 //! Messages are kept for the network's time, whatever clocks and operators say.
 
 mod newcomers;
+mod notes;
 mod quiet;
 mod retries;
 mod sleep;

@@ -43,6 +43,8 @@ pub enum FileName {
     Index(u64),
     /// One of the two copies of what the log knows of itself beyond its segments.
     Manifest(u64),
+    /// One of the two copies of the notes of what has expired.
+    Notes(u64),
 }
 
 impl FileName {
@@ -51,6 +53,7 @@ impl FileName {
             (number, "log") => Self::Segment(number.parse().ok()?),
             (number, "index") => Self::Index(number.parse().ok()?),
             (number, "manifest") => Self::Manifest(number.parse().ok()?),
+            (number, "expired") => Self::Notes(number.parse().ok()?),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -63,6 +66,7 @@ impl fmt::Display for FileName {
             Self::Segment(number) => write!(f, "{number:010}.log"),
             Self::Index(number) => write!(f, "{number:010}.index"),
             Self::Manifest(copy) => write!(f, "{copy}.manifest"),
+            Self::Notes(copy) => write!(f, "{copy}.expired"),
         }
     }
 }

@@ -6,6 +6,7 @@ mod damage;
 mod files;
 mod limits;
 mod model;
+mod notes;
 mod planting;
 mod random;
 mod shedding;

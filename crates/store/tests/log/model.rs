@@ -98,6 +98,7 @@ impl Model {
                     cut(self.fetch(entries.iter().copied()), usize::MAX, *max_bytes);
                 Answer::Records { records, more }
             }
+            Query::Expired(_) => unreachable!("notes may cover more than has expired"),
             Query::Draw { .. } => unreachable!("what is drawn depends on the layout"),
             Query::Summary { span, sent, shift, .. } => {
                 let mut buckets = BTreeMap::new();

@@ -18,7 +18,7 @@ pub fn question(through: Key, budget: usize) -> Question {
     let late = Some(Place { through, marks: Marks::default() });
     let tied = if budget < MAX_ANSWER { FEW_TIED } else { Read::most_keys(MAX_ANSWER) };
     let limit = if through.id == Key::MAX.id { tied as u16 } else { 1 };
-    Question::Scan { from, direction, limit, bare: true, late, as_of: None }
+    Question::Scan { from, direction, limit, bare: true, late, as_of: None, with_note: false }
 }
 
 /// Whether the named millisecond may have more messages than a keeper has listed.

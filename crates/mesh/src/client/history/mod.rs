@@ -2,6 +2,7 @@
 
 mod anchor;
 mod cache;
+mod expiry;
 mod late;
 mod merge;
 mod paging;
@@ -358,6 +359,10 @@ impl History {
             let is_plain = is_ours || reason == Refusal::Full;
             if is_unsure && !is_plain { Refusal::Unconfirmed } else { reason }
         };
+        let take = |paging: &mut Paging| match paging.judge_expiry(group.len(), &findings) {
+            true => paging.take_scanned(keepers(), &findings, merged, given, &copied),
+            false => Step::Scan,
+        };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
@@ -398,7 +403,7 @@ impl History {
                 if paging.complete {
                     paging.from.vet(group.len(), &findings);
                 }
-                paging.take_scanned(keepers(), &findings, merged, given, &copied)
+                take(&mut paging)
             }
             (None, Err(_)) if paging.outcast.take().is_some() => Step::Scan,
             (None, Err(reason))
@@ -420,7 +425,7 @@ impl History {
             (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
                 paging.signs.is_early |= !has_majority;
-                paging.take_scanned(keepers(), &findings, merged, given, &copied)
+                take(&mut paging)
             }
             // It has had no answer in the time that it gives a quorum, as while the keepers change.
             (_, Err(reason))

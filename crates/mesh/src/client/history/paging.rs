@@ -71,6 +71,8 @@ pub struct Paging {
     /// Enough keepers have answered every round.
     pub(super) complete: bool,
     pub(super) expired: bool,
+    /// Its cursor is old enough for that, so its rounds ask what has in fact expired.
+    pub(super) wants_notes: bool,
     pub(super) signs: Signs,
     pub(super) waiting: Option<Box<Waiting>>,
     /// The last round found mostly what the reader has had, so the next lists this many keys alone.
@@ -167,6 +169,7 @@ impl Paging {
             rounds: 0,
             complete: true,
             expired: false,
+            wants_notes: false,
             signs: Signs::default(),
             waiting: None,
             listing: None,

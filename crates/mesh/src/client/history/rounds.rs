@@ -12,7 +12,7 @@ use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use super::{PARTIAL_PATIENCE, Reader};
 use crate::api::{Call, DEADLINE, Page};
-use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Reach, Rewind};
+use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Rewind};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
 /// While rounds find mostly what the reader has had, each lists this many times as much.
@@ -123,6 +123,7 @@ impl Paging {
             bare: self.listing.is_some(),
             late: (self.at.through < through).then(|| Place { through, marks: marks.clone() }),
             as_of: self.is_in_lap().then(|| self.at.marks.clone()),
+            with_note: self.wants_notes && !self.expired,
         }
     }
 
@@ -147,18 +148,6 @@ impl Paging {
         };
         let laggard = findings.iter().find(|it| ahead(&it.1) == (findings.len() - 1).max(1));
         laggard.filter(|_| takes_marks && self.spoilers.is_empty()).map(|it| it.0)
-    }
-
-    /// The one of only two keepers that would have the page say `expired`. The third can settle that.
-    pub(super) fn mourner(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
-        let [(a, first), (b, second)] = findings else { return None };
-        let mut words = [(*a, first.reach?), (*b, second.reach?)];
-        words.sort_by_key(|it| (it.1.arrived, it.1.sent));
-        let [(_, least), (keeper, most)] = words;
-        let both = Reach { sent: most.sent.max(least.sent), ..most };
-        let may_change = self.call().is_some() || self.at.marks.is_empty();
-        let is_free = may_change && self.waiting.is_none() && self.spoilers.is_empty();
-        (is_free && self.from.is_beyond(both) && !self.from.is_beyond(least)).then_some(keeper)
     }
 
     /// A keeper that has caught up since the lap began. That breaks the lap, and it could say so in
@@ -188,13 +177,10 @@ impl Paging {
         given: impl Fn(Key) -> bool,
         copied: &Set<Key>,
     ) -> Step {
-        self.signs.note(findings);
-        self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
             self.from = Cursor { unread_since: self.from.unread_since, ..back };
             if rewind.is_to_start {
-                self.expired |= self.signs.reach.is_some_and(|reach| self.from.is_beyond(reach));
                 self.from.through = Key::MIN;
             }
             self.at = Place { through: Key::MIN, marks: Marks::default() };

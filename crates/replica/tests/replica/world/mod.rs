@@ -323,7 +323,7 @@ impl World {
             Action::Pardon(peer) => _ = self.votes.remove(&(host, self.index(&peer))),
             Action::Reconcile(peer) => self.reconcile(host, self.index(&peer)),
             Action::NoteClock(clock) => self.hosts[host].data.clock = Some((clock, self.instant)),
-            Action::Overtaken => {}
+            Action::Overtaken | Action::Expired(..) => {}
             Action::Changed => self.dial(host),
         }
     }

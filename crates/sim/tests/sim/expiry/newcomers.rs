@@ -214,7 +214,6 @@ fn nor_does_it_to_those_that_get_new_disks() {
 
 /// Too few keepers are left who could say that their span was spared.
 #[test]
-#[should_panic(expected = "it says expired, after the change: true")]
 fn nor_to_many_that_join_at_once() {
     mix_retentions(|world| {
         for _ in 0..28 {

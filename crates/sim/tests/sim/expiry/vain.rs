@@ -85,6 +85,7 @@ impl Filter for Mourner {
         {
             let mut finding: Finding = codec::decode(&reading.body).unwrap();
             finding.reach.iter_mut().for_each(|reach| reach.arrived = Stamp::MAX);
+            finding.expired = Some(store::Expired::ALL);
             reading.body = codec::encode(&finding).into();
         }
         pass.outward(output);
@@ -119,6 +120,7 @@ fn nor_can_one_of_three_though_only_two_are_read() {
         let relay = world.relays()[0];
         let cursor = world.page(relay, &topic(0), Start::Latest, 10).unwrap().newer;
         assert!(!world.page(relay, &topic(0), Start::After(cursor.clone()), 10).unwrap().expired);
+        world.publish(relay, &topic(0), b"unread").unwrap();
         world.run_for(70 * SECOND);
         assert!(world.page(relay, &topic(0), Start::After(cursor), 10).unwrap().expired);
     }
@@ -276,6 +278,7 @@ fn a_step_of_the_arrival_clock_makes_no_cursor_expire_early() {
         world.run_for(1550 * SECOND);
         let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
         let given = world.now();
+        world.publish(reader, &topic(0), b"unread").unwrap();
         world.run_for(400 * SECOND);
         step(&mut world);
         let mut is_told_at = |time| {
@@ -310,7 +313,6 @@ fn a_reader_is_told_of_expiry_though_its_keepers_have_once_had_to_wait_after_a_s
 
 /// The keepers would hold the same if a message just after that key had come long ago, and expired.
 #[test]
-#[should_panic(expected = "it says expired")]
 fn a_cursor_from_a_key_alone_hears_of_no_expiry_where_the_topic_has_had_none() {
     let mut world = with_retention(1, 5, 300 * SECOND);
     world.run_for(600 * SECOND);

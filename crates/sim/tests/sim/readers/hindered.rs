@@ -162,7 +162,6 @@ fn one_liar_among_three_makes_no_new_cursor_expire() {
 
 /// An honest keeper could have given that mark a retention ago, when the reader's clock was wrong.
 #[test]
-#[should_panic(expected = "pages that say expired")]
 fn nor_does_that_liar_once_the_network_is_older_than_its_retention() {
     read_on_from_a_liars_page(300 * SECOND, 600 * SECOND, 1);
 }

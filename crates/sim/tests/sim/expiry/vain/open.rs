@@ -22,7 +22,6 @@ fn assert_not_told(world: &mut World, cursor: Cursor) {
 
 /// The keepers that it did not reach may have had any message, so only its key can date it.
 #[test]
-#[should_panic(expected = "it says expired")]
 fn a_partial_page_among_old_stamps_gives_a_cursor_that_hears_of_no_expiry() {
     let mut world = with_retention(1, 5, 300 * SECOND);
     world.run_for(600 * SECOND);
@@ -52,7 +51,6 @@ fn one_of_only_two_keepers_in_reach_makes_no_cursor_expire() {
 
 /// The keepers have saved no reading of the arrival clock between the cursor and the clock's step.
 #[test]
-#[should_panic(expected = "it says expired")]
 fn a_power_cut_of_its_group_makes_no_cursor_from_just_before_expire_early() {
     let retention = 4800 * SECOND;
     let mut world = with_retention(1, 20, retention);
@@ -71,7 +69,6 @@ fn a_power_cut_of_its_group_makes_no_cursor_from_just_before_expire_early() {
 
 /// Keepers have room for only so many readings.
 #[test]
-#[should_panic(expected = "it says expired")]
 fn nor_do_many_steps_of_the_arrival_clock() {
     let retention = 48_000 * SECOND;
     let mut world = with_retention(1, 3, retention);

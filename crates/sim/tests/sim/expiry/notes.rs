@@ -1,0 +1,178 @@
+//! Keepers' notes clear a cursor that has lost nothing, and never one that has.
+
+use mesh::{Command, Cursor, Start};
+use sim::{Disk, Node, Role, Settings, World};
+use store::{Disk as _, FileName};
+
+use super::with_retention;
+use crate::chapters::point;
+use crate::{SECOND, topic};
+
+const RETENTION: std::time::Duration = std::time::Duration::from_secs(60);
+
+/// Cursors around two messages.
+struct Readers {
+    /// From before both, and from between them by key alone.
+    lacking: [Cursor; 2],
+    /// From well after them.
+    whole: Cursor,
+}
+
+fn latest(world: &mut World) -> Cursor {
+    world.page(world.relays()[0], &topic(0), Start::Latest, 1).unwrap().newer
+}
+
+fn is_told(world: &mut World, cursor: &Cursor) -> bool {
+    let after = Start::After(Cursor::decode(&cursor.encode(), topic(0).id()).unwrap());
+    let page = world.page(world.relays()[0], &topic(0), after, 9).unwrap();
+    assert!(page.messages.is_empty(), "not all has expired");
+    page.expired
+}
+
+impl Readers {
+    /// All are older than the retention by the time it returns.
+    fn outlast_two_messages(world: &mut World) -> Self {
+        let (relay, before) = (world.relays()[0], latest(world));
+        (0..2).for_each(|_| _ = world.publish(relay, &topic(0), b"m").unwrap());
+        let first = world.history(relay, &topic(0)).unwrap()[0].key;
+        world.run_for(30 * SECOND);
+        let whole = latest(world);
+        world.run_for(2 * RETENTION);
+        Self { lacking: [before, Cursor::at(topic(0).id(), first)], whole }
+    }
+
+    fn told(&self, world: &mut World) -> [bool; 3] {
+        [&self.lacking[0], &self.lacking[1], &self.whole].map(|it| is_told(world, it))
+    }
+}
+
+/// One store after another comes back on the disk that `disk` makes of its own.
+fn replace_each_disk(world: &mut World, mut disk: impl FnMut(Disk) -> Disk) {
+    for store in world.stores() {
+        world.stop(store);
+        let new = disk(world.disk(store).snapshot());
+        world.swap_disk(store, new);
+        world.start(store);
+        world.run_for(15 * SECOND);
+    }
+}
+
+fn cut_all_power(world: &mut World) {
+    world.stores().into_iter().for_each(|store| world.power_cut(store));
+    world.stores().into_iter().for_each(|store| world.start(store));
+    world.settle(60 * SECOND).unwrap();
+}
+
+#[test]
+fn only_readers_that_have_lost_a_message_hear_of_expiry_before_and_after_a_power_cut_of_all() {
+    for stores in [3, 5, 9] {
+        let mut world = with_retention(1, stores, RETENTION);
+        let readers = Readers::outlast_two_messages(&mut world);
+        assert_eq!(readers.told(&mut world), [true, true, false]);
+        cut_all_power(&mut world);
+        assert_eq!(readers.told(&mut world), [true, true, false]);
+    }
+}
+
+#[test]
+fn expiry_is_told_after_every_disk_has_been_emptied_or_restored_from_before_it() {
+    for (stores, is_emptied) in [(3, true), (5, true), (3, false), (5, false)] {
+        let mut world = with_retention(2, stores, RETENTION);
+        let backup =
+            |store| if is_emptied { Disk::default() } else { world.disk(store).snapshot() };
+        let mut disks: Vec<_> = world.stores().into_iter().map(backup).collect();
+        let readers = Readers::outlast_two_messages(&mut world);
+        replace_each_disk(&mut world, |_| disks.remove(0));
+        cut_all_power(&mut world);
+        assert_eq!(readers.told(&mut world), [true, true, false], "{stores}, {is_emptied}");
+    }
+}
+
+#[test]
+fn expiry_is_told_after_every_keeper_has_left() {
+    let mut world = with_retention(3, 5, RETENTION);
+    let (founders, readers) = (world.stores(), Readers::outlast_two_messages(&mut world));
+    for _ in &founders {
+        let newcomer = world.add(Role::Store);
+        world.start(newcomer);
+        world.run_for(15 * SECOND);
+    }
+    for &store in &founders {
+        world.command(store, Command::Leave);
+        world.run_for(30 * SECOND);
+    }
+    founders.into_iter().for_each(|store| world.kill(store));
+    world.run_for(15 * SECOND);
+    assert_eq!(readers.told(&mut world)[..2], [true, true]);
+}
+
+/// An earlier release kept neither notes nor floors, and its manifest had one envelope.
+fn without_notes(mut disk: Disk) -> Disk {
+    assert!(disk.saved.remove(&b"x"[..]).is_some());
+    for (name, _) in disk.log.list().unwrap() {
+        let mut len = [0; 4];
+        match name {
+            FileName::Notes(_) => disk.log.remove(name).unwrap(),
+            FileName::Manifest(_) => {
+                disk.log.read(name, 5, &mut len).unwrap();
+                disk.log.write(name, 9 + u64::from(u32::from_le_bytes(len)), &[0; 512]).unwrap();
+            }
+            _ => {}
+        }
+    }
+    disk
+}
+
+#[test]
+fn what_expired_before_stores_kept_notes_is_told_and_later_cursors_are_cleared() {
+    let mut world = with_retention(4, 5, RETENTION);
+    let readers = Readers::outlast_two_messages(&mut world);
+    let recent = latest(&mut world);
+    for store in world.stores() {
+        world.stop(store);
+        let old = without_notes(world.disk(store).snapshot());
+        world.swap_disk(store, old);
+    }
+    world.stores().into_iter().for_each(|store| world.start(store));
+    world.run_for(3 * RETENTION);
+    assert_eq!(readers.told(&mut world), [true; 3]);
+    assert!(!is_told(&mut world, &recent));
+}
+
+#[test]
+fn expiry_is_told_once_other_topics_have_crowded_its_note_out() {
+    let mut world = World::new(Settings { stores: 3, retention: RETENTION, ..Settings::default() });
+    world.stores().into_iter().for_each(|store| world.log_mut(store).max_bytes = 1 << 20);
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    let readers = Readers::outlast_two_messages(&mut world);
+    assert_eq!(readers.told(&mut world), [true, true, false]);
+    (1..200).for_each(|number| _ = world.publish(Node(0), &topic(number), b"m").unwrap());
+    world.run_for(2 * RETENTION);
+    assert_eq!(readers.told(&mut world), [true; 3]);
+}
+
+/// The home has never had a message, and no longer shows that the topic had chapters.
+#[test]
+fn a_chapter_that_has_expired_with_its_pointer_is_told_of_by_the_home() {
+    let mut world = with_retention(5, 12, 2 * RETENTION);
+    let (relay, before) = (world.relays()[0], latest(&mut world));
+    let keeper = world.setup(relay).directory.group(topic(0).id().prefix()).keepers[0];
+    let (keeper, now) = (world.node(keeper).unwrap(), world.wall(relay, world.now()));
+    point(&mut world, keeper, (now, now + 20 * SECOND, now + 25 * SECOND, 0));
+    world.run_for(2 * SECOND);
+    assert!(latest(&mut world).encode().contains('.'));
+    for _ in 0..4 {
+        world.publish(relay, &topic(0), b"m").unwrap();
+        world.run_for(3 * SECOND);
+    }
+    let amid = Cursor::at(topic(0).id(), world.history(relay, &topic(0)).unwrap()[2].key);
+    world.run_for(6 * RETENTION);
+    assert!(is_told(&mut world, &before) && is_told(&mut world, &amid));
+    replace_each_disk(&mut world, |_| Disk::default());
+    world.kill(relay);
+    world.start(relay);
+    world.run_for(15 * SECOND);
+    assert!(!latest(&mut world).encode().contains('.'));
+    assert!(is_told(&mut world, &before) && is_told(&mut world, &amid));
+}

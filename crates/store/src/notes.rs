@@ -1,0 +1,173 @@
+//! What outlives a topic's expired messages: a note of their latest arrival and greatest key.
+//!
+//! Notes are saved before their segments are deleted. The manifest names the save that it counts on,
+//! and the greatest note in it. That stands for every topic if the save has failed or is damaged.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use base::{Key, Span, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{salvage, unless_gone};
+use crate::index::Blocks;
+use crate::row::{Period, Selection};
+use crate::segment::{Fault, Segment};
+use crate::{Config, Disk, Entry, Expired, FileName, Store, envelope};
+
+/// They are written in turn, so that a power cut leaves one whole.
+const COPIES: u64 = 2;
+/// The most that a note takes in a copy.
+const NOTE_BYTES: u64 = 48;
+/// The copies take at most one part in this many of the cap.
+const DISK_SHARE: u64 = 100;
+/// All notes are in memory, and each save writes them all.
+const MAX_NOTES: u64 = 1 << 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
+    generation: u64,
+    /// It stands for the notes that have been dropped or lost.
+    floor: Expired,
+    /// By place on the ring, which a topic shares with its list of chapters.
+    each: BTreeMap<u64, Expired>,
+    #[serde(skip)]
+    pub is_unsaved: bool,
+}
+
+/// What the manifest says of the notes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Noted {
+    generation: u64,
+    greatest: Expired,
+}
+
+/// A place on the ring, and something that has expired there.
+pub type Note = (u64, Expired);
+
+/// A pointer stands for its chapter too, which ends and closes before the pointer's date.
+pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Note {
+    let whole_chapter = || Expired::up_to(arrived + (stored_at - key.sent_at), stored_at);
+    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired { arrived, key } })
+}
+
+impl Notes {
+    pub fn load(disk: &dyn Disk, promised: Noted) -> io::Result<Self> {
+        let mut notes = Self::default();
+        for (name, len) in disk.list()?.into_iter().filter(|it| matches!(it.0, FileName::Notes(_)))
+        {
+            let bytes = salvage(disk, name, 0, len.min(2 * MAX_NOTES * NOTE_BYTES) as usize)?;
+            let copy = envelope::unwrap::<Self>(&bytes).ok();
+            notes = copy.filter(|it| it.generation > notes.generation).unwrap_or(notes);
+        }
+        if notes.generation < promised.generation {
+            (notes.generation, notes.floor) = (promised.generation, promised.greatest);
+        }
+        Ok(notes)
+    }
+
+    pub fn noted(&self) -> Noted {
+        Noted { generation: self.generation, greatest: self.within(Span::ALL) }
+    }
+
+    fn within(&self, Span { first, last }: Span) -> Expired {
+        let wraps = first > last;
+        let start = self.each.range(first..=if wraps { u64::MAX } else { last });
+        let rest = self.each.range(..=last).take_while(|_| wraps);
+        start.chain(rest).fold(self.floor, |all, it| all.and(*it.1))
+    }
+
+    fn add(&mut self, (place, expired): Note, config: &Config) {
+        let old = self.each.get(&place).copied().unwrap_or_default();
+        if old.and(self.floor).covers(expired) {
+            return;
+        }
+        self.each.insert(place, old.and(expired));
+        self.is_unsaved = true;
+        let most = (config.max_bytes / DISK_SHARE / COPIES / NOTE_BYTES).min(MAX_NOTES);
+        if self.each.len() as u64 > most {
+            self.drop_oldest_quarter();
+        }
+    }
+
+    fn drop_oldest_quarter(&mut self) {
+        let mut arrivals: Vec<_> = self.each.values().map(|it| it.arrived).collect();
+        let last = *arrivals.select_nth_unstable(self.each.len() / 4).1;
+        let dropped = self.each.extract_if(.., |_, it| it.arrived <= last);
+        self.floor = dropped.fold(self.floor, |all, it| all.and(it.1));
+    }
+}
+
+impl Store {
+    /// What has been deleted in `span`, or has been hidden at any time since the log was opened.
+    pub(crate) fn expired(&self, segments: &[Arc<Segment>], span: Span) -> Result<Expired, Fault> {
+        let hidden = Period::of(&(Stamp(0)..self.state.read().furthest_horizon));
+        // Read after `segments` was, so it has whatever has gone from there.
+        let mut all = self.notes.read().within(span);
+        for segment in segments {
+            self.each_note(segment, span, hidden, |note| all = all.and(note.1))?;
+        }
+        Ok(all)
+    }
+
+    fn each_note(
+        &self,
+        segment: &Segment,
+        span: Span,
+        stored: Period,
+        mut take: impl FnMut(Note),
+    ) -> Result<(), Fault> {
+        Selection::span(span, Period::ALL, stored).try_for_each(|part| {
+            segment.sweep(&mut Blocks::new(&*self.disk), &part, |row| {
+                take(note_of(row.entry(), row.arrived(), row.stored_at()))
+            })
+        })
+    }
+
+    /// A segment that cannot be read must still go, and raises the floor.
+    pub(crate) fn note_segment(&self, segment: &Segment) {
+        let add = |note| self.notes.write().add(note, &self.config);
+        if self.each_note(segment, Span::ALL, Period::ALL, add).is_err() {
+            let (facts, mut notes) = (&segment.facts, self.notes.write());
+            let key = Key::first_at(facts.sent.first);
+            let pointers = segment.contents().into_iter().map(|topic| {
+                note_of(Entry { topic, key }, facts.arrived.last, facts.stored.last).1
+            });
+            let all =
+                pointers.fold(Expired::up_to(facts.arrived.last, facts.sent.last), Expired::and);
+            (notes.floor, notes.is_unsaved) = (notes.floor.and(all), true);
+        }
+    }
+
+    /// Takes note of messages that had expired when they came.
+    pub(crate) fn note_overdue(&self, overdue: &[Note]) -> io::Result<()> {
+        if overdue.is_empty() {
+            return Ok(());
+        }
+        let _files = self.files.lock();
+        overdue.iter().for_each(|note| self.notes.write().add(*note, &self.config));
+        self.save_notes()
+    }
+
+    /// Saves the notes if it can, and then the manifest. The caller holds `files`.
+    pub(crate) fn save_notes(&self) -> io::Result<()> {
+        if self.notes.read().is_unsaved {
+            self.notes.write().generation += 1;
+            let (bytes, noted) = {
+                let notes = self.notes.read();
+                (envelope::wrap(&*notes), notes.noted())
+            };
+            let (disk, name) = (&self.disk, FileName::Notes(noted.generation % COPIES));
+            let written = disk.create(name).and_then(|()| disk.write(name, 0, &bytes));
+            let saved = written.and_then(|()| disk.sync(name)).and_then(|()| disk.sync_folder());
+            self.notes.write().is_unsaved = saved.is_err();
+            self.state.write().history.noted = noted;
+            if let Err(error) = saved {
+                tracing::warn!(%error, "the log could not save its notes of what has expired");
+                unless_gone(disk.remove(name))?;
+            }
+        }
+        self.save_manifest()
+    }
+}
