@@ -1,7 +1,7 @@
 //! A bad network, for the lab: it delays, loses and blocks UDP packets.
 //!
-//! The receiver holds each packet for the length of its trip. Holding it at the sender would wake
-//! both ends, and a machine that runs hundreds of nodes would spend most of its time on that.
+//! The receiver holds each packet for the length of its trip. While it holds one, it need not be woken
+//! for those that follow. So the delay costs at most one wake-up a trip, and an idle node none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -17,8 +17,6 @@ use crate::config::Impairment;
 const REREAD: Duration = Duration::from_millis(50);
 /// Packets past this many on their way are lost.
 const MAX_DELAYED: usize = 1 << 16;
-/// On a trip at least this long, looking at the socket now and then finds each packet in time.
-const LONG_TRIP: Duration = Duration::from_millis(10);
 
 /// Packets of `segment` bytes each, end to end, that leave together.
 pub struct Departure {
@@ -37,6 +35,8 @@ pub struct Impairer {
     /// By the end of their trip, and then in the order of sending.
     arriving: BTreeMap<(Instant, u64), Datagram>,
     serial: u64,
+    /// The end of the trip until which the socket was last left unwatched.
+    unwatched_until: Instant,
     blocked_to: Vec<SocketAddr>,
     blocked_from: Vec<SocketAddr>,
     reread_at: Instant,
@@ -53,6 +53,7 @@ impl Impairer {
             leaving: VecDeque::new(),
             arriving: BTreeMap::new(),
             serial: 0,
+            unwatched_until: Instant(0),
             blocked_to: Vec::new(),
             blocked_from: Vec::new(),
             reread_at: Instant(0),
@@ -103,6 +104,8 @@ impl Impairer {
     /// Takes packets that were `sent` together. [`Impairer::pop_arrived`] returns them in time.
     pub fn receive(&mut self, sent: Instant, packets: impl Iterator<Item = Datagram>) {
         let due = sent + (self.config.rtt + self.config.jitter.mul_f64(self.rng.f64())) / 2;
+        // One that overtook that packet would seem to have waited for the CPU.
+        let due = due.max(self.unwatched_until);
         for packet in packets {
             if !self.blocked_from.contains(&packet.from) && self.arriving.len() < MAX_DELAYED {
                 self.serial += 1;
@@ -117,15 +120,16 @@ impl Impairer {
         Some((first.key().0, first.remove()))
     }
 
-    /// How often to look at the socket, if its packets need not wake the node.
-    pub fn look_every(&self) -> Option<Duration> {
-        Some(self.config.rtt / 2).filter(|&trip| trip >= LONG_TRIP)
+    /// Whether the node will read its socket by the time that a packet sent now is due.
+    pub fn will_look(&mut self) -> bool {
+        let first = self.arriving.first_key_value();
+        first.inspect(|(key, _)| self.unwatched_until = key.0).is_some()
     }
 
-    pub fn next_due(&self, now: Instant) -> Option<Instant> {
+    pub fn next_due(&self) -> Option<Instant> {
         let leaving = self.leaving.front().map(|departure| departure.due);
         let arriving = self.arriving.first_key_value().map(|(&(due, _), _)| due);
-        [leaving, arriving, self.look_every().map(|every| now + every)].into_iter().flatten().min()
+        leaving.into_iter().chain(arriving).min()
     }
 
     /// With bursts, time is cut into slots, and each path loses all or nothing of a slot.

@@ -129,8 +129,7 @@ impl Transport {
             return now;
         }
         let links = self.links.first_timer().map(|(at, _)| at);
-        let timers =
-            [links, self.greeter.timer(), self.writers.timer(now), self.socket.next_due(now)];
+        let timers = [links, self.greeter.timer(), self.writers.timer(now), self.socket.next_due()];
         timers.into_iter().flatten().fold(Instant::MAX, Ord::min)
     }
 

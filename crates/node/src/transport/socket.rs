@@ -42,9 +42,18 @@ pub struct Socket {
     /// The packets of a [`Train`].
     buffer: Vec<u8>,
     impairer: Option<Impairer>,
+    /// Only where packets are delayed.
+    watch: Option<Watch>,
     clock: Clock,
     /// Whether the kernel may hold packets that we have not read.
     pub readable: bool,
+}
+
+/// The socket's place among what wakes the node.
+struct Watch {
+    registry: mio::Registry,
+    token: mio::Token,
+    is_on: bool,
 }
 
 impl Socket {
@@ -65,20 +74,32 @@ impl Socket {
             slots: vec![0; SLOT * SLOTS].into(),
             buffer: Vec::new(),
             impairer: impairment.map(Impairer::new),
+            watch: None,
             clock,
             readable: true,
         })
     }
 
     pub fn register(&mut self, registry: &mio::Registry, token: mio::Token) -> io::Result<()> {
-        if self.is_polled() {
-            return Ok(());
+        if self.impairer.as_ref().is_some_and(Impairer::shapes_packets) {
+            self.watch = Some(Watch { registry: registry.try_clone()?, token, is_on: true });
         }
         registry.register(&mut self.udp, token, mio::Interest::READABLE)
     }
 
-    fn is_polled(&self) -> bool {
-        self.impairer.as_ref().is_some_and(|impairer| impairer.look_every().is_some())
+    /// Lets packets wake the node only while it holds none that will.
+    fn adjust_watch(&mut self) {
+        let Some((watch, impairer)) = self.watch.as_mut().zip(self.impairer.as_mut()) else {
+            return;
+        };
+        let changed = match (watch.is_on, impairer.will_look()) {
+            (true, true) => watch.registry.deregister(&mut self.udp),
+            (false, false) => {
+                watch.registry.register(&mut self.udp, watch.token, mio::Interest::READABLE)
+            }
+            _ => return,
+        };
+        watch.is_on ^= changed.is_ok();
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -92,7 +113,7 @@ impl Socket {
 
     /// Takes the packets that have come, and returns the longest that one of them had waited.
     pub fn receive(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
-        self.readable |= self.is_polled();
+        self.readable |= self.watch.as_ref().is_some_and(|watch| !watch.is_on);
         let mut wait = Duration::ZERO;
         for _ in 0..READS_PER_TURN {
             if !self.readable {
@@ -104,6 +125,7 @@ impl Socket {
             wait = wait.max(now - due);
             into.push(packet);
         }
+        self.adjust_watch();
         wait
     }
 
@@ -149,8 +171,8 @@ impl Socket {
     }
 
     /// When the impairment next has work for [`Socket::receive`] or [`Socket::send_due`].
-    pub fn next_due(&self, now: Instant) -> Option<Instant> {
-        self.impairer.as_ref()?.next_due(now)
+    pub fn next_due(&self) -> Option<Instant> {
+        self.impairer.as_ref()?.next_due()
     }
 
     pub fn send_due(&mut self, now: Instant) {
@@ -269,6 +291,28 @@ mod tests {
         let before = socket.segments;
         send(&mut socket, ([127, 0, 0, 1], 0).into(), &[1]);
         assert_eq!((socket.state.max_gso_segments(), socket.segments), (1, before));
+    }
+
+    #[test]
+    fn a_delay_wakes_an_idle_node_never_and_a_busy_one_only_for_its_first_packet() {
+        let far = Impairment { rtt: Duration::from_secs(600), ..Impairment::default() };
+        let (mut sender, mut poll) = (bind(), mio::Poll::new().unwrap());
+        let mut receiver =
+            Socket::bind(([127, 0, 0, 1], 0).into(), Some(far), Clock::start()).unwrap();
+        receiver.register(poll.registry(), mio::Token(0)).unwrap();
+        let (mut events, mut packets) = (mio::Events::with_capacity(1), Vec::new());
+        for round in 1..=2 {
+            assert_eq!(receiver.next_due(), None);
+            for (wakes, patience_ms) in [(true, 30_000), (false, 50)] {
+                send(&mut sender, receiver.address(), &[100]);
+                poll.poll(&mut events, Some(Duration::from_millis(patience_ms))).unwrap();
+                assert_eq!(!events.is_empty(), wakes);
+                receiver.readable |= wakes;
+                receiver.receive(Instant(0), &mut packets);
+            }
+            receiver.receive(Instant::MAX, &mut packets);
+            assert_eq!(packets.len(), 2 * round);
+        }
     }
 
     #[test]
