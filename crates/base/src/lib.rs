@@ -4,6 +4,7 @@ mod attestation;
 mod bucket;
 mod budget;
 pub mod codec;
+mod fading;
 mod hash;
 mod ids;
 mod keys;
@@ -19,6 +20,7 @@ mod topic;
 
 pub use bucket::{Bucket, Rate};
 pub use budget::{Backoff, Budget};
+pub use fading::Fading;
 pub use hash::short_hash;
 pub use ids::{MessageId, NetworkId, NodeId, OperatorId, Signature, TopicId};
 pub use keys::Identity;

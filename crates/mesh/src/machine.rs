@@ -39,10 +39,17 @@ pub enum Input {
     LinkDown {
         link: LinkId,
     },
-    /// Nothing sent on the link has been acknowledged in the time that should take, or now has.
+    /// The peer is silent: an acknowledgement is late by the link's own delay, and nothing has come
+    /// since. Or something now has.
     Overdue {
         link: LinkId,
         overdue: bool,
+    },
+    /// A round trip on the link may now take this much longer than its shortest. That is a reason to
+    /// wait or to prefer another link, and never to do more. It [fades](base::Fading) until it is renewed.
+    Slow {
+        link: LinkId,
+        delay: std::time::Duration,
     },
     /// An [`Output::Dial`] brought no link.
     DialFailed {

@@ -19,8 +19,9 @@ use crate::wire::proof::Proof;
 const ASK_LIFE: Duration = Duration::from_secs(15);
 /// A longer answer might not fit the frame that passes it on.
 const MAX_BODY: usize = MAX_FRAME - 1024;
-/// Streams are dear to move, so they leave a stalled link only after this long.
+/// Streams are dear to move, so they leave a stalled link only after this long, and so many times its slowness.
 pub const DEAD: Duration = Duration::from_millis(400);
+const DEAD_TRIPS: u32 = 8;
 
 /// A request that a neighbour has yet to answer in full.
 pub struct Ask {
@@ -213,15 +214,16 @@ impl Transfer {
         self.close_places(net, number, places, reason, word);
     }
 
-    /// Nothing sent on the link has been acknowledged in time, or now has. Its work need not wait
-    /// for its timers.
+    /// The peer has fallen silent, so that its work need not wait for its timers, or is heard again.
     pub fn handle_overdue(&mut self, net: &mut Net, id: LinkId, overdue: bool) {
         if net.links.get(id).is_none() {
             return;
         }
         self.peer(id).stalled = overdue.then_some(net.now);
         if overdue {
-            self.timers.set(net.now + DEAD, Timer::Stall(id));
+            let dead_at = net.now + DEAD + DEAD_TRIPS * self.slowness(net.now, id);
+            self.peer(id).dead_at = dead_at;
+            self.timers.set(dead_at, Timer::Stall(id));
             let asks = self.asks.values().filter(|ask| ask.link == id);
             for (job, slots) in asks.map(|ask| (ask.job, ask.slots(u8::MAX))).collect::<Vec<_>>() {
                 self.on_late(net, job, slots);

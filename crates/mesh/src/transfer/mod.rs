@@ -27,11 +27,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, Refusal, TopicId};
+use base::{Fading, Instant, Map, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger};
 use membership::{Charter, Credential, Directory};
 
-use self::ask::{Ask, DEAD};
+use self::ask::Ask;
 use self::bill::Chore;
 pub use self::bursts::Bursts;
 pub use self::credit::Kind;
@@ -197,6 +197,17 @@ impl Transfer {
         }
     }
 
+    pub fn handle_slow(&mut self, net: &Net, link: LinkId, delay: Duration) {
+        if net.links.get(link).is_some() {
+            self.peer(link).slowness = Fading::new(net.now, delay);
+        }
+    }
+
+    /// How much longer than its shortest a round trip on the link may now take. Mostly it is zero.
+    pub fn slowness(&self, now: Instant, link: LinkId) -> Duration {
+        self.peers.get(&link).map_or(Duration::ZERO, |peer| peer.slowness.at(now))
+    }
+
     /// A member has shown this valid credential in its greeting.
     pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
         self.repute.on_greeted(&peer);
@@ -257,10 +268,9 @@ impl Transfer {
     fn is_set(&self, at: Instant, timer: Timer) -> bool {
         match timer {
             Timer::Job(number) => self.jobs.get(&number).is_some_and(|job| job.wake == at),
-            Timer::Stall(link) => self
-                .peers
-                .get(&link)
-                .is_some_and(|it| it.stalled.map(|since| since + DEAD) == Some(at)),
+            Timer::Stall(link) => {
+                self.peers.get(&link).is_some_and(|it| it.stalled.is_some() && it.dead_at == at)
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Fading, Instant};
 use ledger::Lane;
 
 use super::arrears::Arrears;
@@ -26,8 +26,11 @@ pub struct Peer {
     pub arrears: Arrears,
     /// It has a probe to pass back to us.
     pub returns_probe: bool,
-    /// Since when nothing that we sent it has been acknowledged in time.
+    /// Since when it has been silent, though an acknowledgement is late.
     pub stalled: Option<Instant>,
+    /// When it is then taken for dead.
+    pub dead_at: Instant,
+    pub slowness: Fading,
     /// The standing queue at our end of its link, for ordinary and for hot work.
     delays: [Duration; 2],
     /// It steers routing, and never affects standing.

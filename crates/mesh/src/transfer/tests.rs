@@ -5,6 +5,7 @@ use ledger::Admission;
 use membership::View;
 use membership::mint::Mint;
 
+use super::ask::DEAD;
 use super::*;
 use crate::wire::frame::{Attempt, Grant, Path, Question, Read, Request, Target, Work};
 use crate::wire::grid::Cell;
