@@ -10,7 +10,8 @@
 //! | rest | AES-256-GCM-SIV of [the message](crate::Topic), over the fields above |
 //!
 //! A record that is kept in a chapter has an *envelope* in front: the byte 3, and the chapter's id.
-//! Its own id leaves that out, so it is the same message wherever it is kept.
+//! One that names a [predecessor](Record::predecessor) has the byte 4, the id of its chapter or its topic,
+//! and that key. Its own id leaves the envelope out, so it is the same message wherever it is kept.
 
 use aws_lc_rs::aead::Nonce;
 use bytes::Bytes;
@@ -27,7 +28,9 @@ pub const MAX_RECORD: usize = ENVELOPE + MIN_RECORD + MAX_ATTESTATION + MAX_SEND
 pub(crate) const UNSIGNED: u8 = 1;
 pub(crate) const SIGNED: u8 = 2;
 const ENVELOPED: u8 = 3;
+const WITH_PREDECESSOR: u8 = 4;
 pub(crate) const ENVELOPE: usize = 17;
+const PREDECESSOR: usize = 24;
 const TOPIC_AT: usize = 1;
 const SENT_AT: usize = 17;
 const SALT_AT: usize = 25;
@@ -84,12 +87,14 @@ impl Record {
     pub fn with_id(id: MessageId, bytes: Bytes) -> Result<Self, RecordError> {
         let bare = bare(&bytes);
         if !(MIN_RECORD..=MAX_RECORD - ENVELOPE).contains(&bare.len())
+            || bytes.len() > MAX_RECORD
             || !matches!(bare[0], UNSIGNED | SIGNED)
         {
             return Err(RecordError::Malformed);
         }
         let (topic, sent_at) = (TopicId(field(&bytes, TOPIC_AT)), field(bare, SENT_AT));
-        if bytes[0] == ENVELOPED && !topic.is_chapter() {
+        let is_at_home = bytes[0] != ENVELOPED && topic.0 == field(bare, TOPIC_AT);
+        if !is_at_home && !topic.is_chapter() {
             return Err(RecordError::Malformed);
         }
         Ok(Self { key: Key { sent_at: Stamp(u64::from_be_bytes(sent_at)), id }, topic, bytes })
@@ -106,9 +111,24 @@ impl Record {
 
     /// The same message as its topic's home keeps it, if this one is in a chapter of a topic.
     pub fn out_of_chapter(&self) -> Option<Self> {
-        let bare = (self.bytes[0] == ENVELOPED).then(|| self.bytes.slice(ENVELOPE..))?;
+        let bare = self.topic.is_chapter().then(|| self.bytes.slice_ref(self.bare()))?;
         let record = Self::with_id(self.id(), bare).ok()?;
         (!record.topic.is_chapter() && !record.topic.is_contents()).then_some(record)
+    }
+
+    /// The same message in the same place, with a `predecessor`. The very longest have no room for one.
+    pub fn after(&self, predecessor: Key) -> Option<Self> {
+        let (sent_at, id) = (predecessor.sent_at.0.to_be_bytes(), predecessor.id.0);
+        let bytes = [&[WITH_PREDECESSOR][..], &self.topic.0, &sent_at, &id, self.bare()].concat();
+        Self::with_id(self.id(), bytes.into()).ok()
+    }
+
+    /// Its sender's last message, if that is kept in another part of the topic. Nobody has signed this.
+    pub fn predecessor(&self) -> Option<Key> {
+        (self.bytes[0] == WITH_PREDECESSOR).then(|| Key {
+            sent_at: Stamp(u64::from_be_bytes(field(&self.bytes, ENVELOPE))),
+            id: MessageId(field(&self.bytes, ENVELOPE + size_of::<Stamp>())),
+        })
     }
 
     /// Its bytes as they were sealed.
@@ -188,7 +208,12 @@ pub(crate) fn header(
 }
 
 fn bare(bytes: &[u8]) -> &[u8] {
-    bytes.get(ENVELOPE..).filter(|_| bytes[0] == ENVELOPED).unwrap_or(bytes)
+    let envelope = match bytes.first() {
+        Some(&ENVELOPED) => ENVELOPE,
+        Some(&WITH_PREDECESSOR) => ENVELOPE + PREDECESSOR,
+        _ => 0,
+    };
+    bytes.get(envelope..).unwrap_or(bytes)
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

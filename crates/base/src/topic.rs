@@ -38,6 +38,8 @@ pub struct Message {
     pub payload: Bytes,
     /// Whether `origin` signed it. If not, anybody who knows the topic may have written it.
     pub verified: bool,
+    /// See [`Record::predecessor`].
+    pub predecessor: Option<Key>,
 }
 
 /// A topic's name with the id and key that derive from it. Cheap to clone.
@@ -149,7 +151,8 @@ impl Topic {
         let start = 1 + usize::from(*content.first()?);
         let sender = str::from_utf8(content.get(1..start)?).ok()?.to_owned();
         let (key, origin, payload) = (record.key(), record.origin(), content.slice(start..));
-        let message = Message { key, origin, sender, payload, verified: claim.is_some() };
+        let (verified, predecessor) = (claim.is_some(), record.predecessor());
+        let message = Message { key, origin, sender, payload, verified, predecessor };
         claim.map_or(self.0.has_unsigned, |claim| claim.holds()).then_some(message)
     }
 
@@ -341,11 +344,27 @@ mod tests {
     }
 
     #[test]
+    fn a_predecessor_changes_neither_a_message_nor_where_it_is_kept() {
+        let (topic, key) = (general(), Key::first_at(Stamp(7)));
+        let home = topic.seal(draft(b"hello"), &ORIGIN).unwrap();
+        for record in [home.clone(), home.in_chapter(topic.id().chapter(b""))] {
+            let named = Record::parse(record.after(key).unwrap().bytes().clone()).unwrap();
+            let message = Message { predecessor: Some(key), ..topic.open(&home).unwrap() };
+            assert_eq!((named.topic(), topic.open(&named)), (record.topic(), Some(message)));
+            assert_eq!(named.out_of_chapter(), record.out_of_chapter());
+        }
+        let mut elsewhere = home.after(key).unwrap().bytes().to_vec();
+        elsewhere[1] ^= 1;
+        assert_eq!(Record::parse(elsewhere.into()), Err(RecordError::Malformed));
+    }
+
+    #[test]
     fn limits_are_exact() {
         let topic = Topic::new(&"x".repeat(MAX_TOPIC)).unwrap();
         let largest = Draft { sender: &"x".repeat(MAX_SENDER), ..draft(&[0; MAX_PAYLOAD]) };
         let largest = full_batch(&topic, largest)[0].in_chapter(topic.id().chapter(b""));
         assert_eq!(largest.bytes().len(), crate::MAX_RECORD);
+        assert_eq!(largest.after(Key::MIN), None);
         assert_eq!(topic.seal(draft(&[0; MAX_PAYLOAD + 1]), &ORIGIN), Err(RecordError::Payload));
         assert!(Topic::new("").is_err() && Topic::new(&"x".repeat(MAX_TOPIC + 1)).is_err());
     }

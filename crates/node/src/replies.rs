@@ -69,7 +69,8 @@ mod tests {
 
     fn event() -> Reply {
         let (sender, payload, origin) = (String::new(), Default::default(), NodeId([0; 32]));
-        let message = Message { key: Key::MIN, origin, sender, payload, verified: true };
+        let message =
+            Message { key: Key::MIN, origin, sender, payload, verified: true, predecessor: None };
         Reply::Event(Box::new(Event { message, cursor: Cursor::at(TopicId([0; 16]), Key::MIN) }))
     }
 

@@ -5,8 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// It stands for the whole log, records included, so that no release cuts off what it cannot read.
-/// The structures themselves are the same in format 1.
-pub const FORMAT: u8 = 2;
+/// The structures themselves are the same in formats 1 and 2.
+pub const FORMAT: u8 = 3;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Unreadable {

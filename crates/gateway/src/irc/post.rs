@@ -109,8 +109,14 @@ mod tests {
     /// The text of each line, once that has been checked to be a valid `PRIVMSG`.
     fn shown(topic: &str, sender: &str, payload: &[u8]) -> Vec<String> {
         let (sender, payload) = (sender.into(), payload.to_vec().into());
-        let message =
-            Message { key: Key::MAX, origin: NodeId([1; 32]), sender, payload, verified: true };
+        let message = Message {
+            key: Key::MAX,
+            origin: NodeId([1; 32]),
+            sender,
+            payload,
+            verified: true,
+            predecessor: None,
+        };
         let text = |line: &String| {
             let line = line.strip_suffix("\r\n").unwrap();
             assert!(!line.contains(['\r', '\n', '\0', '\x1b']), "{line:?}");

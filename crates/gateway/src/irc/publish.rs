@@ -71,8 +71,14 @@ impl Client {
             self.channels.expect_own(&channel, key);
             let echo = out.caps.has(Cap::EchoMessage).then(|| {
                 let (origin, sender) = (out.node, out.nick.clone());
-                let message =
-                    Message { key, origin, sender, payload: payload.into(), verified: true };
+                let message = Message {
+                    key,
+                    origin,
+                    sender,
+                    payload: payload.into(),
+                    verified: true,
+                    predecessor: None,
+                };
                 Post::new(channel.topic(), &message, &out.node)
             });
             Ok((Some(key), echo))

@@ -11,12 +11,14 @@
 //! | [`writes`] | sends a publish to the open chapter, or home |
 //! | [`strays`] | brings home what a failed publish has left in a chapter |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
+//! | [`order`] | keeps a sender's order across them |
 //! | [`anchor`] | the place of a reader that names a message, and has no cursor |
 
 mod anchor;
 mod book;
 mod calls;
 mod contents;
+mod order;
 mod page;
 mod place;
 mod planner;
@@ -107,7 +109,10 @@ impl Chapters {
     ) -> Option<Command> {
         let now = cx.now;
         match command {
-            Command::Publish(record) => Some(Command::Publish(self.place(cx, call, record))),
+            Command::Publish(record) => {
+                let (topic, placed) = (record.topic(), self.place(cx, call, record));
+                Some(Command::Publish(self.writes.senders.send(call, topic, placed)))
+            }
             Command::History { topic, start, limit, max_bytes, partial } => {
                 let deadline = now.instant + DEADLINE;
                 let request = Request {
@@ -186,10 +191,17 @@ impl Chapters {
             return None;
         }
         match reply {
-            Reply::Published(result) => self
-                .writes
-                .on_published(now, (&mut self.books, &mut self.calls), call, result)
-                .map(Reply::Published),
+            Reply::Published(result) => {
+                let Self { writes, books, calls, .. } = self;
+                let result = writes.on_published(now, (books, calls), call, result)?;
+                match result {
+                    Ok(_) => {
+                        writes.senders.on_acknowledged(now, call, |it| books.contains_key(&it))
+                    }
+                    Err(_) => writes.senders.on_refused(call),
+                }
+                Some(Reply::Published(result))
+            }
             Reply::Page(result) => match self.plain.swap_remove(&call) {
                 Some((request, delay)) if result.as_ref().is_ok_and(|it| it.signs.has_chapters) => {
                     self.span(now, Reader::User(call), Spanning::new(request, delay));
@@ -539,7 +551,7 @@ impl Chapters {
 
     fn advance_stream(&mut self, now: Instant, call: Call) {
         let Some(stream) = self.streams.get_mut(&call) else { return };
-        match stream.advance(now, &mut self.calls, &self.books[&stream.topic.id()]) {
+        match stream.advance(now, &mut self.calls, &mut self.books[&stream.topic.id()]) {
             Ok(Some(request)) => self.read(now, Reader::Stream(call), request),
             Ok(None) => {}
             Err(_) => self.end_stream(call),

@@ -163,7 +163,9 @@ impl Planner {
                 candidates[&id].1 = Some(load);
                 if candidates.values().all(|it| it.1.is_some()) {
                     let answered = candidates.values().filter_map(|it| Some((it.0, it.1??)));
-                    match answered.max_by_key(|(_, load)| load.free) {
+                    let (directory, topic) = (desk.directory, desk.book.topic);
+                    let relief = |terms: &Terms| new_homes(directory, topic, terms.id(topic));
+                    match answered.max_by_key(|(terms, load)| (load.free, relief(terms))) {
                         Some((terms, _)) => self.post(desk, terms),
                         None => self.stage = Stage::Idle(desk.now.instant + TURN),
                     }
@@ -266,6 +268,12 @@ impl Planner {
 
 fn weigh(calls: &mut Calls, me: NodeId, topic: TopicId, chapter: TopicId) {
     calls.consult(Purpose::Weigh { topic, chapter }, (me, chapter, Question::Load), false);
+}
+
+/// How many of a chapter's homes are not its topic's too.
+fn new_homes(directory: &Directory, topic: TopicId, chapter: TopicId) -> usize {
+    let homes = |id: TopicId| directory.group(id.prefix()).keepers.iter().take(COPIES);
+    homes(chapter).filter(|id| homes(topic).all(|home| home != *id)).count()
 }
 
 /// The load of a chapter, by its keepers' answers. No one of them can have it left at once.

@@ -3,12 +3,14 @@
 //! It reads whole pages until it has caught up. It then follows the home, the contents and each open
 //! chapter as ordinary subscriptions, its *legs*. A chapter that closes is read to its end, and dropped.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
+use super::order::Order;
 use super::page::{Request, is_final};
 use super::place::{Place, edge};
 use crate::api::{
@@ -29,6 +31,7 @@ pub struct Stream {
     place: Option<Place>,
     stage: Stage,
     given: Given,
+    order: Order,
     may_repeat: bool,
     is_answered: bool,
     /// When it subscribed.
@@ -67,6 +70,9 @@ struct Leg {
     asked: Option<Instant>,
     trouble: Option<Refusal>,
     headway: Headway,
+    /// Its replies since one that has overtaken a [predecessor](super::order), and when each came.
+    waiting: VecDeque<(Instant, Reply)>,
+    waiting_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -90,6 +96,7 @@ impl Stream {
             place,
             stage,
             given,
+            order: Order::default(),
             may_repeat,
             is_answered,
             asked: handover.asked,
@@ -132,7 +139,7 @@ impl Stream {
         &mut self,
         now: Instant,
         calls: &mut Calls,
-        book: &Book,
+        book: &mut Book,
     ) -> Result<Option<Request>, Refusal> {
         match self.stage {
             Stage::Due(at) if at <= now => {
@@ -144,6 +151,7 @@ impl Stream {
                 self.tell(calls, self.told.or(Some(Refusal::Unreachable)))
             }
             Stage::Live => {
+                self.release(now, calls, book)?;
                 self.tend_legs(now, calls, book)?;
                 self.tell_of_legs(now, calls);
             }
@@ -174,10 +182,13 @@ impl Stream {
             }
         };
         if self.place.is_none() {
-            (self.place, self.stage) = (Some(Place::of(page.newer)), Stage::Live);
+            let place = Place::of(page.newer);
+            self.order.begin(place.through());
+            (self.place, self.stage) = (Some(place), Stage::Live);
             self.answer(calls);
             return Ok(());
         }
+        self.cut_for_order(now, &mut page);
         // On a quiet topic it gets no other cursor, and this one must not grow old.
         if page.finds_nothing_unread() {
             self.place().catch_up(page.newer.unread_since);
@@ -233,8 +244,45 @@ impl Stream {
         outcome
     }
 
+    /// A page's parts are not read at one moment. So it may lack a predecessor, which the next will have.
+    fn cut_for_order(&mut self, now: Instant, page: &mut Page) {
+        let through = self.place().through();
+        self.order.begin(through);
+        let early = self.order.first_early(now, &self.given, &page.messages);
+        if let Some(at) = early.filter(|_| page.complete && self.order.take_reread()) {
+            page.messages.truncate(at);
+            page.cursors.truncate(at);
+            page.newer = page.cursors.last().cloned().unwrap_or_else(|| self.place().cursor());
+            page.more = true;
+        }
+    }
+
     /// Takes a reply to the leg for `part`.
     pub fn on_leg(
+        &mut self,
+        now: Instant,
+        calls: &mut Calls,
+        book: &mut Book,
+        part: TopicId,
+        reply: Reply,
+    ) -> Outcome {
+        let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
+        leg.waiting_bytes += size(&reply);
+        leg.waiting.push_back((now, reply));
+        self.release(now, calls, book)
+    }
+
+    /// Takes the legs' replies that need not wait.
+    fn release(&mut self, now: Instant, calls: &mut Calls, book: &mut Book) -> Outcome {
+        loop {
+            let Self { legs, order, given, .. } = self;
+            let next = legs.iter_mut().find_map(|it| Some((*it.0, it.1.next(now, order, given)?)));
+            let Some((part, reply)) = next else { return Ok(()) };
+            self.take_reply(now, calls, book, part, reply)?;
+        }
+    }
+
+    fn take_reply(
         &mut self,
         now: Instant,
         calls: &mut Calls,
@@ -356,9 +404,7 @@ impl Stream {
         }
         for after in cursors.into_iter().map(|it| place.start(book, it)) {
             let id = after.topic;
-            let (state, trouble, headway) = (State::Due(now), None, Headway::default());
-            let new = || Leg { state, from: after.clone(), asked: None, trouble, headway };
-            let leg = self.legs.entry(id).or_insert_with(new);
+            let leg = self.legs.entry(id).or_insert_with(|| Leg::new(now, after.clone()));
             let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
             match leg.state {
                 State::Due(at) if at <= now => {}
@@ -368,6 +414,7 @@ impl Stream {
             let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
             let purpose = Purpose::Leg { stream: self.call, part: id };
             leg.from.clone_from(&after);
+            (leg.waiting, leg.waiting_bytes) = Default::default();
             leg.asked.get_or_insert(now);
             leg.state = if is_past {
                 let (start, limit, max_bytes) = (Start::After(after), MAX_PAGE, usize::MAX);
@@ -416,9 +463,11 @@ impl Stream {
     }
 
     fn are_legs_live(&self) -> bool {
-        self.legs
-            .values()
-            .all(|leg| leg.trouble.is_none() && matches!(leg.state, State::Following(_)))
+        self.legs.values().all(|leg| {
+            leg.trouble.is_none()
+                && leg.waiting.is_empty()
+                && matches!(leg.state, State::Following(_))
+        })
     }
 
     /// Whether to give a message. A retry may have put it in two parts.
@@ -480,7 +529,34 @@ impl Stream {
     }
 }
 
+fn messages(reply: &Reply) -> &[Message] {
+    match reply {
+        Reply::Event(event) => std::slice::from_ref(&event.message),
+        Reply::Page(Ok(page)) => &page.messages,
+        _ => &[],
+    }
+}
+
+fn size(reply: &Reply) -> usize {
+    messages(reply).iter().map(|it| size_of::<Event>() + it.payload.len()).sum()
+}
+
 impl Leg {
+    fn new(now: Instant, from: Cursor) -> Self {
+        let (asked, trouble, headway, waiting, waiting_bytes) = Default::default();
+        Self { state: State::Due(now), from, asked, trouble, headway, waiting, waiting_bytes }
+    }
+
+    /// Its oldest reply, unless that must wait.
+    fn next(&mut self, now: Instant, order: &mut Order, given: &Given) -> Option<Reply> {
+        let (_, reply) = self.waiting.pop_front_if(|(since, reply)| {
+            order.first_early(now, given, messages(reply)).is_none()
+                || !order.waits_on(now, *since, self.waiting_bytes)
+        })?;
+        self.waiting_bytes -= size(&reply);
+        Some(reply)
+    }
+
     fn trouble(&self, now: Instant) -> Option<Refusal> {
         let is_held_up = self.asked.is_some_and(|at| now - at > HELD_UP);
         self.trouble.or(is_held_up.then_some(Refusal::Unreachable))

@@ -7,6 +7,7 @@ use membership::Directory;
 
 use super::book::{Book, Chapter};
 use super::calls::{Action, Calls};
+use super::order::Senders;
 use super::strays::{Closing, Note, Strays, Target};
 use crate::api::{Call, Published, Reply};
 use crate::client::Unplaced;
@@ -24,6 +25,7 @@ pub struct Writes {
     /// For those with a wild time: their deadlines, and the chapters that surely lack them.
     searched: Map<Call, (Instant, Set<TopicId>)>,
     pub strays: Strays,
+    pub senders: Senders,
 }
 
 struct Placed {
@@ -98,6 +100,7 @@ impl Writes {
         if now >= deadline {
             return Some(Err(reason));
         }
+        let record = self.senders.send(call, record.topic(), record);
         calls.push(Action::Republish { call, record, deadline });
         None
     }
@@ -115,24 +118,23 @@ impl Writes {
     ) {
         for waiting in self.waiting.swap_remove(&book.topic).unwrap_or_default() {
             let Unplaced { call, record, mut reason, deadline } = waiting;
-            if reason == Refusal::NeverStored {
+            let placed = if reason == Refusal::NeverStored {
                 // The home's keepers can speak only for themselves.
                 let lacks = |id| self.searched.get(&call).is_some_and(|it| it.1.contains(&id));
                 let may_hold = |it: &&Chapter| it.terms.covers(record.sent_at()) && !lacks(it.id);
-                if !is_fresh {
-                    reason = Refusal::Unreachable;
-                } else if let Some(chapter) = book.chapters().find(may_hold) {
-                    let record = self.place_in((chapter, directory), (call, &record), deadline);
-                    calls.push(Action::Republish { call, record, deadline });
-                    continue;
-                }
-            } else if let Some(record) =
+                reason = if is_fresh { reason } else { Refusal::Unreachable };
+                let chapter = book.chapters().find(may_hold).filter(|_| is_fresh);
+                chapter.map(|it| self.place_in((it, directory), (call, &record), deadline))
+            } else {
                 self.place(now, (book, directory), (call, &record), deadline)
-            {
+            };
+            if let Some(placed) = placed {
+                let record = self.senders.send(call, book.topic, placed);
                 calls.push(Action::Republish { call, record, deadline });
-                continue;
+            } else {
+                self.senders.on_refused(call);
+                calls.reply(call, Reply::Published(Err(reason)));
             }
-            calls.reply(call, Reply::Published(Err(reason)));
         }
     }
 
@@ -142,8 +144,10 @@ impl Writes {
         {
             let reason =
                 if late.reason == Refusal::Full { late.reason } else { Refusal::Unreachable };
+            self.senders.on_refused(late.call);
             calls.reply(late.call, Reply::Published(Err(reason)));
         }
+        self.senders.tick(now);
         self.searched.retain(|_, (deadline, _)| now < *deadline);
         self.placed.shrink_to(2 * self.placed.len() + 8);
     }

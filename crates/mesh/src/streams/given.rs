@@ -255,6 +255,7 @@ pub(super) mod tests {
             sender: String::new(),
             payload: Default::default(),
             verified: true,
+            predecessor: None,
         }
     }
 

@@ -42,9 +42,10 @@ pub struct Subject([u8; 17]);
 impl Subject {
     pub fn of(work: &Work) -> Self {
         let (kind, hash) = match work {
-            // A record's id leaves out which chapter it is for.
-            Work::Store(bundle) if bundle.iter().any(|record| record.topic().is_chapter()) => {
-                let places: Vec<_> = bundle.iter().map(|it| (it.topic(), it.id())).collect();
+            // A record's id leaves out its envelope.
+            Work::Store(bundle) if bundle.iter().any(|it| it.bare().len() < it.bytes().len()) => {
+                let place = |it: &Record| (it.topic(), it.id(), it.predecessor());
+                let places: Vec<_> = bundle.iter().map(place).collect();
                 (2 + 4 * u8::from(bundle.is_carried()), short_hash(&codec::encode(&places)))
             }
             Work::Store(bundle) => {

@@ -202,12 +202,12 @@ fn a_later_arrival_does_not_stand_in_for_a_lost_record() {
 #[test]
 fn a_log_of_a_later_format_is_refused_and_left_alone() {
     let log = Log::new();
-    let checked = [3, 0, 0, 0, 0];
+    let checked = [4, 0, 0, 0, 0];
     let manifest = [&crc32fast::hash(&checked).to_le_bytes()[..], &checked].concat();
     log.disk.write(FileName::Manifest(0), 0, &manifest).unwrap();
     let files = log.disk.list().unwrap();
     let error = Store::open(log.disk.clone(), small_segments(), START).err().unwrap();
-    assert!(error.to_string().contains("format 3"), "{error}");
+    assert!(error.to_string().contains("format 4"), "{error}");
     assert_eq!(log.disk.list().unwrap(), files);
 }
 

@@ -101,6 +101,7 @@ mod tests {
             sender: String::new(),
             payload: payload.clone(),
             verified: true,
+            predecessor: None,
         };
         for number in 0..100 {
             let (now, topic) = (Instant(number.into()), TopicId([number; 16]));

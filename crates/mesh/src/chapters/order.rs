@@ -1,0 +1,151 @@
+//! Keeping a sender's order, though the parts of a topic reach a stream by different ways.
+//!
+//! Only a message's origin knows that its sender has changed parts. So it names the sender's last message
+//! in the old part as the record's *predecessor*, and a stream gives that first.
+
+use std::time::Duration;
+
+use base::{Instant, Key, Map, Message, Record, TopicId};
+
+use crate::api::Call;
+use crate::streams::{Given, HELD_UP};
+
+/// After so long every stream has had a message, or has said that it is held up.
+const REMEMBERED: Duration = Duration::from_secs(60);
+/// A predecessor is not signed. So a stream that has waited for one in vain heeds none for this long.
+const DISTRUST: Duration = Duration::from_secs(600);
+/// The most bytes of one part's messages that wait.
+const MAX_WAITING: usize = 8 << 20;
+/// The most pages of its backlog that a stream reads again.
+const MAX_REREADS: u8 = 4;
+
+/// The origin's side: where each user's latest messages went, by topic and user.
+#[derive(Default)]
+pub struct Senders {
+    latest: Map<(TopicId, u64), Latest>,
+    /// The publishes under way.
+    sent: Map<Call, Sent>,
+}
+
+struct Sent {
+    topic: TopicId,
+    part: TopicId,
+    key: Key,
+    predecessor: Option<Key>,
+}
+
+struct Latest {
+    acknowledged: Instant,
+    part: TopicId,
+    key: Key,
+    /// The last in another part, until one that names it has been acknowledged in this.
+    unnamed: Option<Key>,
+}
+
+impl Senders {
+    /// `record` as it is to be sent to its part of `topic`.
+    pub fn send(&mut self, call: Call, topic: TopicId, record: Record) -> Record {
+        let (part, key) = (record.topic(), record.key());
+        let latest = self.latest.get(&(topic, call.user()));
+        let predecessor = latest.and_then(|it| it.before(part)).filter(|it| *it < key);
+        self.sent.insert(call, Sent { topic, part, key, predecessor });
+        predecessor.and_then(|it| record.after(it)).unwrap_or(record)
+    }
+
+    pub fn on_acknowledged(
+        &mut self,
+        now: Instant,
+        call: Call,
+        has_chapters: impl Fn(TopicId) -> bool,
+    ) {
+        let sent = self.sent.swap_remove(&call).filter(|it| has_chapters(it.topic));
+        let Some(Sent { topic, part, key, predecessor }) = sent else { return };
+        let before = self.latest.get(&(topic, call.user())).and_then(|it| it.before(part));
+        let unnamed = before.filter(|_| before != predecessor);
+        self.latest.insert((topic, call.user()), Latest { acknowledged: now, part, key, unnamed });
+    }
+
+    pub fn on_refused(&mut self, call: Call) {
+        self.sent.swap_remove(&call);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.latest.retain(|_, it| now - it.acknowledged < REMEMBERED);
+        self.latest.shrink_to(2 * self.latest.len());
+        self.sent.shrink_to(2 * self.sent.len() + 8);
+    }
+}
+
+impl Latest {
+    /// The predecessor of the next message in `part`.
+    fn before(&self, part: TopicId) -> Option<Key> {
+        if part == self.part { self.unnamed } else { Some(self.key) }
+    }
+}
+
+/// A stream's side: which predecessors it waits for.
+#[derive(Default)]
+pub struct Order {
+    /// Its user may have had those up to this key before the stream began.
+    began: Option<Key>,
+    distrusted_until: Instant,
+    rereads: u8,
+}
+
+impl Order {
+    pub fn begin(&mut self, through: Key) {
+        self.began.get_or_insert(through);
+    }
+
+    /// The place of the first of `messages`, which are in order, that has overtaken its predecessor.
+    pub fn first_early(&self, now: Instant, given: &Given, messages: &[Message]) -> Option<usize> {
+        let is_lacking = |key| {
+            now >= self.distrusted_until
+                && Some(key) > self.began
+                && !given.has(key)
+                && messages.binary_search_by_key(&key, |it| it.key).is_err()
+        };
+        messages.iter().position(|it| it.predecessor.is_some_and(is_lacking))
+    }
+
+    /// So many `bytes` have waited `since` then. Returns whether they are to wait on.
+    pub fn waits_on(&mut self, now: Instant, since: Instant, bytes: usize) -> bool {
+        if now - since > HELD_UP || bytes > MAX_WAITING {
+            self.distrusted_until = now + DISTRUST;
+        }
+        now >= self.distrusted_until
+    }
+
+    pub fn take_reread(&mut self) -> bool {
+        self.rereads = self.rereads.saturating_add(1);
+        self.rereads <= MAX_REREADS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{NodeId, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn a_users_messages_name_its_last_in_another_part_until_one_of_them_is_acknowledged() {
+        let (home, mut senders) = (TopicId([1; 16]), Senders::default());
+        let record = |number| Record::decoy(home, NodeId([2; 32]), Stamp(number), 0, &[0; 20]);
+        let call = |user: u64, number| Call { session: user << Call::USER_SHIFT, number };
+        let named = |senders: &mut Senders, user, number| {
+            let placed = record(number).in_chapter(home.chapter(b""));
+            senders.send(call(user, number), home, placed).predecessor()
+        };
+        senders.send(call(1, 1), home, record(1));
+        assert_eq!(named(&mut senders, 1, 2), None, "it has not waited for the first");
+        [1, 2]
+            .into_iter()
+            .for_each(|it| senders.on_acknowledged(Instant(0), call(1, it), |_| true));
+        assert_eq!([3, 4].map(|it| named(&mut senders, 1, it)), [Some(record(1).key()); 2]);
+        assert_eq!(named(&mut senders, 2, 5), None, "it is another user's");
+        senders.on_acknowledged(Instant(0), call(1, 3), |_| true);
+        assert_eq!(named(&mut senders, 1, 6), None);
+        assert_eq!(senders.send(call(1, 7), home, record(7)).predecessor(), Some(record(3).key()));
+    }
+}
