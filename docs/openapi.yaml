@@ -514,6 +514,7 @@ components:
           required: [store_bytes, read_bytes, stores]
         budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
+        revocations_owed: { type: boolean, description: "The network has yet to store the revocation of some token." }
         users_restored: { type: boolean, description: "The users may be from a backup, with tokens that were revoked since." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
 

@@ -82,6 +82,10 @@ pub struct User {
     pub burst: Option<u32>,
 }
 
+/// What a node means by `revocations_owed` in its status.
+pub const REVOCATIONS_OWED: &str = "the network has yet to store a token's revocation, so restoring \
+    this machine from a backup could revive it. The node keeps trying";
+
 /// What a node means by `users_restored` in its status.
 pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved or edited, so it may \
     hold tokens that were revoked since, and users may be kept out; check `ledgerpost user list`, \

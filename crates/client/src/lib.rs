@@ -24,7 +24,9 @@ mod subscription;
 mod updates;
 pub mod wire;
 
-pub use admin::{Account, Accounts, Amounts, Checkpoint, Peer, Status, USERS_RESTORED, User};
+pub use admin::{
+    Account, Accounts, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Status, USERS_RESTORED, User,
+};
 pub use client::Client;
 pub use endpoint::Endpoint;
 pub use error::{Code, Error, Refusal};

@@ -2,6 +2,8 @@
 
 #[path = "operator/founding.rs"]
 mod founding;
+#[path = "operator/restoring.rs"]
+mod restoring;
 #[path = "operator/tailing.rs"]
 mod tailing;
 

@@ -167,6 +167,11 @@ impl Page {
         self.signs.anchor.is_unsure
     }
 
+    /// How long its keepers hold messages. Only a page that was read forwards tells.
+    pub fn retention(&self) -> Option<Duration> {
+        self.signs.reach.map(|reach| reach.age)
+    }
+
     /// One that has yet to be read, from `newer` on.
     pub(crate) fn empty(newer: Cursor) -> Self {
         let (messages, cursors, signs) = Default::default();

@@ -75,7 +75,8 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
 
 pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
-    on_disk(admin, move |users| users.revoke(&name)).await?;
+    on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
+    admin.service()?.await_revocations().await;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::error::{Failure, Result};
 use crate::door::Seat;
-use crate::service::{Service, Session, User, invalid, too_large};
+use crate::service::{Purpose, Service, Session, User, invalid, too_large};
 
 /// A browser cannot set a WebSocket's headers, so it offers its token as a subprotocol.
 const TOKEN_PROTOCOL: &str = "bearer.";
@@ -28,13 +28,14 @@ impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        let user = user(&parts.headers, service)?;
+        let user = user(&parts.headers, service, Purpose::Any)?;
         seat(parts).claim(&user)?;
         Ok(Session::open(service.clone(), user)?)
     }
 }
 
 /// The service, for the holder of the admin token, and only while it is that.
+#[derive(Clone)]
 pub struct Admin {
     service: Arc<Service>,
     user: Arc<User>,
@@ -56,7 +57,9 @@ impl FromRequestParts<Arc<Service>> for Admin {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        let user = user(&parts.headers, service)?;
+        let only_looks = parts.method.is_safe() && !parts.uri.path().starts_with("/v1/users");
+        let purpose = if only_looks { Purpose::Monitoring } else { Purpose::Any };
+        let user = user(&parts.headers, service, purpose)?;
         // A guest is served too, so the operator can always look.
         _ = seat(parts).claim(&user);
         if !user.is_admin {
@@ -70,7 +73,7 @@ fn seat(parts: &Parts) -> &Seat {
     parts.extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
-fn user(headers: &HeaderMap, service: &Service) -> Result<Arc<User>> {
+fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {
     let bearer = || {
         let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
@@ -82,7 +85,7 @@ fn user(headers: &HeaderMap, service: &Service) -> Result<Arc<User>> {
     let token = bearer().or_else(subprotocol).ok_or_else(|| {
         Refusal::new(Code::Unauthorized, "send a token as 'Authorization: Bearer TOKEN'")
     })?;
-    Ok(service.authenticate(token)?)
+    Ok(service.users.find(token, purpose)?)
 }
 
 /// The `x` of `/v1/collection/x`, decoded. Unlike axum's, it refuses a `%` that escapes nothing.

@@ -8,6 +8,7 @@ mod admin_marks;
 mod brake;
 mod charges;
 pub mod clock;
+mod continuity;
 mod focus;
 mod hub;
 mod key_log;
@@ -18,6 +19,7 @@ mod mark;
 mod publishing;
 mod reads;
 mod remembered;
+mod revocations;
 mod screening;
 mod session;
 mod subscriptions;
@@ -43,13 +45,15 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+pub use continuity::{token_with_pass, vouch_for_new_key};
 pub use limits::Lease;
 pub use mailbox::Delivery;
+pub use revocations::revocations_topic;
 pub use session::{Outcome, Session};
 pub use switch::Switch;
 pub use usage::Quota;
 pub use user::User;
-pub use users::{Profile, Users};
+pub use users::{Profile, Purpose, Users};
 
 use crate::{Blocked, Config, Host, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
@@ -57,6 +61,7 @@ use clock::{Stamper, Steps};
 use hub::Hub;
 use key_log::Keys;
 use limits::Pools;
+use revocations::Revocations;
 use topics::Topics;
 use tries::Tries;
 
@@ -78,6 +83,7 @@ pub struct Service {
     blocked: Arc<ArcSwap<Blocked>>,
     hub: Hub,
     keys: Keys,
+    revocations: Revocations,
     tries: Mutex<Tries>,
     stamper: Stamper,
     steps: Steps,
@@ -120,8 +126,11 @@ impl Service {
             Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone(), blocked.clone()));
         Ok(Self {
             id: host.identity.id(),
+            revocations: Revocations::new(
+                host.namespace.topic(&revocations_topic(&host.identity))?,
+            ),
             topics,
-            users: Users::open(config, &host.home, &host.data, host.identity.id(), pools.clone())?,
+            users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,
             blocked,
             hub: Hub::new(switch.clone()),
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
@@ -144,6 +153,7 @@ impl Service {
             self.switch.expire_reads(),
             self.record_activity(),
             self.follow_allowance(),
+            self.clone().keep_revocations(),
             self.clone().roll_usage()
         );
     }
@@ -185,14 +195,16 @@ impl Service {
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Arc<User>, Refusal> {
-        self.users.find(token)
+        self.users.find(token, Purpose::Any)
     }
 
     pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {
         match self.ask(Command::Status).await? {
             Reply::Status(mut status) => {
                 let own = self.users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
-                status.warning = own.or(status.warning);
+                let owed = || self.owes_revocations().then(|| client::REVOCATIONS_OWED.into());
+                status.warning = own.or(status.warning).or_else(owed);
+                status.not_ready = status.not_ready.or(self.users.doubt().map(str::to_owned));
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
@@ -225,6 +237,7 @@ impl Service {
             idempotency_keys: self.keys.count(),
         });
         report["users_restored"] = self.users.are_restored().into();
+        report["revocations_owed"] = self.owes_revocations().into();
         Ok(report)
     }
 
@@ -277,10 +290,22 @@ impl Service {
     async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
         let answer = async {
             let _turn = self.reports.acquire().await;
+            self.call(command).await
+        };
+        tokio::time::timeout(DEADLINE, answer).await.map_err(|_| too_late())?
+    }
+
+    /// A command of the node's own, which counts against no user.
+    async fn call(&self, command: Command) -> Result<Reply, Refusal> {
+        let answer = async {
             let line = self.switch.connect(usize::MAX);
             self.switch.submit([(line.call(0), command)]);
-            let (_, reply) = line.mailbox.take().await.ok()?.replies().next()?;
-            Some(reply)
+            loop {
+                let mut replies = line.mailbox.take().await.ok()?.replies().map(|it| it.1);
+                if let Some(reply) = replies.find(|it| !matches!(it, Reply::Tried { .. })) {
+                    return Some(reply);
+                }
+            }
         };
         tokio::time::timeout(DEADLINE, answer).await.ok().flatten().ok_or_else(too_late)
     }

@@ -203,7 +203,10 @@ impl Switch {
     }
 
     fn wrap(&self, call: Call, reply: Reply, turns: &mut Turns) -> Item {
-        let Reply::Page(result) = reply else { return Item::Reply(reply) };
+        let result = match reply {
+            Reply::Page(result) if call.user() != 0 => result,
+            reply => return Item::Reply(reply),
+        };
         let memory = self.reads.lock().finish(call, result.as_deref().ok(), turns);
         match result {
             Ok(page) => memory.map_or(Item::Refusal(too_late()), |it| Item::Page(page, it)),

@@ -7,7 +7,7 @@
 //! it. Any other may, and is safe only if the data folder's [`Witness`] knows of every revocation since.
 //! If not, no user's token works until the operator confirms the users.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -205,6 +205,15 @@ impl UserFile {
         self.witness.is_revoked(token_hash)
     }
 
+    pub fn revoked(&self) -> &HashSet<String> {
+        self.witness.revoked()
+    }
+
+    /// Lists these as revoked, in memory even if that fails on the disk. It removes no user.
+    pub fn list_revoked(&mut self, token_hashes: &[String]) -> io::Result<()> {
+        self.witness.revoke(token_hashes)
+    }
+
     /// Revokes the admin token that this one replaces.
     pub fn set_admin(&mut self, admin: Admin) {
         if !self.is_inherited
@@ -225,7 +234,7 @@ impl UserFile {
 
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
-        self.witness.revoke(&account.token_hash)?;
+        self.witness.revoke(std::slice::from_ref(&account.token_hash))?;
         if let Err(error) = self.tidy()
             && !fs::read(&self.path)?.ends_with(b"\n")
         {

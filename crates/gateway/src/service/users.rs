@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use base::NodeId;
+use base::{Identity, NodeId};
 use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::admin_marks::AdminMarks;
+use super::continuity::Continuity;
 use super::limits::Pools;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
@@ -30,6 +32,8 @@ const MAX_USERS: usize = 100_000;
 const MAX_NAME: usize = 32;
 const SUSPENDED: &str =
     "this node was restored from a backup; its operator must run `ledgerpost user confirm`";
+const IN_DOUBT: &str = "this node has yet to read from the network which of its tokens are revoked; \
+    retry, or have its operator run `ledgerpost user confirm`";
 const NAME_RULE: &str = "a name is 1 to 32 letters, digits, '-' or '_', and starts with a letter";
 
 /// What the admin chooses about a user.
@@ -45,10 +49,23 @@ pub struct Profile {
     pub quota: Option<Quota>,
 }
 
+/// What a token is shown for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// The node's own figures, which its operator needs most when it cannot reach the network.
+    Monitoring,
+    Any,
+}
+
 pub struct Users {
     pub(super) commons: Arc<Commons>,
     pools: Pools,
+    home: PathBuf,
     usage_path: PathBuf,
+    continuity: Continuity,
+    /// No node has run with this key, so the network has no revocation of its.
+    pub(super) is_first_start: bool,
+    revocations: watch::Sender<usize>,
     restored: AtomicBool,
     suspended: AtomicBool,
     /// Locked while a file is written, which never holds up `by_token_hash`.
@@ -71,13 +88,15 @@ impl Users {
         config: &Config,
         home: &Path,
         data: &Path,
-        node: NodeId,
+        identity: &Identity,
         pools: Pools,
     ) -> anyhow::Result<Self> {
         ensure!(is_name(&config.admin_name), "api.admin_name: {NAME_RULE}");
         durable::create_folder(data)?;
         let mut file = UserFile::open(home, data)
             .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
+        let (continuity, is_first_start) = Continuity::open(home, data, identity, &digest(&file))?;
+        let node = identity.id();
         let is_free = file.get(&config.admin_name).is_none();
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
         let (usage_path, commons) = (data.join(USAGE_FILE), Arc::new(Commons::default()));
@@ -108,15 +127,34 @@ impl Users {
             next_usage_save,
             next_focus_save: next_usage_save,
         });
-        Ok(Self { commons, pools, usage_path, restored, suspended, state, by_token_hash })
+        let users = Self {
+            commons,
+            pools,
+            home: home.into(),
+            usage_path,
+            continuity,
+            is_first_start,
+            revocations: watch::Sender::new(0),
+            restored,
+            suspended,
+            state,
+            by_token_hash,
+        };
+        users.note_revocations(&users.state.lock().file);
+        Ok(users)
     }
 
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
     pub(super) fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
         let mut state = self.state.lock();
         let admin_hash = adopt_admin_token(config, home, state.node, &mut state.file)?;
-        state.config.user_rate = config.user_rate;
+        state.config.adopt(config);
         self.commons.set_default_quota(config.user_quota.amounts());
+        self.set_admin(&mut state, admin_hash);
+        Ok(())
+    }
+
+    fn set_admin(&self, state: &mut State, admin_hash: String) {
         let old_hash = std::mem::replace(&mut state.admin_hash, admin_hash);
         if old_hash != state.admin_hash {
             let mut by_token_hash = self.by_token_hash.write();
@@ -126,21 +164,68 @@ impl Users {
             by_token_hash.insert(state.admin_hash.clone(), new);
             old.revoke();
         }
-        Ok(())
+        self.note_revocations(&state.file);
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
-    pub(super) fn find(&self, token: &str) -> Result<Arc<User>, Refusal> {
-        match self.by_token_hash.read().get(&hash(token)) {
-            Some(user) if user.is_admin || !self.suspended.load(Relaxed) => {
-                user.check().map(|()| user.clone())
-            }
-            Some(_) => Err(Refusal::new(Code::Unavailable, SUSPENDED)),
-            None => Err(Refusal::new(
-                Code::Unauthorized,
-                "the token is unknown or revoked; ask the operator",
-            )),
+    pub fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
+        let users = self.by_token_hash.read();
+        let find = |(token, has_pass)| Some((users.get(&hash(token))?, has_pass));
+        let found = find((token, false)).or_else(|| find(self.continuity.split_pass(token)?));
+        let (user, has_pass) = found.ok_or_else(|| {
+            Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
+        })?;
+        let hindrance = match user.is_admin {
+            true => self.doubt().filter(|_| !has_pass && purpose != Purpose::Monitoring),
+            false => self.suspension().or(self.doubt()),
+        };
+        match hindrance {
+            Some(reason) => Err(Refusal::new(Code::Unavailable, reason)),
+            None => user.check().map(|()| user.clone()),
         }
+    }
+
+    /// Why no token is served yet, if so.
+    pub(super) fn doubt(&self) -> Option<&'static str> {
+        self.continuity.is_in_doubt().then_some(IN_DOUBT)
+    }
+
+    /// How many tokens are known to be revoked.
+    pub(super) fn revocations(&self) -> watch::Receiver<usize> {
+        self.revocations.subscribe()
+    }
+
+    fn note_revocations(&self, file: &UserFile) {
+        self.continuity.note(&digest(file));
+        let count = file.revoked().len();
+        self.revocations.send_if_modified(|known| std::mem::replace(known, count) != count);
+    }
+
+    /// Takes all the revocations that the network has, which ends any doubt. Returns all that are
+    /// known. Waits for the disk.
+    pub(super) fn adopt_revocations(&self, mut token_hashes: Vec<String>) -> Vec<String> {
+        let state = &mut *self.state.lock();
+        token_hashes.retain(|it| !state.file.is_revoked(it));
+        if !token_hashes.is_empty() {
+            let listed = state.file.list_revoked(&token_hashes);
+            listed.unwrap_or_else(|error| tracing::warn!(%error, "cannot list revoked tokens"));
+        }
+        for token_hash in &token_hashes {
+            let Some(user) = self.by_token_hash.read().get(token_hash).cloned() else { continue };
+            tracing::warn!(user.name, "a restored token was revoked since, and stays revoked");
+            user.revoke();
+            if user.is_admin {
+                match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
+                    Ok(admin_hash) => self.set_admin(state, admin_hash),
+                    Err(error) => tracing::error!("{error:#}"),
+                }
+            } else if let Err(refusal) = self.remove(&mut state.file, &user.name) {
+                tracing::warn!("{}", refusal.message);
+            }
+        }
+        self.continuity.settle(&digest(&state.file));
+        self.note_revocations(&state.file);
+        state.file.revoked().iter().cloned().collect()
     }
 
     /// Why no user but the admin is served, if so.
@@ -216,6 +301,12 @@ impl Users {
         let is_named = |user: &&Arc<User>| user.name == name && !user.is_admin;
         self.by_token_hash.read().values().filter(is_named).for_each(|user| user.revoke());
         let file = &mut self.state.lock().file;
+        let removed = self.remove(file, name);
+        self.note_revocations(file);
+        removed
+    }
+
+    fn remove(&self, file: &mut UserFile, name: &str) -> Result<(), Refusal> {
         let account = named(file, name)?;
         let token_hash = account.token_hash.clone();
         self.by_token_hash.read()[&token_hash].revoke();
@@ -228,7 +319,9 @@ impl Users {
 
     /// Ends the warning that the users are from a backup, and lets them in. Waits for the disk.
     pub fn confirm(&self) -> Result<(), Refusal> {
-        self.state.lock().file.confirm().map_err(unsaved)?;
+        let file = &mut self.state.lock().file;
+        file.confirm().map_err(unsaved)?;
+        self.continuity.settle(&digest(file));
         self.restored.store(false, Relaxed);
         self.suspended.store(false, Relaxed);
         Ok(())
@@ -319,6 +412,12 @@ fn adopt_admin_token(
     _ = marks.add(&token_hash).inspect_err(|error| tracing::debug!(%error, "no admin mark"));
     file.set_admin(Admin { node, token_hash: token_hash.clone() });
     Ok(token_hash)
+}
+
+/// Of all the revocations, in any order.
+fn digest(file: &UserFile) -> [u8; 16] {
+    let each = file.revoked().iter().filter_map(|it| u128::from_str_radix(it.get(..32)?, 16).ok());
+    each.fold(0, u128::wrapping_add).to_le_bytes()
 }
 
 fn read_or_create(path: &Path) -> io::Result<Token> {

@@ -120,17 +120,21 @@ impl Witness {
         self.revoked.contains(token_hash)
     }
 
-    pub fn revoke(&mut self, token_hash: &str) -> io::Result<()> {
-        self.revoked.insert(token_hash.to_owned());
+    pub fn revoked(&self) -> &HashSet<String> {
+        &self.revoked
+    }
+
+    pub fn revoke(&mut self, token_hashes: &[String]) -> io::Result<()> {
+        self.revoked.extend(token_hashes.iter().cloned());
         // The leading break ends any line that a crash tore.
-        append(&self.data.join(REVOKED), &format!("\n{token_hash}"))
+        append(&self.data.join(REVOKED), &format!("\n{}", token_hashes.join("\n")))
     }
 
     /// Revokes the admin token that `admin` replaces.
     pub fn set_admin(&mut self, admin: Admin, era: &str) -> io::Result<()> {
         match self.admin.clone() {
             Some(old) if old == admin => return Ok(()),
-            Some(old) if old.node == admin.node => self.revoke(&old.token_hash)?,
+            Some(old) if old.node == admin.node => self.revoke(&[old.token_hash])?,
             _ => {}
         }
         self.admin = Some(admin);

@@ -8,8 +8,8 @@ use gateway::Token;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::fake::{Node, TOKEN};
-use crate::support::send;
+use crate::fake::{IDENTITY, Node, TOKEN};
+use crate::support::{eventually, send};
 
 const ALL: [&str; 3] = ["users.json", "data/users-written", "data/revoked-tokens"];
 
@@ -160,9 +160,9 @@ async fn a_backup_of_all_beside_the_config_needs_confirming_only_if_the_data_is_
 
 /// Each file has its old name, inode and contents again, just as if the node had stopped then.
 #[tokio::test]
-#[should_panic(expected = "the revoked token works again")]
 async fn a_disk_that_is_rolled_back_whole_revives_no_token() {
     let mut node = Node::start();
+    node.core().keeps_revocations = true;
     let eve = node.user("eve", 1000).await;
     let folders = [node.home.path().to_owned(), node.home.path().join("data")];
     let links = tempfile::tempdir_in(node.home.path()).unwrap();
@@ -198,9 +198,9 @@ fn start_on_the_first_releases_folders(node: &mut Node) -> Backup {
 
 /// That release noted nothing by which its files differ from a copy that keeps no times.
 #[tokio::test]
-#[should_panic(expected = "the revoked token works again")]
 async fn a_plain_copy_of_the_first_releases_folders_revives_no_token() {
     let mut node = Node::start();
+    node.core().keeps_revocations = true;
     start_on_the_first_releases_folders(&mut node);
     node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
     start_on_the_first_releases_folders(&mut node);
@@ -252,13 +252,15 @@ async fn an_admin_token_that_was_replaced_does_not_come_back() {
 }
 
 /// The admin token is replaced after a backup. Then the data folder is lost, and whatever `lose` takes.
-async fn restore_an_old_admin_token(lose: impl FnOnce(&Path)) {
+async fn restore_an_old_admin_token(is_in_the_network: bool, lose: impl FnOnce(&Path)) {
     let mut node = Node::with(|config, _| config.token = None);
+    node.core().keeps_revocations = is_in_the_network;
     let path = node.home.path().join("admin.token");
     let current = || fs::read_to_string(&path).unwrap().trim().to_owned();
     let (old, backup) = (current(), Backup(files_in(node.home.path())));
     fs::remove_file(&path).unwrap();
     node.reload().unwrap();
+    eventually(async || !owes_revocations(&node, &current()).await).await;
     empty_data(&mut node);
     lose(node.home.path());
     backup.copy_back(&mut node);
@@ -270,14 +272,76 @@ async fn restore_an_old_admin_token(lose: impl FnOnce(&Path)) {
 
 #[tokio::test]
 async fn a_replaced_admin_token_stays_out_though_the_data_is_lost() {
-    restore_an_old_admin_token(|_| {}).await;
+    restore_an_old_admin_token(false, |_| {}).await;
 }
 
 /// No byte is left that was written after the backup.
 #[tokio::test]
-#[should_panic(expected = "the replaced token works again")]
 async fn a_replaced_admin_token_stays_out_on_a_new_machine() {
-    restore_an_old_admin_token(remove_files_but_users).await;
+    restore_an_old_admin_token(true, remove_files_but_users).await;
+}
+
+async fn owes_revocations(node: &Node, admin: &str) -> bool {
+    node.endpoint(admin).status().await.unwrap().other["revocations_owed"] == true
+}
+
+#[tokio::test]
+async fn a_revocation_works_at_once_and_is_owed_across_restarts_until_the_network_takes_it() {
+    let mut node = Node::start();
+    let eve = node.user("eve", 1000).await;
+    node.core().keeps_revocations = true;
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    node.restart();
+    assert_eq!(read(&node, &eve).await, 401);
+    assert!(owes_revocations(&node, TOKEN).await);
+    node.core().refusal = None;
+    for _ in 0..2 {
+        eventually(async || !owes_revocations(&node, TOKEN).await).await;
+        assert_eq!(node.core().publishes, 1);
+        node.restart();
+    }
+}
+
+/// Its machine has restarted, and too few keepers answer for a whole page. Returns a user's token.
+async fn start_in_doubt(node: &mut Node) -> String {
+    let ada = node.user("ada", 1000).await;
+    node.stop();
+    fs::remove_file(gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap()).unwrap();
+    node.core().keeps_revocations = true;
+    node.core().is_thin = true;
+    for _ in 0..2 {
+        node.launch();
+        assert_eq!([publish(node, &ada).await, publish(node, TOKEN).await], [503; 2]);
+        assert!(node.endpoint(TOKEN).confirm_users().await.is_err());
+        assert!(node.endpoint(TOKEN).status().await.unwrap().not_ready.is_some());
+    }
+    ada
+}
+
+async fn publish(node: &Node, token: &str) -> u16 {
+    send(node.anonymous(Method::POST, "/v1/topics/a/messages").bearer_auth(token)).await.0
+}
+
+#[tokio::test]
+async fn after_a_reboot_tokens_wait_until_the_revocations_have_been_read_whole() {
+    let mut node = Node::start();
+    let ada = start_in_doubt(&mut node).await;
+    node.core().is_thin = false;
+    eventually(async || publish(&node, &ada).await == 201).await;
+}
+
+#[tokio::test]
+async fn only_an_admin_with_the_nodes_files_can_end_that_wait() {
+    let mut node = Node::start();
+    let ada = start_in_doubt(&mut node).await;
+    let guess = format!("{TOKEN}~{}", Token::generate().0);
+    assert!(node.endpoint(&guess).confirm_users().await.is_err());
+    let token = gateway::token_with_pass(TOKEN.into(), &node.home.path().join("data"));
+    node.endpoint(&token).confirm_users().await.unwrap();
+    assert_eq!(publish(&node, &ada).await, 201);
+    node.launch();
+    assert_eq!([publish(&node, &ada).await, publish(&node, &token).await], [201; 2]);
 }
 
 /// Those kept no record of it, so it looks like one that the operator has just written.

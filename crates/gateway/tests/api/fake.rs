@@ -1,8 +1,11 @@
 //! A gateway in front of a core that keeps its messages in memory and does as a test says.
 
 use std::collections::HashMap;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use base::{Identity, Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -13,6 +16,9 @@ use tempfile::TempDir;
 
 pub const TOKEN: &str = "secret";
 pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([7; 32]));
+static REVOCATIONS: LazyLock<TopicId> = LazyLock::new(|| {
+    membership::Namespace::default().topic(&gateway::revocations_topic(&IDENTITY)).unwrap().id()
+});
 
 #[derive(Default)]
 pub struct Core {
@@ -38,6 +44,8 @@ pub struct Core {
     pub tried: Option<bool>,
     /// Its budget, if that has a limit.
     pub traffic: Option<u64>,
+    /// Revocations are kept like other messages. Otherwise they expire at once, and are not counted.
+    pub keeps_revocations: bool,
     pub publishes: usize,
     pub pages: usize,
     /// Those of them that began at a message from history, and not at a cursor.
@@ -77,7 +85,14 @@ impl Core {
 
     fn handle(&mut self, call: Call, command: Command) {
         let verdict = self.refusal.map_or(Ok(()), Err);
+        let is_dropped = |topic| !self.keeps_revocations && topic == *REVOCATIONS;
         let reply = match command {
+            Command::Publish(record) if is_dropped(record.topic()) => {
+                Reply::Published(Ok(Published { copies: [].into(), arrived: <_>::default() }))
+            }
+            Command::History { topic, start, limit, .. } if is_dropped(topic.id()) => {
+                Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
+            }
             Command::Publish(record) => {
                 self.publishes += 1;
                 if self.black_hole == Some(record.topic()) {
@@ -315,11 +330,12 @@ impl Node {
         let (listen, token) = ("127.0.0.1:0".parse().unwrap(), Some(Token(TOKEN.into())));
         let mut config = Config { listen, token, ..Config::default() };
         let home = tempfile::tempdir().unwrap();
+        gateway::vouch_for_new_key(home.path(), &IDENTITY).unwrap();
         configure(&mut config, home.path());
         let irc = IrcConfig { listen, ..IrcConfig::default() };
         let (core, reloader, running) = Default::default();
         let mut node = Self { config, irc, home, core, reloader, running };
-        node.restart();
+        node.launch();
         node
     }
 
@@ -338,6 +354,24 @@ impl Node {
 
     /// The gateway forgets all that is not on its disk. The network's messages remain.
     pub fn restart(&mut self) {
+        self.launch();
+        let began = Instant::now();
+        while self.health().contains("which of its tokens are revoked") {
+            assert!(began.elapsed() < Duration::from_secs(60), "tokens are never admitted");
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn health(&self) -> String {
+        let (mut stream, mut answer) =
+            (TcpStream::connect(self.config.listen).unwrap(), String::new());
+        stream.write_all(b"GET /v1/health HTTP/1.0\r\n\r\n").unwrap();
+        _ = stream.read_to_string(&mut answer);
+        answer
+    }
+
+    /// The same, without waiting until it admits tokens.
+    pub fn launch(&mut self) {
         self.stop();
         let (signal, signals) = mpsc::channel();
         let wake = signal.clone();

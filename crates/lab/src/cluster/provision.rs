@@ -95,6 +95,7 @@ pub(super) fn create(
             std::fs::create_dir_all(&home)?;
             config.save(&home.join("node.toml"))?;
             write_key(&config.resolve(&config.key), &identity)?;
+            _ = gateway::vouch_for_new_key(&home, &identity);
             write_json(&home.join("credential.json"), &credential)?;
             if let [Role::Adversary(kind)] = roles[..] {
                 write_json(&home.join(ADVERSARY), &kind)?;

@@ -216,6 +216,10 @@ fn write(
     let owner = config.home.metadata()?;
     let mut files = vec![&config.key, &config.charter, &config.api.token_file];
     write_key(&config.resolve(&config.key), identity)?;
+    // Without it, the first start only waits for the network before it admits a token.
+    if let Ok(note) = gateway::vouch_for_new_key(&config.home, identity) {
+        give_to(&note, &owner)?;
+    }
     write_json(&config.resolve(&config.charter), charter)?;
     config.api.admin_token(&config.home)?;
     if let Some((file, credential)) = config.credential.as_ref().zip(credential) {

@@ -55,6 +55,7 @@ impl Target {
         let token = token.or_else(|| Some(config.api.token.clone()?.0));
         let token =
             token.map_or_else(|| read_token(&config.resolve(&config.api.token_file)), Ok)?;
+        let token = gateway::token_with_pass(token, &config.resolve(&config.data));
         Ok(Endpoint::new(&api, &token)?)
     }
 

@@ -79,8 +79,13 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         }
         Action::Revoke { name } => {
             endpoint.revoke_user(&name).await?;
+            let status = endpoint.status().await?;
+            let owed = status.other.get("revocations_owed") == Some(&true.into());
             if format.json {
-                return print::json(&json!({ "revoked": name }));
+                return print::json(&json!({ "revoked": name, "owed": owed }));
+            }
+            if owed {
+                eprintln!("warning: {}", client::REVOCATIONS_OWED);
             }
             Ok(say!("Revoked {}.", safe(&name))?)
         }
