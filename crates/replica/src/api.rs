@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Record, Span, Stamp};
 use serde::{Deserialize, Serialize};
-use store::{Condition, Expired, Query};
+use store::{Condition, Outline, Query};
 
 use crate::Note;
 
@@ -142,7 +142,7 @@ pub enum Action {
     /// The readiness of some span has changed, or the stores that we want links to.
     Changed,
     /// A source has let this much expire, so we could not copy it. Save that before any later save.
-    Expired(Span, Expired),
+    Expired(Span, Outline),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

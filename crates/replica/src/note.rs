@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{NodeId, Record, Span, Stamp};
 use membership::Heirs;
 use serde::{Deserialize, Serialize};
-use store::{Bucket, Entry, Expired};
+use store::{Bucket, Entry, Outline};
 
 use crate::absent::Absence;
 use crate::clock::{Basis, Reading};
@@ -228,8 +228,7 @@ pub(crate) enum Reply {
     /// A fetch has waited long for the source's `repair_rate`, and is dropped.
     Busy,
     Failed,
-    /// It covers all that has expired in the span.
-    Expired(Expired),
+    Expired(Outline),
 }
 
 /// What a source's answers are worth.

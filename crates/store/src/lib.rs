@@ -7,6 +7,7 @@ mod append;
 mod config;
 mod disk;
 mod envelope;
+mod expired;
 mod frame;
 mod index;
 mod manifest;
@@ -26,5 +27,6 @@ mod upkeep;
 
 pub use config::{Config, SECRET_NUMBERS};
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk, is_refusal};
+pub use expired::{Expired, Outline};
 pub use ops::*;
 pub use store::{Store, list_ids};

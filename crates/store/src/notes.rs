@@ -14,7 +14,7 @@ use crate::disk::{salvage, unless_gone};
 use crate::index::Blocks;
 use crate::row::{Period, Selection};
 use crate::segment::{Fault, Segment};
-use crate::{Config, Disk, Entry, Expired, FileName, Store, envelope};
+use crate::{Config, Disk, Entry, Expired, FileName, Outline, Store, envelope};
 
 /// They are written in turn, so that a power cut leaves one whole.
 const COPIES: u64 = 2;
@@ -52,6 +52,10 @@ pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) ->
     (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired { arrived, key } })
 }
 
+fn part((place, expired): Note) -> (Span, Expired) {
+    (Span { first: place, last: place }, expired)
+}
+
 impl Notes {
     pub fn load(disk: &dyn Disk, promised: Noted) -> io::Result<Self> {
         let mut notes = Self::default();
@@ -68,14 +72,17 @@ impl Notes {
     }
 
     pub fn noted(&self) -> Noted {
-        Noted { generation: self.generation, greatest: self.within(Span::ALL) }
+        Noted {
+            generation: self.generation,
+            greatest: Expired::of(self.within(Span::ALL).map(|it| it.1)),
+        }
     }
 
-    fn within(&self, Span { first, last }: Span) -> Expired {
+    fn within(&self, Span { first, last }: Span) -> impl Iterator<Item = (Span, Expired)> {
         let wraps = first > last;
         let start = self.each.range(first..=if wraps { u64::MAX } else { last });
-        let rest = self.each.range(..=last).take_while(|_| wraps);
-        start.chain(rest).fold(self.floor, |all, it| all.and(*it.1))
+        let rest = self.each.range(..=last).take_while(move |_| wraps);
+        start.chain(rest).map(|(place, it)| part((*place, *it))).chain([(Span::ALL, self.floor)])
     }
 
     fn add(&mut self, (place, expired): Note, config: &Config) {
@@ -101,14 +108,17 @@ impl Notes {
 
 impl Store {
     /// What has been deleted in `span`, or has been hidden at any time since the log was opened.
-    pub(crate) fn expired(&self, segments: &[Arc<Segment>], span: Span) -> Result<Expired, Fault> {
+    pub(crate) fn expired(&self, segments: &[Arc<Segment>], span: Span) -> Result<Outline, Fault> {
         let hidden = Period::of(&(Stamp(0)..self.state.read().furthest_horizon));
-        // Read after `segments` was, so it has whatever has gone from there.
-        let mut all = self.notes.read().within(span);
+        let mut found = BTreeMap::<u64, Expired>::new();
         for segment in segments {
-            self.each_note(segment, span, hidden, |note| all = all.and(note.1))?;
+            self.each_note(segment, span, hidden, |(place, expired)| {
+                found.entry(place).and_modify(|it| *it = it.and(expired)).or_insert(expired);
+            })?;
         }
-        Ok(all)
+        // Read after `segments` was, so they have whatever has gone from there.
+        let notes = self.notes.read();
+        Ok(Outline::new(span, notes.within(span).chain(found.into_iter().map(part))))
     }
 
     fn each_note(

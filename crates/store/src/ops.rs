@@ -10,6 +10,8 @@ use std::time::Duration;
 use base::{Key, Map, Record, Set, Span, Stamp, TopicId};
 use serde::{Deserialize, Serialize};
 
+use crate::Outline;
+
 /// A published message that is already held gains a new arrival if its last is older than this.
 pub const REARRIVAL: Duration = Duration::from_secs(5);
 
@@ -68,40 +70,6 @@ impl Expiry {
         } else {
             Stamp(self.now.0.saturating_add(1)) - self.retention
         }
-    }
-}
-
-/// The latest arrival and the greatest key of some messages that have expired. By default, of none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expired {
-    pub arrived: Stamp,
-    pub key: Key,
-}
-
-impl Default for Expired {
-    fn default() -> Self {
-        Self { arrived: Stamp(0), key: Key::MIN }
-    }
-}
-
-impl Expired {
-    pub const ALL: Self = Self { arrived: Stamp::MAX, key: Key::MAX };
-
-    /// Any that had arrived, and been sent, by these times.
-    pub fn up_to(arrived: Stamp, sent_at: Stamp) -> Self {
-        Self { arrived, key: Key { sent_at, ..Key::MAX } }
-    }
-
-    pub fn and(self, other: Self) -> Self {
-        Self { arrived: self.arrived.max(other.arrived), key: self.key.max(other.key) }
-    }
-
-    pub fn at_most(self, other: Self) -> Self {
-        Self { arrived: self.arrived.min(other.arrived), key: self.key.min(other.key) }
-    }
-
-    pub fn covers(self, other: Self) -> bool {
-        self.and(other) == self
     }
 }
 
@@ -234,7 +202,7 @@ pub enum Answer {
     Arrivals { arrivals: Vec<(Key, Stamp)>, more: bool },
     Buckets(Vec<Bucket>),
     Entries { entries: Vec<(Entry, Stamp)>, more: bool },
-    Expired(Expired),
+    Expired(Outline),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -188,7 +188,7 @@ impl Answering {
                 shown.for_each(|(key, arrived)| list(key, arrived, false));
                 more
             }
-            Answer::Expired(expired) => return self.finding.expired = Some(expired),
+            Answer::Expired(outline) => return self.finding.expired = Some(outline.total()),
             Answer::Buckets(_) | Answer::Entries { .. } => {
                 unreachable!("only the replica asks for these")
             }

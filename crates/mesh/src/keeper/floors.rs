@@ -2,7 +2,7 @@
 //! let go when it caught up, and whatever went before stores kept notes.
 
 use base::{Span, codec};
-use store::Expired;
+use store::{Expired, Outline};
 
 /// Past so many, the lowest comes to stand for the whole ring.
 const MAX_FLOORS: usize = 512;
@@ -19,15 +19,20 @@ impl Floors {
         Self { is_unsaved: saved.is_none(), each: saved.unwrap_or(vec![(Span::ALL, unnoted)]) }
     }
 
-    pub fn within(&self, span: Span) -> Expired {
-        let floors = self.each.iter().filter(|it| it.0.overlaps(&span));
-        floors.fold(Expired::default(), |all, it| all.and(it.1))
+    /// Completes the log's `outline` of `span`.
+    pub fn add_to(&self, span: Span, outline: &mut Outline) {
+        *outline = Outline::new(span, outline.parts().chain(self.each.iter().copied()));
     }
 
-    pub fn raise(&mut self, span: Span, floor: Expired) {
+    /// Takes what a source has `told` of `span`, which may be too long or lie outside it.
+    pub fn learn(&mut self, span: Span, told: &Outline) {
+        Outline::new(span, told.parts()).parts().for_each(|it| self.raise(it.0, it.1));
+    }
+
+    fn raise(&mut self, span: Span, floor: Expired) {
         let covers = |outer: Span, inner| outer == Span::ALL || outer.covers(&inner);
         let around = self.each.iter().filter(|it| covers(it.0, span));
-        let old = around.fold(Expired::default(), |all, it| all.and(it.1));
+        let old = Expired::of(around.map(|it| it.1));
         if old.covers(floor) {
             return;
         }
@@ -74,9 +79,11 @@ mod tests {
             raised.push((span.pick(rng.u64(..)), floor));
         }
         let floors = Floors::new(floors.take_save().as_deref(), Expired::ALL);
-        assert!(floors.each.len() <= MAX_FLOORS && floors.within(Span::ALL) != Expired::ALL);
-        assert!(
-            raised.iter().all(|&(at, it)| floors.within(Span { first: at, last: at }).covers(it))
-        );
+        assert!(floors.each.len() <= MAX_FLOORS);
+        for (place, floor) in raised {
+            let mut outline = Outline::default();
+            floors.add_to(Span { first: place, last: place }, &mut outline);
+            assert!(outline.total().covers(floor) && outline.total() != Expired::ALL);
+        }
     }
 }

@@ -320,8 +320,8 @@ impl Keeper {
         }
         self.legibility.on_answered(ticket, matches!(result, Err(StoreError::Io(_))));
         let (lookup, span) = self.lookups.remove(ticket).unzip();
-        if let (Ok(Answer::Expired(expired)), Some(span)) = (&mut result, span.flatten()) {
-            *expired = expired.and(self.floors.within(span));
+        if let (Ok(Answer::Expired(outline)), Some(span)) = (&mut result, span.flatten()) {
+            self.floors.add_to(span, outline);
         }
         match lookup {
             Some(Lookup::Read(read)) => self.on_read(read, result),
@@ -505,7 +505,7 @@ impl Keeper {
             replica::Action::Copy { record, age, stored_at, latest, occasion } => {
                 self.writes.copy(now, &self.retention, record, (age, latest), stored_at, occasion)
             }
-            replica::Action::Expired(span, expired) => self.floors.raise(span, expired),
+            replica::Action::Expired(span, outline) => self.floors.learn(span, &outline),
             other => {
                 if matches!(other, replica::Action::Changed) {
                     self.changed = now.instant;

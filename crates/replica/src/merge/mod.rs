@@ -233,8 +233,8 @@ impl Merge {
             // The first comparison is of the whole span.
             self.contents.entry(at).or_insert_with(|| Contents::of(buckets));
         }
-        if let Reply::Expired(expired) = reply {
-            cx.port.actions.push_back(Action::Expired(self.epoch.span, expired));
+        if let Reply::Expired(outline) = &reply {
+            cx.port.actions.push_back(Action::Expired(self.epoch.span, outline.clone()));
         }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));

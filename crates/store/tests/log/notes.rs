@@ -8,7 +8,7 @@ use crate::{START, at, listed, publish, seconds, small_segments, topic};
 fn note(store: &Store, number: u64) -> Expired {
     let place = topic(number).id().prefix();
     match store.query(&Query::Expired(Span { first: place, last: place })).unwrap() {
-        Answer::Expired(expired) => expired,
+        Answer::Expired(outline) => outline.total(),
         other => panic!("not a note: {other:?}"),
     }
 }

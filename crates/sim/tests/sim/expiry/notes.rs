@@ -103,7 +103,7 @@ fn expiry_is_told_after_every_keeper_has_left() {
     }
     founders.into_iter().for_each(|store| world.kill(store));
     world.run_for(15 * SECOND);
-    assert_eq!(readers.told(&mut world)[..2], [true, true]);
+    assert_eq!(readers.told(&mut world), [true, true, false]);
 }
 
 /// An earlier release kept neither notes nor floors, and its manifest had one envelope.
