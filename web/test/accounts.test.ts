@@ -6,7 +6,7 @@ import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { visit } from "./browser.ts";
 import { composer, fillStorage, join, joined, linkFor, openChat, reaches } from "./chat-page.ts";
-import { startCluster } from "./cluster.ts";
+import { eventually, startCluster } from "./cluster.ts";
 
 const cluster = await startCluster();
 const { relay } = cluster;
@@ -92,3 +92,31 @@ test("channels and drafts that earlier releases filed under the name are taken o
   await signOut(page);
   assert.doesNotMatch(await storage(page), /private/);
 });
+
+for (const [name, isOpen] of [
+  ["open", true],
+  ["closed", false],
+] as const) {
+  test(`a revocation while the page is ${name} clears what a sign-out does`, async (t) => {
+    const user = await cluster.addUser(relay, { name });
+    const page = await visit(t, relay.url);
+    await page.getByLabel("Token").fill(user.token);
+    await page.getByLabel("Remember").check();
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await reaches(page, "Live");
+    await join(page, SECRET);
+    await page.getByText("No messages yet").waitFor();
+    await page.keyboard.type("a draft");
+    if (!isOpen) await page.goto("about:blank");
+    await cluster.revokeUser(relay, name);
+    const traces = new RegExp(`private|draft|${user.token}`);
+    if (isOpen) {
+      await page.getByText("Sign in again").waitFor();
+      await page.keyboard.type(", and more");
+      await eventually(async () => assert.doesNotMatch(await storage(page), traces));
+    }
+    await page.goto(relay.url);
+    assert.equal(await page.getByLabel("Remember").isChecked(), false);
+    assert.doesNotMatch(await storage(page), traces);
+  });
+}

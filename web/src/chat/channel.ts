@@ -13,6 +13,7 @@ import { pause } from "../client/link.ts";
 import { History, mayPass } from "./history.ts";
 import type { Saved } from "./saved.ts";
 import { Sender, type Outgoing } from "./sender.ts";
+import { Unread } from "./unread.ts";
 
 /** Past this many messages, the older ones are let go, to be fetched again by scrolling back. */
 const MAX_KEPT = 1000;
@@ -40,14 +41,7 @@ export class Channel {
   ended?: unknown;
   /** The messages after which others expired unread. `null` stands for the start. */
   readonly gaps = new Set<string | null>();
-  /** By id. */
-  readonly unread = new Set<string>();
-  /** Whether more than those came while the page was closed. */
-  hasMoreUnread = false;
-  /** The stream's cursor when the reader was last up to date here. */
-  readTo?: string;
-  /** Where the stream began. */
-  joinedAt?: string;
+  readonly unread: Unread;
   /** Settles once the stream is live, or over. */
   readonly opened: Promise<unknown>;
   /** Where the reader is, if they have scrolled away from the newest message. */
@@ -65,6 +59,7 @@ export class Channel {
     const onStored = (text: string, receipt: Receipt) => this.addStored(text, receipt);
     this.sender = new Sender(client, saved, topic, onStored, changed);
     this.history = new History(client, this, changed);
+    this.unread = new Unread(saved, topic);
     this.opened = new Promise<void>((resolve) => void this.follow(resolve).then(resolve));
   }
 
@@ -105,17 +100,16 @@ export class Channel {
   }
 
   markRead(): void {
-    this.unread.clear();
-    [this.hasMoreUnread, this.readTo] = [false, this.stream?.cursor];
+    const { older, edge } = this.history;
+    const cursor = older === undefined ? undefined : this.stream?.cursor;
+    this.unread.read(this.messages, cursor, older ? edge : undefined);
   }
 
   /** Takes note of what came while the page was closed. */
-  noteMissed({ messages, more, expired }: Page): void {
-    if (expired) this.gaps.add(null);
-    if (this.readTo === undefined) {
-      messages.forEach((message) => this.markUnread(message));
-      this.hasMoreUnread = more;
-    }
+  noteMissed(page: Page): void {
+    if (page.expired) this.gaps.add(null);
+    const others = page.messages.filter((message) => !this.isMine(message));
+    this.unread.addMissed(others, page);
     this.changed();
   }
 
@@ -168,7 +162,7 @@ export class Channel {
       },
     });
     [this.stream, this.ended] = [stream, undefined];
-    this.joinedAt ??= stream.cursor;
+    this.unread.start(stream.cursor);
     onLive();
     this.changed();
     for await (const message of stream) {
@@ -176,15 +170,9 @@ export class Channel {
     }
   }
 
-  private markUnread(message: Message): void {
-    if (this.isMine(message)) return;
-    if (this.unread.size < MAX_KEPT) this.unread.add(message.id);
-    else this.hasMoreUnread = true;
-  }
-
   private arrive(message: Message): void {
     this.add(message);
-    this.markUnread(message);
+    if (!this.isMine(message)) this.unread.add(message);
     const most = this.place ? MAX_KEPT_WHILE_READING : MAX_KEPT;
     if (this.messages.length > most && !this.history.problem && !this.history.partial)
       void this.trim();

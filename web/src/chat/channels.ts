@@ -3,11 +3,10 @@
 import type { Client } from "../client/index.ts";
 import { Channel } from "./channel.ts";
 import type { Saved } from "./saved.ts";
+import { countMissed } from "./unread.ts";
 
 const MAX_TOPIC_BYTES = 255;
 const MAX_CHANNELS = 50;
-/** Streams that take longer than this to open are not waited for. */
-const OPENING_MS = 3000;
 
 export class Channels {
   all: Channel[] = [];
@@ -24,9 +23,10 @@ export class Channels {
     this.load(saved.open);
     saved.watchUnsent((key) => this.all.forEach(({ sender }) => sender.discard(key)));
     saved.watchTopics(() => this.load(this.current.topic));
-    document.addEventListener("visibilitychange", () => document.hidden && this.savePlaces());
-    // The counts are a convenience: each channel shows its own trouble.
-    this.countMissed().catch(() => undefined);
+    saved.watchShown((topic) => {
+      this.all.find((channel) => channel.topic === topic)?.unread.reload();
+      changed();
+    });
   }
 
   /** Returns why not, if it cannot be joined. */
@@ -63,28 +63,11 @@ export class Channels {
     const { current } = this;
     current.leave();
     this.saved.setReadTo(current.topic);
+    this.saved.setShown(current.topic);
     this.all = this.all.filter((channel) => channel !== current);
     this.saved.changeTopics((topics) => topics.filter((topic) => topic !== current.topic));
     this.load();
     this.open(this.current);
-  }
-
-  savePlaces(): void {
-    for (const { topic, readTo, joinedAt } of this.all) {
-      this.saved.setReadTo(topic, readTo ?? this.saved.readTo(topic) ?? joinedAt);
-    }
-  }
-
-  /** Asks in one call what came while the page was closed. The streams count what comes later. */
-  private async countMissed(): Promise<void> {
-    const places = this.all.map(({ topic }) => ({ topic, after: this.saved.readTo(topic) }));
-    const known = places.filter(({ after }) => after);
-    if (known.length === 0) return;
-    const opened = Promise.all(this.all.map((channel) => channel.opened));
-    await Promise.race([opened, new Promise((resolve) => setTimeout(resolve, OPENING_MS))]);
-    for (const { topic, page } of await this.client.updates(known)) {
-      if (page) this.all.find((channel) => channel.topic === topic)?.noteMissed(page);
-    }
   }
 
   /** Follows the saved list, and shows `wanted` if it is on it. */
@@ -95,9 +78,11 @@ export class Channels {
     for (const channel of this.all) if (!stays(channel)) channel.leave();
     this.all = this.all.filter(stays);
     const find = (name?: string) => this.all.find(({ topic }) => topic === name);
-    for (const topic of topics) {
-      if (!find(topic)) this.all.push(new Channel(this.client, this.saved, topic, this.changed));
-    }
+    const added = topics
+      .filter((topic) => !find(topic))
+      .map((topic) => new Channel(this.client, this.saved, topic, this.changed));
+    this.all.push(...added);
+    void countMissed(this.client, added);
     this.current = find(wanted) ?? this.all[0] ?? this.current;
     this.changed();
   }

@@ -5,7 +5,7 @@ import { Client, type LedgerpostError } from "../client/index.ts";
 import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
 import { isSignedIn } from "../page/session.ts";
-import { brand, signIn, signOutButton } from "../page/sign-in.ts";
+import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
@@ -27,6 +27,7 @@ const hint = "Chat with the token that this node's operator gave you.";
 const [client, token] = await signIn(hint, async (endpoint) => {
   const onLink = (reason?: LedgerpostError) => {
     trouble = reason;
+    forgetIfRevoked(endpoint.token, reason);
     changed();
   };
   return [await Client.connect(endpoint, { onLink }), endpoint.token] as const;
@@ -71,7 +72,7 @@ const page = h(
       "footer",
       {},
       h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
-      signOutButton(() => channels.savePlaces(), hasUnsent),
+      signOutButton(hasUnsent),
     ),
   ),
   h(
@@ -169,7 +170,7 @@ function name({ topic }: Channel): Element {
 
 function badge(some: Channel[]): Child {
   const unread = some.reduce((sum, channel) => sum + channel.unread.size, 0);
-  const text = brief(unread) + (some.some((channel) => channel.hasMoreUnread) ? "+" : "");
+  const text = brief(unread) + (some.some((channel) => channel.unread.hasMore) ? "+" : "");
   return unread > 0 && h("span", { class: "badge", "aria-label": `${text} unread` }, text);
 }
 

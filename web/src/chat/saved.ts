@@ -6,12 +6,21 @@ import { HOME } from "../page/session.ts";
 import { UNSENT, type Vault } from "../page/vault.ts";
 
 const LIST = "channels";
+const SHOWN = "shown #";
 const FIRST_TOPIC = "lobby";
 
 interface List {
   topics: string[];
   /** The channel that a new tab opens. */
   open?: string;
+}
+
+/** The latest messages of a channel that were read. */
+export interface Shown {
+  /** The ends of their ids. */
+  ids: string[];
+  /** All that were sent before this time count as read too. */
+  from: string;
 }
 
 /** A message of ours that is not acknowledged. */
@@ -58,7 +67,7 @@ export class Saved {
   }
 
   set open(open: string) {
-    sessionStorage.setItem(this.vault.key("open #"), open);
+    this.vault.setForTab("open #", open);
     this.vault.set(LIST, JSON.stringify({ ...this.list, open }));
   }
 
@@ -67,9 +76,7 @@ export class Saved {
   }
 
   setDraft(topic: string, text: string): void {
-    const key = this.vault.key(`draft #${topic}`);
-    if (text) sessionStorage.setItem(key, text);
-    else sessionStorage.removeItem(key);
+    this.vault.setForTab(`draft #${topic}`, text);
   }
 
   /** The cursor up to which a channel has been read. */
@@ -79,6 +86,23 @@ export class Saved {
 
   setReadTo(topic: string, cursor?: string): void {
     this.vault.set(`read #${topic}`, cursor);
+  }
+
+  shown(topic: string): Shown {
+    return JSON.parse(this.vault.get(SHOWN + topic) ?? '{"ids":[],"from":""}') as Shown;
+  }
+
+  setShown(topic: string, shown?: Shown): void {
+    this.vault.set(SHOWN + topic, shown && JSON.stringify(shown));
+  }
+
+  /** Calls `read` when another tab has read on in a channel. */
+  watchShown(read: (topic: string) => void): void {
+    const prefix = this.vault.key(SHOWN);
+    addEventListener(
+      "storage",
+      ({ key }) => key?.startsWith(prefix) && read(key.slice(prefix.length)),
+    );
   }
 
   /** Of every channel and tab, oldest first. */

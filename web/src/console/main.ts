@@ -4,7 +4,7 @@ import { isTemporary } from "../client/error.ts";
 import { Admin } from "../client/index.ts";
 import { button, h, render } from "../page/dom.ts";
 import { count, nodeId, sentence } from "../page/format.ts";
-import { brand, signIn, signOutButton } from "../page/sign-in.ts";
+import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { chart } from "./chart.ts";
 import { Neighbours } from "./neighbours.ts";
 import { card } from "./parts.ts";
@@ -17,9 +17,9 @@ const RESTORED =
   "The users may be from a backup, with tokens that were revoked since. Run ledgerpost doctor.";
 
 const hint = "Sign in with the admin token. It is in admin.token, beside the node's config file.";
-const [admin, first] = await signIn(hint, async (endpoint) => {
+const [admin, first, token] = await signIn(hint, async (endpoint) => {
   const admin = new Admin(endpoint);
-  return [admin, await read(admin)] as const;
+  return [admin, await read(admin), endpoint.token] as const;
 });
 
 let report = first;
@@ -41,6 +41,7 @@ while (problem === undefined || isTemporary(problem)) {
     (error: unknown) => (problem = error),
   );
 }
+forgetIfRevoked(token, problem);
 draw();
 
 async function read(admin: Admin) {

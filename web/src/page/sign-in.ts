@@ -1,11 +1,11 @@
 // Gets a token from the link, from storage or from the user, and keeps it out of every URL.
 
-import { isTemporary } from "../client/error.ts";
+import { hasCode, isTemporary } from "../client/error.ts";
 import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 import { HOME, isSignedIn, SIGN_OUTS } from "./session.ts";
-import { emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
+import { closeVault, emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
 
 /** The two pages take different tokens, so each keeps its own. */
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
@@ -41,10 +41,26 @@ export async function signIn<T>(
         return opened;
       } catch (error) {
         problem = error;
+        if (forgetIfRevoked(token, error)) remember = false;
       }
     }
     [token, remember] = await ask(hint, problem, isTemporary(problem) ? token : null, remember);
   }
+}
+
+/**
+ * If `error` says that `token` is no good, clears what a sign-out would, but for that token alone:
+ * nobody was asked, so another account's tabs lose nothing. Returns whether it was remembered.
+ */
+export function forgetIfRevoked(token: string, error: unknown): boolean {
+  if (!hasCode(error, "unauthorized")) return false;
+  const wasRemembered = localStorage.getItem(KEY) === token;
+  for (const storage of [localStorage, sessionStorage]) {
+    const keys = PAGES.map(tokenKey).filter((key) => storage.getItem(key) === token);
+    keys.forEach((key) => storage.removeItem(key));
+  }
+  closeVault(token);
+  return wasRemembered;
 }
 
 /** The site may have other pages, whose keys are not ours to remove. */
@@ -72,12 +88,10 @@ function countSignOut(): boolean {
   }
 }
 
-/** `save` is the page's last chance to write to its vault. */
-export function signOutButton(save?: () => void, hasUnsent = () => false): Element {
+export function signOutButton(hasUnsent = () => false): Element {
   const signOut = async () => {
     const question = lossAtSignOut(hasUnsent());
     if (question && !confirm(question)) return;
-    save?.();
     await whenSealed();
     for (const page of PAGES) localStorage.removeItem(tokenKey(page));
     // The count goes first if it has room, or other tabs would seal their emptied vaults.

@@ -14,9 +14,14 @@ const NONCE_BYTES = 12;
 /** A browser has no cryptography for a page that came over plain HTTP from another machine. */
 const CAN_SEAL = isSecureContext;
 
-const keysUnder = (prefix: string) =>
-  Object.keys(localStorage).filter((it) => it.startsWith(prefix));
+const keysUnder = (prefix: string, storage = localStorage) =>
+  Object.keys(storage).filter((it) => it.startsWith(prefix));
 let sealing: Promise<unknown> = Promise.resolve();
+/**
+ * By mark, the entries of tokens that the node has turned down. They are kept in memory alone, since
+ * only their stamps tell whether unsent messages may have been stored.
+ */
+const closed = new Map<string, Map<string, string | null>>();
 
 /** The question to ask before a sign-out, if that would lose something. A full storage lacks some. */
 export function lossAtSignOut(hasUnsent: boolean): string | undefined {
@@ -35,7 +40,21 @@ export function emptyVaults(): void {
   keysUnder(PLAIN).forEach((key) => localStorage.removeItem(key));
 }
 
+/** Leaves of one token's vault what a sign-out would: the sealed copy. */
+export function closeVault(token: string): void {
+  const mark = markOf(token);
+  const keys = keysUnder(`${PLAIN}${mark} `);
+  if (!closed.has(mark))
+    closed.set(mark, new Map(keys.map((it) => [it, localStorage.getItem(it)])));
+  for (const storage of [localStorage, sessionStorage]) {
+    keysUnder(`${PLAIN}${mark} `, storage).forEach((key) => storage.removeItem(key));
+  }
+}
+
 export class Vault {
+  /** Whether a sealing has yet to start, which will take in any change until then. */
+  private isSealDue = false;
+
   private constructor(
     private readonly mark: string,
     private readonly secret?: CryptoKey,
@@ -43,6 +62,7 @@ export class Vault {
 
   static async open(token: string): Promise<Vault> {
     const vault = new Vault(markOf(token), CAN_SEAL ? await secretOf(token) : undefined);
+    closed.delete(vault.mark);
     // A copy that is damaged, or another token's with the same mark, is as good as none.
     await vault.unseal().catch(() => undefined);
     return vault;
@@ -58,12 +78,13 @@ export class Vault {
   }
 
   get(name: string): string | undefined {
-    return localStorage.getItem(this.key(name)) ?? undefined;
+    const key = this.key(name);
+    return closed.get(this.mark)?.get(key) ?? localStorage.getItem(key) ?? undefined;
   }
 
   /** Removes the entry if there is no `value`. False if the storage is full, or we are signed out. */
   set(name: string, value?: string): boolean {
-    if (!isSignedIn()) return false;
+    if (!this.isOpen) return false;
     if (value === this.get(name)) return true;
     try {
       if (value === undefined) localStorage.removeItem(this.key(name));
@@ -71,12 +92,26 @@ export class Vault {
     } catch {
       return false;
     }
-    if (!name.startsWith(UNSENT)) sealing = sealing.then(() => this.seal()).catch(() => undefined);
+    if (!name.startsWith(UNSENT) && !this.isSealDue) {
+      this.isSealDue = true;
+      sealing = sealing.then(() => this.seal()).catch(() => undefined);
+    }
     return true;
   }
 
+  /** Sets an entry that only this tab has, or removes it if `value` is empty. */
+  setForTab(name: string, value: string): void {
+    if (value && this.isOpen) sessionStorage.setItem(this.key(name), value);
+    else sessionStorage.removeItem(this.key(name));
+  }
+
+  private get isOpen(): boolean {
+    return isSignedIn() && !closed.has(this.mark);
+  }
+
   private async seal(): Promise<void> {
-    if (!this.secret || !isSignedIn()) return;
+    this.isSealDue = false;
+    if (!this.secret || !this.isOpen) return;
     const lasting = this.names().filter((name) => !name.startsWith(UNSENT));
     const plain = encode(JSON.stringify(lasting.map((name) => [name, this.get(name)])));
     const iv = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));

@@ -1,0 +1,125 @@
+// Which messages of a channel are unread: those after its saved cursor that were never shown.
+//
+// A cursor can give a message again, so the latest ones that were shown are saved beside it. Both
+// are written as the reader reads, so no tab has a place of its own to lose, or to put back late.
+
+import type { Client, Message, Page } from "../client/index.ts";
+import { pause } from "../client/link.ts";
+import type { Channel } from "./channel.ts";
+import { mayPass } from "./history.ts";
+import type { Saved, Shown } from "./saved.ts";
+
+const MAX_COUNTED = 1000;
+/** Of those that came while the page was closed. */
+const MAX_MISSED = 50;
+const MAX_SHOWN = 200;
+/** Streams that take longer than this to open are counted by a later call. */
+const OPENING_MS = 3000;
+
+type Stamped = Pick<Message, "id" | "sent_at">;
+const short = ({ id }: Stamped) => id.slice(-12);
+
+export class Unread {
+  /** Whether there are more than `size`. */
+  hasMore = false;
+  /** The cursor after which messages from before the stream are still to be counted. */
+  uncounted?: string;
+  private readonly messages = new Map<string, Stamped>();
+  private shown: Shown;
+  /** Tells whether the reader has seen anything since the last save. */
+  private lastRead = "";
+
+  constructor(
+    private readonly saved: Saved,
+    private readonly topic: string,
+  ) {
+    this.uncounted = saved.readTo(topic);
+    this.shown = saved.shown(topic);
+  }
+
+  get size(): number {
+    return this.messages.size;
+  }
+
+  /** A channel that was never read is counted from where its first stream began. */
+  start(cursor: string): void {
+    if (!this.saved.readTo(this.topic)) this.saved.setReadTo(this.topic, cursor);
+  }
+
+  add({ id, sent_at }: Stamped): void {
+    if (this.shown.ids.includes(short({ id, sent_at }))) return;
+    if (this.size < MAX_COUNTED) this.messages.set(id, { id, sent_at });
+    else this.hasMore = true;
+  }
+
+  /** Counts others' messages in the page after `uncounted`. */
+  addMissed(others: Message[], { more, newer }: Page): void {
+    if (!this.uncounted) return;
+    others.filter((message) => !this.wasRead(message)).forEach((message) => this.add(message));
+    const isFull = this.size >= MAX_MISSED;
+    this.hasMore ||= more && isFull;
+    this.uncounted = more && !isFull ? newer : undefined;
+  }
+
+  /**
+   * The reader is at the end of `messages`. With a `cursor`, those lack nothing from `first` on, so
+   * all up to it count as read. Without one, only they do.
+   */
+  read(messages: Message[], cursor?: string, first?: Message): void {
+    const reading = `${cursor} ${messages.length}`;
+    if (reading === this.lastRead) return;
+    this.lastRead = reading;
+    const latest = messages.slice(-MAX_SHOWN);
+    const [earlier, now] = [this.saved.shown(this.topic), new Set(latest.map(short))];
+    const ids = [...earlier.ids.filter((id) => !now.has(id)), ...now].slice(-MAX_SHOWN);
+    const from = (cursor && (messages.length > MAX_SHOWN ? latest[0] : first)?.sent_at) ?? "";
+    this.shown = { ids, from: from > earlier.from ? from : earlier.from };
+    this.saved.setShown(this.topic, this.shown);
+    if (cursor) {
+      this.saved.setReadTo(this.topic, cursor);
+      this.messages.clear();
+      this.uncounted = undefined;
+    }
+    this.dropRead();
+  }
+
+  /** Takes note of what another tab has read. */
+  reload(): void {
+    this.shown = this.saved.shown(this.topic);
+    this.dropRead();
+  }
+
+  private dropRead(): void {
+    for (const [id, message] of this.messages) if (this.wasRead(message)) this.messages.delete(id);
+    this.hasMore &&= this.size > 0;
+  }
+
+  private wasRead(message: Stamped): boolean {
+    return message.sent_at < this.shown.from || this.shown.ids.includes(short(message));
+  }
+}
+
+/**
+ * Counts what came while the page was closed, with one call if all goes well, and otherwise for as
+ * long as it takes. A channel is counted once it has its stream, which counts what comes later.
+ */
+export async function countMissed(client: Client, channels: Channel[]): Promise<void> {
+  const opened = Promise.all(channels.map((channel) => channel.opened));
+  await Promise.race([opened, new Promise((resolve) => setTimeout(resolve, OPENING_MS))]);
+  for (let tries = 0; ; tries++) {
+    const owed = channels.filter(({ unread, signal }) => unread.uncounted && !signal.aborted);
+    if (owed.length === 0) return;
+    const ready = owed.filter(({ hasStream }) => hasStream);
+    const places = ready.map(({ topic, unread }) => ({ topic, after: unread.uncounted }));
+    try {
+      for (const { topic, page, error } of places.length ? await client.updates(places) : []) {
+        const channel = ready.find((channel) => channel.topic === topic);
+        if (page) channel?.noteMissed(page);
+        else if (channel && !mayPass(error)) channel.unread.uncounted = undefined;
+      }
+    } catch (error) {
+      if (!mayPass(error)) return;
+    }
+    await pause(tries);
+  }
+}
