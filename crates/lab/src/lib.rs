@@ -5,6 +5,7 @@ pub mod bench;
 pub mod checker;
 pub mod cluster;
 pub mod fleet;
+mod past;
 mod payload;
 pub mod plan;
 pub mod report;

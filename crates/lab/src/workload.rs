@@ -83,6 +83,12 @@ pub struct Traffic {
     pub subscriber_nodes: SubscriberNodes,
     pub history_reads_per_s: f64,
     pub history_page: u32,
+    /// Each topic starts with what a month of this traffic would have left, up to this many.
+    #[serde(default)]
+    pub past_messages: u32,
+    /// Further topics, which have the median number of subscribers and no traffic.
+    #[serde(default)]
+    pub quiet_topics: u32,
     #[serde(default, rename = "burst")]
     pub bursts: Vec<Burst>,
 }
@@ -207,6 +213,7 @@ impl Workload {
         self.network.nodes = nodes;
         scale(&mut self.network.stores);
         scale(&mut self.traffic.topics);
+        self.traffic.quiet_topics = (f64::from(self.traffic.quiet_topics) * factor).round() as u32;
         self.traffic.publishes_per_s *= factor;
         self.traffic.history_reads_per_s *= factor;
         for adversary in &mut self.adversaries {
@@ -267,6 +274,8 @@ impl Traffic {
     fn validate(&self, duration_s: f64) -> Result<()> {
         within("publishes_per_s", self.publishes_per_s, 0.0, MAX_RATE)?;
         within("topics", self.topics, 1, MAX_TOPICS)?;
+        within("quiet_topics", self.quiet_topics, 0, MAX_TOPICS)?;
+        within("past_messages", self.past_messages, 0, MAX_PAGE)?;
         within("topic_skew", self.topic_skew, 0.0, 10.0)?;
         within("node_skew", self.node_skew, 0.0, 10.0)?;
         let PayloadBytes { median, p99, max } = self.payload_bytes;

@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use base::{NodeId, Set};
-use client::Endpoint;
+use client::{Client, Endpoint};
+use futures_util::future::try_join_all;
+use futures_util::{TryStreamExt, stream};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::link::{self, Link, Ticket};
@@ -18,6 +21,8 @@ const BATCH: usize = 256;
 /// Requests leave at the runtime's ticks of a millisecond. That would show on a network without
 /// delay, so there each leaves when it is due, up to this many a second.
 const MAX_EXACT_RATE: f64 = 10_000.0;
+/// Nodes of one machine that publish a topic's past at once.
+const AUTHORS: usize = 4;
 const POLL: Duration = Duration::from_millis(100);
 /// How long after the last answer a delivery still counts.
 const LAST_DELIVERY: Duration = Duration::from_secs(30);
@@ -42,6 +47,23 @@ impl Target {
 
     fn drives(&self, node: u32) -> bool {
         self.endpoints[node as usize].is_some()
+    }
+
+    /// Has this machine's nodes publish the messages that topics start with.
+    pub async fn publish_past(&self) -> anyhow::Result<()> {
+        let plan = &self.plan;
+        let authors = (0..plan.workload.network.nodes)
+            .filter(|&node| self.drives(node) && plan.past_topics(node).next().is_some());
+        let publish = |node: u32| async move {
+            let client = Client::connect(self.endpoint(node as usize).clone()).await?;
+            for topic in plan.past_topics(node) {
+                let name = &self.topic_names[topic as usize];
+                try_join_all(plan.past(topic).map(|text| client.publish(name, text))).await?;
+            }
+            Ok::<_, client::Error>(())
+        };
+        let published = stream::iter(authors.map(Ok)).try_for_each_concurrent(AUTHORS, publish);
+        published.await.context("cannot publish the topics' past")
     }
 
     /// Zero until the traffic starts.
@@ -93,7 +115,7 @@ impl Driver {
     pub fn new(target: Arc<Target>, lane: Lane) -> Arc<Self> {
         let plan = &target.plan;
         let mut links: Vec<Link> = target.endpoints.iter().map(|_| Link::default()).collect();
-        for topic in lane.topics(plan) {
+        for topic in plan.topics().skip(lane.index as usize).step_by(lane.of as usize) {
             plan.subscribers(topic).iter().for_each(|&node| links[node as usize].want(topic));
         }
         let checker = Checker::new(plan.clone(), lane, target.stores.clone());

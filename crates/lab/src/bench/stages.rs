@@ -61,11 +61,11 @@ impl Bench {
         let most = if sybils { 1 } else { MAX_LANES.min(topics) };
         let of = ((plan.workload.peak_rate() / LANE_RATE).ceil() as u32).clamp(1, most);
         let target = Arc::new(Target {
-            plan,
             endpoints: endpoints.into_iter().map(Some).collect(),
-            topic_names: (0..topics).map(Plan::topic_name).collect(),
+            topic_names: plan.topics().map(Plan::topic_name).collect(),
             stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
             start: OnceLock::new(),
+            plan,
         });
         let lane = |index| {
             let thread = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -85,6 +85,7 @@ impl Bench {
             began.elapsed(),
             plan.subscription_count()
         );
+        self.target.publish_past().await?;
         self.subscribe().await?;
         eprintln!(
             "subscribed after {:.1?}; {:?} of traffic",

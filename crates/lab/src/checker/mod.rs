@@ -261,6 +261,10 @@ impl Checker {
             self.recognise(topic, message);
         }
 
+        if self.plan.lacks_past(topic, messages, [!older, before == Key::MAX]) {
+            self.violations.add(Violation::Hole, || format!("the past of t{topic}, at {sent:.3?}"));
+        }
+
         let from = keys().next().filter(|_| older).unwrap_or(Key::MIN);
         let acknowledged = &mut self.topics[(topic / self.lane.of) as usize];
         let key = |number: &u32| self.publishes[*number as usize].key;
@@ -331,7 +335,7 @@ impl Checker {
         self.plan.subscribers(topic).binary_search(&node).expect("the plan has this subscription")
     }
 
-    /// The number of the publish that `message` came from, if it is genuine.
+    /// The number of the publish that `message` came from, if it is genuine and of the traffic.
     fn recognise(&mut self, topic: u32, message: &Seen<'_>) -> Option<u32> {
         let genuine = payload::number(message.payload).filter(|&number| {
             self.publishes.get(number as usize).is_some_and(|publish| {
@@ -341,6 +345,7 @@ impl Checker {
         });
         match genuine {
             Some(number) => self.identify(number, message.key),
+            None if self.plan.past_index(topic, message.payload).is_some() => {}
             None => {
                 self.violations.add(Violation::Forged, || format!("{} in t{topic}", message.key.id))
             }

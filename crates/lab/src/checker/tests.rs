@@ -192,3 +192,26 @@ fn shares_are_of_the_last_third() {
     let tally = checker.tally();
     assert_eq!((tally.honest_served_late, tally.served_late.into_values().sum()), (2, 1));
 }
+
+#[test]
+fn a_page_may_lack_none_of_the_messages_that_its_topic_started_with() {
+    let judge = |held: &[usize], older, topic| {
+        let mut workload = checker().plan.workload.clone();
+        workload.traffic.past_messages = 4;
+        let mut checker =
+            Checker::new(Plan::new(workload).unwrap().into(), Lane::ALL, <_>::default());
+        let past: Vec<_> = checker.plan.past(topic).collect();
+        let seen = |&at: &usize| Seen {
+            key: Key::first_at(Stamp(at as u64)),
+            payload: past[at].as_bytes(),
+        };
+        let question = Question { topic: 0, sent: at(0), limit: 9, before: None };
+        checker.check_page(question, &Vec::from_iter(held.iter().map(seen)), older);
+        found(&checker)
+    };
+    assert_eq!([judge(&[0, 1, 2, 3], false, 0), judge(&[2, 3], true, 0)], [[]; 2]);
+    for (held, older) in [(&[][..], false), (&[1, 2, 3], false), (&[1, 3], true), (&[1, 2], true)] {
+        assert_eq!(judge(held, older, 0), [Violation::Hole], "{held:?}");
+    }
+    assert_eq!(judge(&[3], true, 1), [Violation::Forged]);
+}

@@ -45,19 +45,27 @@ pub async fn drive(
     // Each run has topics of its own, so that one network can serve many.
     let run = start.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let name = |topic| format!("{}-{run}", Plan::topic_name(topic));
-    let wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
+    let mut wait = start.duration_since(SystemTime::now()).ok().context("the start has passed")?;
     let heal = heal.map(|heal| heal.duration_since(start)).transpose();
     let heal = heal.ok().context("the heal is before the start")?;
     let (start, duration) = (Instant::now() + wait, plan.workload.duration());
     let target = Arc::new(Target {
         endpoints: endpoints(&plan, &members, hosts)?,
-        topic_names: (0..plan.workload.traffic.topics).map(name).collect(),
+        topic_names: plan.topics().map(name).collect(),
         stores: Arc::new(members.iter().filter(|m| m.is_store()).map(|m| m.id).collect()),
         start: start.into(),
         plan: Arc::new(plan),
     });
     let driver = Driver::new(target.clone(), Lane::ALL);
     let schedule = driver.rehearse();
+    if target.plan.past_count(0) > 0 {
+        // No machine subscribes before all have done this, or it would be delivered too.
+        wait /= 2;
+        let published = tokio::time::timeout_at((start - wait).into(), target.publish_past()).await;
+        published
+            .context("half the time before the start is too little for the topics' past")??;
+        tokio::time::sleep_until((start - wait).into()).await;
+    }
     // Subscribing costs far more than the traffic, so it is spread over most of the time left.
     driver.clone().connect(wait * 3 / 4 / (own.len() as u32 + 1)).await;
 

@@ -3,7 +3,7 @@
 //! Nodes are numbered: stores first, then the other honest nodes, then each group of adversaries.
 //! Topics are numbered from the busiest. Times count from the start of the traffic.
 
-mod random;
+pub(crate) mod random;
 mod schedule;
 
 use std::ops::Range;
@@ -27,6 +27,8 @@ pub struct Plan {
     /// Honest nodes, busiest first.
     by_activity: Vec<u32>,
     activity: Weighted,
+    /// The sum of the topics' weights by Zipf's law.
+    pub(crate) topic_weights: f64,
     subscribers: Vec<u32>,
     /// Where each topic's subscribers start, and where the last one's end.
     subscriber_starts: Vec<usize>,
@@ -88,8 +90,11 @@ impl Plan {
 
         let (mut subscribers, mut subscriber_starts) = (Vec::new(), vec![0]);
         let mut pool: Vec<u32> = (0..nodes).collect();
-        for topic in 0..traffic.topics {
-            let count = random::subscriber_count(traffic.subscriber_nodes, topic, traffic.topics);
+        for topic in 0..traffic.topics + traffic.quiet_topics {
+            let count = match topic < traffic.topics {
+                true => random::subscriber_count(traffic.subscriber_nodes, topic, traffic.topics),
+                false => traffic.subscriber_nodes.median,
+            };
             let chosen = draw(&mut pool, count.min(nodes) as usize, &mut rng);
             chosen.sort_unstable();
             subscribers.extend_from_slice(chosen);
@@ -105,17 +110,32 @@ impl Plan {
         };
         let gangs = workload.adversaries.iter().scan(nodes, gang).collect();
         let activity = Weighted::zipf(0..nodes, traffic.node_skew);
-        Ok(Self { workload, outages, gangs, by_activity, activity, subscribers, subscriber_starts })
+        let topic_weights = Weighted::zipf(0..traffic.topics, traffic.topic_skew).total();
+        Ok(Self {
+            workload,
+            outages,
+            gangs,
+            by_activity,
+            activity,
+            topic_weights,
+            subscribers,
+            subscriber_starts,
+        })
     }
 
     /// Drops the subscriptions of every other node.
     pub fn keep_subscribers(&mut self, keep: impl Fn(u32) -> bool) {
         let (mut kept, mut starts) = (Vec::new(), vec![0]);
-        for topic in 0..self.workload.traffic.topics {
+        for topic in self.topics() {
             kept.extend(self.subscribers(topic).iter().filter(|&&node| keep(node)));
             starts.push(kept.len());
         }
         (self.subscribers, self.subscriber_starts) = (kept, starts);
+    }
+
+    /// All of them, with the quiet ones last.
+    pub fn topics(&self) -> Range<u32> {
+        0..self.subscriber_starts.len() as u32 - 1
     }
 
     pub fn is_honest(&self, node: u32) -> bool {

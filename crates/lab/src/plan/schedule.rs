@@ -19,6 +19,7 @@ pub struct Lane {
 impl Lane {
     pub const ALL: Self = Self { index: 0, of: 1 };
 
+    /// Those that have traffic.
     pub fn topics(self, plan: &Plan) -> impl Iterator<Item = u32> + use<> {
         (self.index..plan.workload.traffic.topics).step_by(self.of as usize)
     }
@@ -71,7 +72,7 @@ impl Schedule {
     pub fn new(plan: Arc<Plan>, lane: Lane) -> Self {
         let (traffic, end_s) = (&plan.workload.traffic, plan.workload.duration_s);
         let topics = Weighted::zipf(lane.topics(&plan), traffic.topic_skew);
-        let share = topics.total() / Weighted::zipf(0..traffic.topics, traffic.topic_skew).total();
+        let share = topics.total() / plan.topic_weights;
 
         let mut seeds = Rng::with_seed(!plan.workload.seed ^ u64::from(lane.index) << 32);
         let mut streams = Vec::new();

@@ -50,7 +50,7 @@ impl Users {
         let victims = plan.outages.iter().flat_map(|outage| &outage.nodes);
         Self {
             checker: Checker::new(plan.clone(), Lane::ALL, stores),
-            topics: (0..plan.workload.traffic.topics).into_par_iter().map(topic).collect(),
+            topics: plan.topics().into_par_iter().map(topic).collect(),
             start: Instant::MAX,
             keys: Vec::new(),
             ordinary: Set::default(),
@@ -62,10 +62,47 @@ impl Users {
         }
     }
 
-    /// Returns once every subscription of the plan is live.
+    /// Each node publishes one topic's at a time, and repeats those that are refused.
+    fn publish_past(&self, world: &mut World) -> Result<()> {
+        let nodes = 0..self.plan.workload.network.nodes;
+        let mut authors: Vec<_> = nodes.map(|it| (Node(it), self.plan.past_topics(it))).collect();
+        loop {
+            let (began, mut records) = (world.now(), Vec::new());
+            for (node, topic) in authors.iter_mut().filter_map(|it| Some((it.0, it.1.next()?))) {
+                for (text, micros) in self.plan.past(topic).zip(0..) {
+                    let (at, topic) =
+                        (began + Duration::from_micros(micros), &self.topics[topic as usize]);
+                    records.push((node, world.seal(node, at, topic, text.as_bytes())));
+                }
+            }
+            let (mut due, mut left) = (Vec::from_iter(0..records.len() as u64), records.len());
+            if left == 0 {
+                return Ok(());
+            }
+            while left > 0 {
+                ensure!(world.now() - began < 6 * PATIENCE, "cannot publish the topics' past");
+                for number in due.drain(..) {
+                    let ((node, record), now) = (records[number as usize].clone(), world.now());
+                    let call = Call { session: PUBLISH, number };
+                    command_at(world, node, now, call, Command::Publish(record));
+                }
+                world.run_for(STEP);
+                for heard in world.replies() {
+                    match heard.reply {
+                        Reply::Published(Ok(_)) => left -= 1,
+                        Reply::Published(Err(_)) => due.push(heard.call.number),
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns once the topics have their past, and every subscription of the plan is live.
     pub fn subscribe_all(&mut self, world: &mut World, limit: Duration) -> Result<()> {
-        let (began, topics) = (world.now(), self.plan.workload.traffic.topics);
-        for topic in 0..topics {
+        self.publish_past(world)?;
+        let began = world.now();
+        for topic in self.plan.topics() {
             for &node in self.plan.subscribers(topic) {
                 let at = began + SUBSCRIBE_OVER.mul_f64(world.rng.f64());
                 self.subscribe(world, Node(node), topic, at);

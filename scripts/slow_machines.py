@@ -1,0 +1,302 @@
+#!/usr/bin/env python3
+"""Imitates a fleet of slow one-core machines, on which each datagram costs CPU (see slow-udp.c).
+
+    LEDGERPOST=target/release/ledgerpost scripts/slow_machines.py 0-7 workloads/harborline.toml [--burst]
+
+Exits 1 if a gate is missed, and 2 if the run could not be made. Needs Linux, cc and taskset.
+The nodes' data goes to $TMPDIR. Use a tmpfs if others share the disk.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from itertools import accumulate
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+Child = subprocess.Popen[bytes]
+Ticks = list[tuple[int, int]]
+
+LEAST_ACKNOWLEDGED, PUBLISH_P99_MS, DELIVERY_P99_MS = 0.999, 200, 600
+# What a datagram costs on each machine. Real ones differ in all their work, so these differ more.
+SPEEDS = [1.0, 0.6, 1.45, 0.7, 1.2, 0.5, 2.0, 0.8]
+BURST_AT_S, BURST_S, BURST_FACTOR = 16, 10, 3
+STEP_S = 2
+START_LIMIT_S = 150
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("cores", help="one machine for each, as in 0-5,29,30")
+    add("workload", type=Path)
+    add("--burst", action="store_true", help="triples publishes and reads for 10 s, and times the recovery")
+    add("--start-only", action="store_true", help="times a cold start, and makes no traffic")
+    add("--cost-us", type=float, help="of a datagram on a usual machine: 115, or 70 with --burst")
+    add("--nodes-a-core", type=int, default=40)
+    add("--cells", type=int, default=4, help="so that most requests are relayed, as in a large network")
+    add("--crowd", type=int, default=240, help="the most subscribers of a topic; few topics have more each")
+    add("--duration-s", type=int, help="40, or 60 with --burst")
+    add("--subscribe-s", type=int, default=20)
+    add("--port", type=int, default=7000, help="the first; each machine has 200")
+    add("--timeline", action="store_true", help="prints a line for every 2 s")
+    add("--report", type=Path, help="keeps the merged report, with the timeline, in this file")
+    add("--during", help="a command to run beside the traffic, such as a profiler")
+    args = parser.parse_args()
+    spans = [[int(end) for end in span.split("-")] for span in args.cores.split(",")]
+    args.cores = [core for span in spans for core in range(span[0], span[-1] + 1)]
+    args.duration_s = args.duration_s or (60 if args.burst else 40)
+    if args.cost_us is None:
+        args.cost_us = 70 if args.burst else 115
+    args.nodes = args.nodes_a_core * len(args.cores)
+    return args
+
+
+def ticks(cores: list[int]) -> Ticks:
+    """Each core's idle and total time."""
+    lines = dict(line.split(maxsplit=1) for line in Path("/proc/stat").read_text().splitlines())
+    rows = [[int(it) for it in lines[f"cpu{core}"].split()[:8]] for core in cores]
+    return [(row[3] + row[4], sum(row)) for row in rows]
+
+
+def busy(before: Ticks, after: Ticks) -> list[float]:
+    return [100 - 100 * (b[0] - a[0]) / max(b[1] - a[1], 1) for a, b in zip(before, after)]
+
+
+async def get(node: Json, path: str) -> bytes | None:
+    """The body of a node's answer, or None."""
+
+    async def ask() -> bytes | None:
+        reader, writer = await asyncio.open_connection(*node["api"].removeprefix("http://").split(":"))
+        try:
+            writer.write(f"GET {path} HTTP/1.0\r\nAuthorization: Bearer {node['token']}\r\n\r\n".encode())
+            head, _, body = (await reader.read()).partition(b"\r\n\r\n")
+            return body if head[9:12] == b"200" else None
+        finally:
+            writer.close()
+
+    try:
+        return await asyncio.wait_for(ask(), 15)
+    except OSError:
+        return None
+
+
+async def watch(nodes: list[Json], cores: list[int], at: int, first_s: int, last_s: int) -> list[Json]:
+    """What the nodes' counters gain in each step, by seconds from `at`. A slow node's gain shows late."""
+    gained: Counter[str] = Counter()
+    steps: list[Json] = []
+
+    async def poll(node: Json, due: float) -> None:
+        last: Counter[str] | None = None
+        while True:
+            await asyncio.sleep((due - time.time()) % STEP_S)
+            if body := await get(node, "/v1/status"):
+                now = Counter(json.loads(body)["counters"])
+                gained.update(now - last if last else {})
+                last = now
+
+    polls = [asyncio.create_task(poll(node, at + random.uniform(0, STEP_S))) for node in nodes]
+    for end in range(first_s, last_s + 1, STEP_S):
+        before = ticks(cores)
+        await asyncio.sleep(at + end - time.time())
+        steps.append({"end_s": end, "busy": busy(before, ticks(cores)), "counters": gained.copy()})
+        gained.clear()
+    for task in polls:
+        task.cancel()
+    return steps[1:]
+
+
+async def read_more(nodes: list[Json], workload: str, at: int) -> tuple[int, int]:
+    """A workload's burst multiplies only its publishes. This adds the reads, from all nodes alike."""
+
+    def figure(name: str) -> float:
+        found = re.search(rf"^{name} *= *([\d._]+)", workload, re.MULTILINE)
+        return float(found[1]) if found else 0
+
+    scale, rng, reads = len(nodes) / figure("nodes"), random.Random(1), []
+    topics = range(round(figure("topics") * scale))
+    weights = list(accumulate((topic + 1) ** -figure("topic_skew") for topic in topics))
+    count = round(figure("history_reads_per_s") * scale * (BURST_FACTOR - 1) * BURST_S)
+    for due in sorted(rng.uniform(0, BURST_S) for _ in range(count)):
+        await asyncio.sleep(at + BURST_AT_S + due - time.time())
+        topic = rng.choices(topics, cum_weights=weights)[0]
+        path = f"/v1/topics/t{topic}-{at}/messages?limit={figure('history_page') or 50:.0f}"
+        reads.append(asyncio.create_task(get(rng.choice(nodes), path)))
+    return sum(page is not None for page in await asyncio.gather(*reads)), count
+
+
+def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
+    program = os.environ.get("LEDGERPOST", "target/release/ledgerpost")
+    shim, hosts, file = folder / "shim.so", folder / "hosts", folder / "workload.toml"
+    source = Path(__file__).with_name("slow-udp.c")
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", shim, source, "-ldl", "-lm"], check=True)
+    machines = range(len(args.cores))
+    hosts.write_text("".join(f"127.0.0.1:{args.port + 200 * it}\n" for it in machines))
+    workload = args.workload.read_text()
+    if not re.search(r"^cells", workload, re.MULTILINE):
+        workload = workload.replace("[network]", f"[network]\ncells = {args.cells}")
+    crowd = r"(subscriber_nodes.*max *= *)(\d+)"
+    workload = re.sub(crowd, lambda it: f"{it[1]}{min(int(it[2]), args.crowd)}", workload)
+    if args.burst:
+        workload += f"\n[[traffic.burst]]\nat_s = {BURST_AT_S}\nfor_s = {BURST_S}\nfactor = {BURST_FACTOR}.0\n"
+    file.write_text(workload)
+    for it in machines:
+        (folder / f"rate-{it}").write_bytes(bytes(64))
+
+    def launch(machine: int, verb: str, *more: object) -> Child:
+        command = ["taskset", "-c", args.cores[machine], program, "fleet", verb, file, "--nodes", args.nodes]
+        command += ["--hosts", hosts, "--index", machine, "--dir", folder / str(machine), *more]
+        cost = args.cost_us * SPEEDS[machine % len(SPEEDS)]
+        slow = {"LD_PRELOAD": str(shim), "SLOW_US": str(cost), "SLOW_STATE": str(folder / f"rate-{machine}")}
+        with open(folder / f"{verb}-{machine}", "w") as out, open(folder / f"errors-{machine}", "a") as errors:
+            words, env, stderr = list(map(str, command)), os.environ | slow, out if verb == "up" else errors
+            children.append(subprocess.Popen(words, process_group=0, env=env, stdout=out, stderr=stderr))
+        return children[-1]
+
+    def said(name: str) -> list[str]:
+        return [(folder / f"{name}-{it}").read_text() for it in machines]
+
+    ups, began = [launch(it, "up", "--impair", "true") for it in machines], time.time()
+    while not all("ready after" in text for text in said("up")):
+        if any(up.poll() is not None for up in ups) or time.time() - began > START_LIMIT_S:
+            raise RuntimeError("the nodes did not start\n" + "".join(text[-300:] for text in said("up")))
+        time.sleep(0.5)
+    ready_after_s = max(float(re.findall(r"ready after ([\d.]+)", text)[0]) for text in said("up"))
+    listed = [json.loads((folder / str(it) / "cluster.json").read_text())["nodes"] for it in machines]
+    nodes = [listed[it % len(machines)][it] for it in range(args.nodes)]
+
+    async def observe() -> tuple[list[Child], Json]:
+        statuses = await asyncio.gather(*(get(node, "/v1/status") for node in nodes))
+        start: Counter[str] = sum((Counter(json.loads(it)["counters"]) for it in statuses if it), Counter())
+        if args.start_only:
+            return [], {"start_counters": start, "ready_after_s": ready_after_s}
+        at = int(time.time()) + args.subscribe_s
+        drivers = [launch(it, "drive", "--duration-s", args.duration_s, "--at", at) for it in machines]
+        first_s = STEP_S * (2 - args.subscribe_s // STEP_S)
+        steps = asyncio.create_task(watch(nodes, args.cores, at, first_s, args.duration_s))
+        await asyncio.sleep(at - time.time())
+        if args.during:
+            children.append(await asyncio.to_thread(subprocess.Popen[bytes], args.during, shell=True, process_group=0))
+        reads = await read_more(nodes, workload, at) if args.burst else None
+        return drivers, {"start_counters": start, "timeline": await steps, "burst_reads": reads}
+
+    drivers, seen = asyncio.run(observe())
+    if args.start_only:
+        return seen
+    if any(driver.wait(timeout=180) for driver in drivers):
+        raise RuntimeError("a driver failed\n" + "".join(text[-300:] for text in said("errors")))
+    merge = [program, "fleet", "merge", file, "--nodes", args.nodes, "--duration-s", args.duration_s, "--json"]
+    merge += [folder / f"drive-{it}" for it in machines]
+    merged = subprocess.run(list(map(str, merge)), capture_output=True, text=True, check=False)
+    if not merged.stdout:
+        raise RuntimeError(merged.stderr)
+    return {**json.loads(merged.stdout), **seen}
+
+
+def kinds(counters: dict[str, float], each: float) -> str:
+    sent = {name.removesuffix("_packets_sent"): n / each for name, n in counters.items() if "_packets_sent" in name}
+    return ", ".join(f"{name} {n:.1f}" for name, n in sorted(sent.items()) if n >= 0.05)
+
+
+def publish_ms(counters: Counter[str]) -> float:
+    total = sum(n for name, n in counters.items() if name.startswith("publish_ms_in_"))
+    return total / counters["publishes_acknowledged"] if counters["publishes_acknowledged"] else float("inf")
+
+
+def recovery_s(steps: list[Json]) -> int | None:
+    """From the burst's end to 10 s without a refusal, in which publishes take 150 ms at most on average."""
+    after = [step for step in steps if step["end_s"] > BURST_AT_S + BURST_S]
+    refusals = ("publishes_refused", "pages_refused", "api_requests_shed")
+    calm = [publish_ms(it["counters"]) <= 150 and not any(it["counters"][n] for n in refusals) for it in after]
+    needed = 10 // STEP_S
+    return next((at * STEP_S for at in range(len(calm) - needed + 1) if all(calm[at : at + needed])), None)
+
+
+def judge(args: argparse.Namespace, report: Json) -> list[str]:
+    """Prints the figures, and returns the gates that were missed."""
+    publishes, deliveries, history = (report[it] for it in ("publishes", "deliveries", "history"))
+    steps, offered = report["timeline"], max(publishes["offered"], 1)
+    for step in steps if args.timeline else []:
+        gain, load = step["counters"], step["busy"]
+        print(
+            f"{step['end_s']:4} s {statistics.median(load):3.0f}% {max(load):3.0f}% {publish_ms(gain):5.0f} ms"
+            f" {gain['publishes_refused']:3} refused; a machine sends {kinds(gain, STEP_S * len(load))}"
+        )
+    load = [statistics.mean(core) for core in zip(*(it["busy"] for it in steps if it["end_s"] > 0))]
+    share = publishes["acknowledged"] / offered
+
+    def times(part: Json) -> str:
+        return ", ".join(
+            f"{it} " + (f"{part[it + '_ms']} ms" if part[it + "_ms"] else "refused") for it in ("p50", "p99")
+        )
+
+    print(f"start         {report['ready_after_s']:.0f} s, {args.nodes} nodes")
+    print(f"acknowledged  {share:.2%} of {offered}; {times(publishes)}")
+    print(f"delivered     {deliveries['arrived']} of {deliveries['expected']}; {times(deliveries)}")
+    print(f"pages         {history['answered']} of {history['offered']}; {times(history)}")
+    print(f"busy          {statistics.median(load):.0f}% ({min(load):.0f}% to {max(load):.0f}%)")
+    print(
+        f"packets       {report['counters']['packets_sent'] / offered:.0f} a publish: {kinds(report['counters'], offered)}"
+    )
+    for violation in report["violations"]:
+        print(f"violation     {violation[:200]}")
+    gates = {
+        "acknowledged": share >= LEAST_ACKNOWLEDGED,
+        "publish p99": (publishes["p99_ms"] or float("inf")) <= PUBLISH_P99_MS,
+        "delivery p99": not deliveries["expected"] or (deliveries["p99_ms"] or float("inf")) <= DELIVERY_P99_MS,
+    }
+    if args.burst:
+        took, left = recovery_s(steps), args.duration_s - BURST_AT_S - BURST_S
+        print("extra pages   {} of {}".format(*report["burst_reads"]))
+        print("recovery      " + (f"none in {left} s" if took is None else f"{took} s"))
+        # The burst is more than the machines can carry, so it may be refused.
+        gates = {"recovery": took is not None}
+    return [name for name, is_met in gates.items() if not is_met]
+
+
+def stop(children: list[Child]) -> None:
+    """Each child leads a process group of its own."""
+    for child in children:
+        try:
+            os.killpg(child.pid, signal.SIGKILL)
+        except ProcessLookupError:
+            pass
+        child.wait()
+
+
+def main() -> int:
+    args = arguments()
+    children: list[Child] = []
+    os.sched_setaffinity(0, args.cores)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    with tempfile.TemporaryDirectory(prefix="slow-machines-", ignore_cleanup_errors=True) as folder:
+        try:
+            report = run(args, Path(folder), children)
+        except (OSError, RuntimeError, subprocess.SubprocessError) as error:
+            print(f"error: {error}", file=sys.stderr)
+            return 2
+        finally:
+            stop(children)
+    if args.report:
+        args.report.write_text(json.dumps(report))
+    if args.start_only:
+        print(f"start {report['ready_after_s']:.0f} s; packets a node: {kinds(report['start_counters'], args.nodes)}")
+        return 0
+    missed = judge(args, report)
+    print("MISSED        " + ", ".join(missed) if missed else "passed")
+    return int(bool(missed))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
