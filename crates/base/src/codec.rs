@@ -1,5 +1,7 @@
 //! The one binary encoding, for frames and saved state: [postcard](https://postcard.jamesmunns.com).
 
+pub mod extensible;
+
 use serde::{Deserialize, Serialize};
 
 pub use postcard::Error;

@@ -232,7 +232,7 @@ impl Quorum {
         let (date, terms) = key.date_of(proven.proof).ok_or(Refusal::Invalid)?;
         self.has_chapters |= proven.proof.has_chapters();
         if let (Some(reading), Work::Read(read)) = (proven.reading, work) {
-            let finding = codec::decode::<Finding>(&reading.body).ok();
+            let finding = codec::extensible::decode::<Finding>(&reading.body).ok();
             let finding = finding.filter(|_| reading.is_genuine(proven.leg.lock, key));
             let scan = matches!(read.question, Question::Scan { .. });
             self.take_finding(

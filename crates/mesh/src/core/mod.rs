@@ -264,6 +264,7 @@ impl Core {
             | Frame::Ended { .. }
             | Frame::Unsubscribe { .. }
             | Frame::Receipts(_) => self.on_stream_frame(id, frame),
+            Frame::Unknown(_) => {}
             Frame::Hello(_) => self.close(id, "a second hello"),
             Frame::Twin(_) => self.close(id, "a claim to our key"),
             Frame::Clock(step) => self.clocks.handle_step(self.now, id, step),

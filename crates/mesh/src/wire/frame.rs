@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use base::codec::extensible::{self, Unknown};
 use base::{GROUP, Instant, NodeId, Record, Refusal, Stamp, TopicId};
 use ledger::Lane;
 use membership::{Credential, View};
@@ -23,8 +24,12 @@ pub const MAX_ANSWER: usize = 256 << 10;
 /// The most relays between an origin and a keeper: one on a straight path, and the rest for detours.
 pub const MAX_RELAYS: u8 = 4;
 
+/// It is [`extensible`]: new variants and fields go at the end. See `docs/protocol.md`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Frame {
+    /// Of a later release, and so skipped.
+    Unknown(Unknown),
     Request(Request),
     /// The keeper in place `slot` of the request has done the work.
     Done {
@@ -57,6 +62,7 @@ pub enum Frame {
     Item {
         stream: u64,
         seq: u64,
+        #[serde(with = "extensible")]
         item: Item,
     },
     /// Asks a witness for a report. While it is `prompt`, it sends the next ones unasked.
@@ -122,6 +128,8 @@ pub enum Frame {
     Clock(Step),
     Standstill(Box<Halts>),
 }
+
+base::extensible_enum!(Frame);
 
 /// All that the sender, a store, has long refused. Frames may overtake each other, so the highest number counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -384,7 +392,7 @@ pub struct Target {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
     Store(Bundle),
-    Read(Box<Read>),
+    Read(#[serde(with = "extensible")] Box<Read>),
 }
 
 impl Work {

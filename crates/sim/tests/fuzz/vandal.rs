@@ -20,7 +20,7 @@ pub struct Vandal {
     /// The share of its frames that it changes. A low one lets exchanges get far first.
     zeal: f32,
     links: Map<LinkId, NodeId>,
-    seen: Map<u8, Vec<Frame>>,
+    seen: Map<std::mem::Discriminant<Frame>, Vec<Frame>>,
 }
 
 impl Vandal {
@@ -31,7 +31,7 @@ impl Vandal {
     }
 
     fn remember(&mut self, frame: &Frame) {
-        let kind = self.seen.entry(codec::encode(frame)[0]).or_default();
+        let kind = self.seen.entry(std::mem::discriminant(frame)).or_default();
         if kind.len() == KEPT {
             kind.swap_remove(self.rng.usize(..KEPT));
         }
@@ -53,7 +53,9 @@ impl Vandal {
             return Some(frame);
         }
         let other = self.recall();
-        let mut frame = mangle(&mut self.rng, &frame, &other)?;
+        // One that does not decode is only skipped.
+        let mut changed = (0..8).map_while(|_| mangle(&mut self.rng, &frame, &other));
+        let mut frame = changed.find(|it| !matches!(it, Frame::Unknown(_)))?;
         if let Frame::Request(request) = &mut frame {
             self.relock(link, request);
         }
