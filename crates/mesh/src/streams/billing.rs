@@ -185,7 +185,8 @@ impl Billing {
         while self.bills.pop_if(|bill| now - bill.since > PATIENCE).is_some() {}
         self.bills.shrink();
         self.accounts.retain(|&link, account| {
-            while let Some(lapsed) = account.unconfirmed.pop_if(|it| now - it.since > PATIENCE) {
+            let patience = PATIENCE + host.slowness(link);
+            while let Some(lapsed) = account.unconfirmed.pop_if(|it| now - it.since > patience) {
                 account.reserved -= lapsed.units;
                 host.write_off(link, lapsed.units);
             }

@@ -1,15 +1,19 @@
 //! What the streams need of the rest of the node, and what they ask it to do.
 
+use std::time::Duration;
+
 use base::{Identity, Message, NodeId, Now, Refusal, Stamp, Topic, TopicId};
 use membership::{Group, View};
 use store::Query;
 
 use super::billing::Billing;
+use super::budget::Budgets;
 use super::follow::Handover;
 use super::outbox::Outbox;
 use super::room::Room;
 use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Cut, Reader};
+use crate::link::Family;
 use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
@@ -30,6 +34,9 @@ pub trait Host {
     fn log(&self, topic: TopicId, view: View) -> Result<Log, Refusal>;
 
     fn peer(&self, link: LinkId) -> Option<NodeId>;
+    fn family(&self, link: LinkId) -> Family;
+    /// How much longer than at best a round trip on the link may now take.
+    fn slowness(&self, link: LinkId) -> Duration;
     /// The link over which `peer` may be asked for work.
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
     /// That link, or else a shortcut, which carries only streams.
@@ -116,10 +123,26 @@ pub struct Widening {
     pub cut: Cut,
 }
 
-/// What the pieces of [`Streams`](super::Streams) share during one call.
+/// What the pieces of [`Streams`](super::Streams) share.
+#[derive(Default)]
+pub struct Shared {
+    pub out: Outbox,
+    billing: Billing,
+    budgets: Budgets,
+}
+
+impl Shared {
+    pub fn cx<'a>(&'a mut self, host: &'a mut dyn Host) -> Cx<'a> {
+        let Self { out, billing, budgets } = self;
+        Cx { now: host.now().instant, host, out, billing, budgets }
+    }
+}
+
+/// That and the rest of the node, during one call.
 pub struct Cx<'a> {
     pub now: base::Instant,
     pub host: &'a mut dyn Host,
     pub out: &'a mut Outbox,
     pub billing: &'a mut Billing,
+    pub budgets: &'a mut Budgets,
 }

@@ -7,10 +7,12 @@
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
 //! | [`lookout`] | word that a source has died |
 //! | [`tips`] | word of new messages, past a source that keeps quiet |
+//! | [`budget`] | what may be done only because something is late |
 //! | [`billing`], [`outbox`] | receipts, and the frames that wait for company |
 
 mod archive;
 mod billing;
+mod budget;
 mod channel;
 mod feed;
 mod follow;
@@ -31,7 +33,6 @@ use base::{Instant, Key, Record, Stamp, TopicId};
 use store::{Answer, Came, StoreError};
 
 pub use self::archive::Archivist;
-use self::billing::Billing;
 use self::channel::{Channels, News};
 use self::feed::Feeds;
 pub use self::follow::Handover;
@@ -39,10 +40,8 @@ use self::follow::{Followers, Manner, Wish};
 pub use self::given::{Given, Novelty};
 pub use self::headway::{HELD_UP, Headway};
 pub use self::host::Action;
-use self::host::Cx;
-use self::host::Host;
+use self::host::{Host, Shared};
 use self::lookout::Lookout;
-use self::outbox::Outbox;
 use self::sink::Sink;
 pub use self::surroundings::Surroundings;
 use self::tips::Tips;
@@ -59,8 +58,7 @@ pub struct Streams {
     followers: Followers,
     lookout: Lookout,
     tips: Tips,
-    billing: Billing,
-    out: Outbox,
+    shared: Shared,
 }
 
 impl Streams {
@@ -82,23 +80,23 @@ impl Streams {
 
     /// The frames that have waited for one that leaves on `link`, and go ahead of it.
     pub fn riders(&mut self, now: Instant, link: LinkId, frame: &Frame) -> Vec<Frame> {
-        self.out.riders(now, link, frame)
+        self.shared.out.riders(now, link, frame)
     }
 
     pub fn handle_command(&mut self, host: &mut dyn Host, call: Call, command: Command) {
-        let (cx, _, _, followers) = &mut self.split(host);
+        let cx = &mut self.shared.cx(host);
         match command {
             Command::Subscribe { topic, after } => {
-                followers.add(cx, call, topic, Manner::Prompt(after))
+                self.followers.add(cx, call, topic, Manner::Prompt(after))
             }
             Command::Resume { topic, after } => {
-                followers.add(cx, call, topic, Manner::Paced(after))
+                self.followers.add(cx, call, topic, Manner::Paced(after))
             }
-            Command::Listen { topic } => followers.add(cx, call, topic, Manner::Endless),
+            Command::Listen { topic } => self.followers.add(cx, call, topic, Manner::Endless),
             Command::More { limit, max_bytes } => {
-                followers.read_backlog(cx, call, (limit, max_bytes))
+                self.followers.read_backlog(cx, call, (limit, max_bytes))
             }
-            Command::Unsubscribe => followers.remove(call),
+            Command::Unsubscribe => self.followers.remove(call),
             _ => debug_assert!(false, "not a command for a stream"),
         }
     }
@@ -107,76 +105,63 @@ impl Streams {
         // What a spare sends must not overtake what this keeper has held back for a batch.
         if let Frame::Item { item: Item::Batch(batch), .. } = &frame
             && link != LOCAL
-            && let (cx, feeds, ..) = &mut self.split(host)
-            && feeds.hurry(cx, batch.topic)
+            && self.feeds.hurry(&mut self.shared.cx(host), batch.topic)
         {
-            while let Some(own) = self.out.pop_local() {
+            while let Some(own) = self.shared.out.pop_local() {
                 self.handle_frame(host, LOCAL, own);
             }
         }
-        let (cx, lookout) = &mut self.lookout(host);
+        let cx = &mut self.shared.cx(host);
         match frame {
-            Frame::Watch(store) => return lookout.on_watch(cx, link, store),
-            Frame::Silent(store) => return lookout.on_silent(cx, store),
-            Frame::Item { item: Item::Started(ref start), .. } => {
-                lookout.on_source(cx, link, start.topic)
-            }
-            _ => {}
-        }
-        let (cx, tips, feeds) = &mut self.tips(host);
-        match frame {
+            Frame::Watch(store) => self.lookout.on_watch(cx, link, store),
+            Frame::Silent(store) => self.lookout.on_silent(cx, store),
             Frame::Overhear { topic, interest } => {
-                let lately = feeds.lately(cx, topic, interest.lookback());
-                return tips.on_overhear(cx, link, (topic, interest), lately);
+                let lately = self.feeds.lately(cx, topic, interest.lookback());
+                self.tips.on_overhear(cx, link, (topic, interest), lately);
             }
-            Frame::Tip { topic, number, prints } => {
-                return tips.on_tip(cx, link, (topic, number), prints);
-            }
-            Frame::Enough { topic, number } => return tips.on_enough(cx, link, (topic, number)),
-            _ => {}
-        }
-        let (cx, feeds, channels, _) = &mut self.split(host);
-        match frame {
-            Frame::Subscribe {
-                topic,
-                stream,
-                from: Upstream::Witness { view, eager },
-                relayed,
-                pleads,
-            } => {
-                if let Err(reason) =
-                    feeds.open(cx, topic, Sink::new(link, stream, (relayed, pleads)), (view, eager))
-                {
+            Frame::Tip(all) => all.into_iter().for_each(|it| self.tips.on_tip(cx, link, it)),
+            Frame::Enough { topic, number } => self.tips.on_enough(cx, link, (topic, number)),
+            Frame::Subscribe { topic, stream, from, relayed, pleads } => {
+                let sink = Sink::new(link, stream, (relayed, pleads));
+                let outcome = match from {
+                    Upstream::Witness { view, eager } => {
+                        self.feeds.open(cx, topic, sink, (view, eager))
+                    }
+                    _ => self.channels.on_subscribe(cx, topic, sink, from),
+                };
+                if let Err(reason) = outcome {
                     cx.out.send(link, Frame::Ended { topic, stream, reason });
                 }
             }
-            Frame::Subscribe { topic, stream, from, relayed, pleads } => {
-                channels.on_subscribe(cx, topic, Sink::new(link, stream, (relayed, pleads)), from)
-            }
             Frame::Unsubscribe { topic, stream } => {
-                feeds.close(link, topic, stream);
-                channels.on_unsubscribe(cx, link, topic, stream);
+                self.feeds.close(link, topic, stream);
+                self.channels.on_unsubscribe(cx, link, topic, stream);
             }
             Frame::Item { stream, seq, item } => {
                 if link == LOCAL
                     && seq == 0
-                    && let Some(newest) = feeds.newest(item.topic())
+                    && let Some(newest) = self.feeds.newest(item.topic())
                 {
-                    channels.note_newest(item.topic(), newest);
+                    self.channels.note_newest(item.topic(), newest);
                 }
-                channels.on_item(cx, link, (stream, seq), item)
+                if let Item::Started(start) = &item {
+                    self.lookout.on_source(cx, link, start.topic);
+                }
+                self.channels.on_item(cx, link, (stream, seq), item)
             }
             Frame::Ended { topic, stream, reason } => {
                 let reason = cx.host.believed(link, reason);
-                channels.on_ended(cx, link, (topic, stream), reason)
+                self.channels.on_ended(cx, link, (topic, stream), reason)
             }
             Frame::Crowded { topic, stream, to } => {
-                channels.on_crowded(cx, link, (topic, stream), to)
+                self.channels.on_crowded(cx, link, (topic, stream), to)
             }
             Frame::Poll { topic, stream, prompt } => {
-                feeds.on_poll(cx, link, (topic, stream), prompt)
+                self.feeds.on_poll(cx, link, (topic, stream), prompt)
             }
-            Frame::Want { topic, stream, prints } => feeds.on_want(link, topic, stream, prints),
+            Frame::Want { topic, stream, prints } => {
+                self.feeds.on_want(link, topic, stream, prints)
+            }
             Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),
             _ => debug_assert!(false, "not a frame of a stream"),
         }
@@ -187,7 +172,7 @@ impl Streams {
         let topic = record.topic();
         self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
         if Came::of(arrived) != Came::Backdated {
-            self.tips.on_stored(now, topic, Print::of(record.key()));
+            self.tips.on_stored(topic, (arrived, Print::of(record.key())));
         }
     }
 
@@ -197,8 +182,8 @@ impl Streams {
         ticket: u64,
         answer: Result<Answer, StoreError>,
     ) {
-        let (cx, feeds, ..) = &mut self.split(host);
-        feeds.on_answer(cx, ticket, answer);
+        let cx = &mut self.shared.cx(host);
+        self.feeds.on_answer(cx, ticket, answer);
     }
 
     pub fn handle_page(
@@ -208,70 +193,68 @@ impl Streams {
         ticket: u64,
         page: client::Answer,
     ) {
-        let (cx, _, _, followers) = &mut self.split(host);
-        followers.on_page(cx, call, ticket, page);
+        let cx = &mut self.shared.cx(host);
+        self.followers.on_page(cx, call, ticket, page);
     }
 
     /// The directory has changed, or what this keeper has caught up on.
     pub fn handle_regrouping(&mut self, host: &mut dyn Host) {
-        let (cx, feeds, channels, _) = &mut self.split(host);
-        feeds.review(cx);
-        channels.review(cx);
-        self.tips.review(host.now().instant);
+        let cx = &mut self.shared.cx(host);
+        self.feeds.review(cx);
+        self.channels.review(cx);
+        self.tips.review(cx.now);
     }
 
     /// A shortcut is up.
     pub fn handle_shortcut(&mut self, host: &mut dyn Host, link: LinkId) {
-        let (cx, _, channels, _) = &mut self.split(host);
-        cx.host.peer(link).into_iter().for_each(|store| channels.on_shortcut(cx, &store));
+        let cx = &mut self.shared.cx(host);
+        cx.host.peer(link).into_iter().for_each(|store| self.channels.on_shortcut(cx, &store));
     }
 
-    /// The neighbour seems dead. Under strain it is more likely slow, and moving its streams would
-    /// add to that.
+    /// The neighbour has been silent for much longer than it takes to answer.
     pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
         if !host.is_strained() {
             self.handle_distrust(host, link);
-            let (cx, lookout) = &mut self.lookout(host);
-            cx.host.peer(link).into_iter().for_each(|peer| lookout.on_dead(cx, peer));
+            let cx = &mut self.shared.cx(host);
+            cx.host.peer(link).into_iter().for_each(|peer| self.lookout.on_dead(cx, peer));
             cx.out.alarm(cx.now);
         }
     }
 
     pub fn handle_distrust(&mut self, host: &mut dyn Host, link: LinkId) {
-        let (cx, _, channels, _) = &mut self.split(host);
+        let cx = &mut self.shared.cx(host);
         if cx.out.has_sources(link) {
-            channels.leave(cx, |source| source == link);
+            self.channels.leave(cx, link);
         }
     }
 
     /// Returns the units that were reserved on the link.
     pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, old: &Link) -> u64 {
-        let (cx, feeds, channels, _) = &mut self.split(host);
-        let was_fed = feeds.on_link_down(link) || cx.billing.has_streams(link);
+        let cx = &mut self.shared.cx(host);
+        let was_fed = self.feeds.on_link_down(link) || cx.billing.has_streams(link);
         let may_wait = cx.billing.may_wait(link);
         if cx.billing.has_streams(link) {
-            channels.drop_sinks_of(cx, link);
+            self.channels.drop_sinks_of(cx, link);
         }
         // A keeper can be its own read quorum, and must not look live when it is cut off.
         if cx.host.is_isolated() {
-            channels.leave(cx, |source| source == LOCAL);
+            self.channels.leave(cx, LOCAL);
         }
         if cx.out.has_sources(link) {
             cx.out.alarm(cx.now);
+            self.channels.leave(cx, link);
         }
-        self.handle_distrust(host, link);
-        let (cx, lookout) = &mut self.lookout(host);
-        lookout.on_link_down(link);
+        self.lookout.on_link_down(link);
         // A busy machine reports no stall before a link ends.
         if was_fed && !cx.host.is_strained() {
-            lookout.on_dead(cx, old.peer);
+            self.lookout.on_dead(cx, old.peer);
         }
-        self.tips.on_link_down(host.now().instant, link);
-        self.out.remove(link);
-        let reserved = self.billing.remove(link);
+        self.tips.on_link_down(cx.now, link);
+        cx.out.remove(link);
+        let reserved = cx.billing.remove(link);
         // It may not know that the link has ended, and wait on it for the next message.
         if let Some(contact) = old.contact().filter(|_| (may_wait || reserved > 0) && old.member) {
-            self.out.push(Action::Call(contact));
+            cx.out.push(Action::Call(contact));
         }
         reserved
     }
@@ -281,40 +264,38 @@ impl Streams {
     }
 
     pub fn wake(&mut self, host: &mut dyn Host) {
-        let (cx, feeds, channels, followers) = &mut self.split(host);
-        feeds.wake(cx.now);
-        followers.wake(cx);
-        channels.wake(cx);
+        let cx = &mut self.shared.cx(host);
+        self.feeds.wake(cx.now);
+        self.followers.wake(cx);
+        self.channels.wake(cx);
     }
 
     /// Twice a second.
     pub fn tick(&mut self, host: &mut dyn Host) {
-        let (cx, feeds, channels, followers) = &mut self.split(host);
-        feeds.tick(cx);
-        channels.tick(cx);
-        followers.tick(cx);
+        let cx = &mut self.shared.cx(host);
+        self.feeds.tick(cx);
+        self.channels.tick(cx);
+        self.followers.tick(cx);
         cx.billing.tick(cx.host);
         cx.out.tick(cx.now);
-        let (cx, lookout) = &mut self.lookout(host);
-        lookout.tick(cx);
-        let (cx, tips, ..) = &mut self.tips(host);
-        tips.tick(cx);
+        self.lookout.tick(cx);
+        self.tips.tick(cx);
     }
 
     /// The next thing to do. Call it until there is none, after each input.
     pub fn poll(&mut self, host: &mut dyn Host) -> Option<Action> {
         loop {
-            if let Some(action) = self.out.pop() {
+            if let Some(action) = self.shared.out.pop() {
                 // Only a link that feeds us gets beats and receipts, so it is still of use.
                 if let Action::Send(link, Frame::Receipts(_)) = action
                     && let Some(store) = host.shortcut_peer(link)
                 {
-                    self.out.push(Action::Shortcut(store));
+                    self.shared.out.push(Action::Shortcut(store));
                 }
                 return Some(action);
             }
-            if !self.step(host) && !self.out.send_prompt_receipts() {
-                let frame = self.out.pop_local()?;
+            if !self.step(host) && !self.shared.out.send_prompt_receipts() {
+                let frame = self.shared.out.pop_local()?;
                 self.handle_frame(host, LOCAL, frame);
             }
         }
@@ -322,61 +303,44 @@ impl Streams {
 
     /// Passes one thing from piece to piece. Returns whether there was any.
     fn step(&mut self, host: &mut dyn Host) -> bool {
-        let Self { feeds, channels, followers, tips, billing, out, .. } = self;
-        let cx = &mut Cx { now: host.now().instant, host, out, billing };
-        if let Some(news) = channels.news().pop_front() {
+        let cx = &mut self.shared.cx(host);
+        if let Some(news) = self.channels.news().pop_front() {
             match news {
                 News::Started(start) => {
-                    tips.follow(cx, start.topic, channels.supply(cx, start.topic));
-                    followers.on_start(cx, &start, None)
+                    let supply = self.channels.supply(cx, start.topic);
+                    self.tips.follow(cx, start.topic, supply);
+                    self.followers.on_start(cx, &start, supply, None)
                 }
                 News::Passed(topic, reports, parcels) => {
-                    followers.on_batch(cx, topic, reports, &parcels)
+                    self.followers.on_batch(cx, topic, reports, &parcels)
                 }
-                News::Failed(topic, reason) => followers.on_failure(cx, topic, reason),
+                News::Failed(topic, reason) => self.followers.on_failure(cx, topic, reason),
             }
-        } else if let Some(wish) = followers.next_wish() {
+        } else if let Some(wish) = self.followers.next_wish() {
             match wish {
-                Wish::Follow(topic, call) => match channels.follow(cx, topic) {
+                Wish::Follow(topic, call) => match self.channels.follow(cx, topic) {
                     Ok(Some(start)) => {
-                        tips.follow(cx, topic, channels.supply(cx, topic));
-                        followers.on_start(cx, &start, Some(call))
+                        let supply = self.channels.supply(cx, topic);
+                        self.tips.follow(cx, topic, supply);
+                        self.followers.on_start(cx, &start, supply, Some(call))
                     }
                     Ok(None) => {}
-                    Err(reason) => followers.end(cx, call, reason),
+                    Err(reason) => self.followers.end(cx, call, reason),
                 },
                 Wish::Unfollow(topic) => {
-                    tips.follow(cx, topic, None);
-                    channels.unfollow(cx, topic)
+                    self.tips.follow(cx, topic, None);
+                    self.channels.unfollow(cx, topic)
                 }
-                Wish::Doubt(topic) => channels.doubt(cx, topic),
+                Wish::Doubt(topic) => self.channels.doubt(cx, topic),
             }
-        } else if let Some((topic, prints)) = tips.next_news() {
-            followers.on_tip(cx.now, topic, &prints);
+        } else if let Some(latest) = self.tips.next_news() {
+            self.followers.on_tip(cx, &latest);
         } else {
-            return feeds.step(cx)
-                || channels.step(cx)
-                || tips.step(cx)
-                || followers.step(cx, |topic| channels.keepers(topic));
+            return self.feeds.step(cx)
+                || self.channels.step(cx)
+                || self.tips.step(cx)
+                || self.followers.step(cx, |topic| self.channels.keepers(topic));
         }
         true
-    }
-
-    fn lookout<'a>(&'a mut self, host: &'a mut dyn Host) -> (Cx<'a>, &'a mut Lookout) {
-        let Self { lookout, billing, out, .. } = self;
-        (Cx { now: host.now().instant, host, out, billing }, lookout)
-    }
-
-    fn tips<'a>(&'a mut self, host: &'a mut dyn Host) -> (Cx<'a>, &'a mut Tips, &'a Feeds) {
-        let Self { tips, feeds, billing, out, .. } = self;
-        (Cx { now: host.now().instant, host, out, billing }, tips, feeds)
-    }
-
-    fn split<'a>(
-        &'a mut self,
-        host: &'a mut dyn Host,
-    ) -> (Cx<'a>, &'a mut Feeds, &'a mut Channels, &'a mut Followers) {
-        let Self { feeds, channels, followers, billing, out, .. } = self;
-        (Cx { now: host.now().instant, host, out, billing }, feeds, channels, followers)
     }
 }

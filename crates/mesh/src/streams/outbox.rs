@@ -1,19 +1,19 @@
 //! What leaves on a link, and when. A frame that travels alone costs two packets.
 //!
-//! So receipts and keepers' reports wait for a frame that leaves anyway. An idle link sends nothing,
+//! So receipts, tips and reports wait for a frame that leaves anyway. An idle link sends nothing,
 //! and a dead peer is found only by sending to it, so a link that feeds streams gets a *beat* once
 //! it has been silent for unusually long.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map};
+use base::{Instant, Map, Stamp, TopicId};
 
 use super::host::Action;
 use crate::api::{Call, Reply};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Latest, Print};
 
 /// How long a frame waits for company.
 const FRAME_WAIT: Duration = Duration::from_secs(4);
@@ -26,6 +26,10 @@ const LONE: Duration = Duration::from_secs(2);
 /// What the peer may have reserved for deliveries before it gets their receipts.
 const RECEIPT_UNITS: u64 = 128;
 const MAX_WAITING: usize = 64;
+/// A busy node sends one tip alone in this time, however many links listen,
+const TIP_SPACING: Duration = Duration::from_secs(2);
+/// but none waits longer than this. Twice that, and a subscriber's patience, are within a minute.
+const SLOWEST_TIP: Duration = Duration::from_secs(24);
 
 /// A quiet node sends one beat in this time, however many links feed it.
 const BEAT_SPACING: Duration = Duration::from_millis(1500);
@@ -55,7 +59,9 @@ struct Lane {
     receipt_units: u64,
     first_receipt: Instant,
     receipts_due: Instant,
-    /// When what waits must leave, even alone.
+    tips: Map<TopicId, Latest>,
+    first_tip: Instant,
+    /// When frames or receipts must leave, even alone.
     deadline: Instant,
     sources: usize,
     informants: usize,
@@ -73,6 +79,8 @@ impl Lane {
             receipt_units: 0,
             first_receipt: now,
             receipts_due: Instant::MAX,
+            tips: Map::default(),
+            first_tip: now,
             deadline: Instant::MAX,
             sources: 0,
             informants: 0,
@@ -96,8 +104,11 @@ impl Lane {
         self.sources > 0 || self.deadline != Instant::MAX
     }
 
-    fn take(&mut self, with_receipts: bool) -> Vec<Frame> {
+    fn take(&mut self, with_receipts: bool, with_tips: bool) -> Vec<Frame> {
         let mut frames = std::mem::take(&mut self.frames);
+        if with_tips && !self.tips.is_empty() {
+            frames.push(Frame::Tip(std::mem::take(&mut self.tips).into_values().collect()));
+        }
         if with_receipts && !self.receipts.is_empty() {
             (self.receipt_units, self.receipts_due) = (0, Instant::MAX);
             frames.push(Frame::Receipts(std::mem::take(&mut self.receipts)));
@@ -108,7 +119,7 @@ impl Lane {
 
     /// Sends what waits, or else a beat.
     fn flush(&mut self, now: Instant, link: LinkId, actions: &mut VecDeque<Action>) {
-        let mut frames = self.take(true);
+        let mut frames = self.take(true, true);
         if frames.is_empty() {
             frames.push(Frame::Receipts(Vec::new()));
         }
@@ -164,6 +175,30 @@ impl Outbox {
         }
     }
 
+    /// Adds to the link's next tip, which leaves at once if the node `is_idle`.
+    pub fn send_tip(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        (topic, number, arrivals): (TopicId, u64, &[(Stamp, Print)]),
+        is_idle: bool,
+    ) {
+        let lane = self.links.entry(link).or_insert_with(|| Lane::new(now));
+        if lane.tips.is_empty() {
+            lane.first_tip = now;
+        }
+        let empty = Latest { topic, number, arrivals: Vec::new() };
+        lane.tips.entry(topic).or_insert(empty).merge(arrivals);
+        if is_idle || lane.tips.len() >= MAX_WAITING {
+            lane.flush(now, link, &mut self.actions);
+        }
+    }
+
+    /// How many messages of `topic` that tip names so far.
+    pub fn tipped(&self, link: LinkId, topic: TopicId) -> usize {
+        self.links.get(&link).and_then(|it| it.tips.get(&topic)).map_or(0, |it| it.arrivals.len())
+    }
+
     /// Confirms the delivery with this number, which `came` at that time.
     pub fn send_receipt(
         &mut self,
@@ -192,6 +227,7 @@ impl Outbox {
         // The peer must have earned what we are about to sign for.
         lane.take(
             matches!(frame, Frame::Ledger(_)) || now - lane.first_receipt >= RECEIPT_GATHERING,
+            now - lane.first_tip >= FRAME_WAIT,
         )
     }
 
@@ -246,11 +282,13 @@ impl Outbox {
     pub fn tick(&mut self, now: Instant) {
         let busy = self.links.values().filter(|lane| lane.is_busy()).count();
         let slowest = (BEAT_SPACING * (busy as u32 + 1)).min(SLOWEST_BEAT);
+        let tip_wait = (TIP_SPACING * self.links.len() as u32).min(SLOWEST_TIP);
         self.links.retain(|&link, lane| {
-            if lane.deadline.min(lane.next_beat(slowest)) <= now {
+            let is_tip_due = !lane.tips.is_empty() && now - lane.first_tip >= tip_wait;
+            if is_tip_due || lane.deadline.min(lane.next_beat(slowest)) <= now {
                 lane.flush(now, link, &mut self.actions);
             }
-            lane.is_busy() || lane.informants > 0
+            lane.is_busy() || lane.informants > 0 || !lane.tips.is_empty()
         });
         self.actions.shrink_to(64);
     }

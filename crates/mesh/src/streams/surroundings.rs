@@ -1,5 +1,7 @@
 //! The [`Host`] of a real node, made of the parts below the streams.
 
+use std::time::Duration;
+
 use base::{Identity, NodeId, Now, Refusal, TopicId};
 use ledger::{Lane, Price};
 use membership::{Group, View};
@@ -7,7 +9,7 @@ use membership::{Group, View};
 use super::host::{Host, Log};
 use super::room::Room;
 use crate::keeper::Keeper;
-use crate::link::{Link, Role};
+use crate::link::{Family, Link, Role};
 use crate::machine::LinkId;
 use crate::transfer::{Net, Transfer};
 use crate::wire::grid::Cell;
@@ -64,6 +66,14 @@ impl Host for Surroundings<'_> {
 
     fn peer(&self, link: LinkId) -> Option<NodeId> {
         Some(self.net.links.get(link)?.peer)
+    }
+
+    fn family(&self, link: LinkId) -> Family {
+        self.net.links.get(link)?.family()
+    }
+
+    fn slowness(&self, link: LinkId) -> Duration {
+        self.transfer.slowness(self.now.instant, link)
     }
 
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {

@@ -2,27 +2,21 @@
 //!
 //! A subscriber *overhears* its topic at another home and at the spares, or at an entry that does so
 //! for it. What that home misses is on a spare. A keeper sends a *tip* with the prints of what it has
-//! stored: at once, and then after a pause. Nobody takes a tip on trust. A subscriber that still lacks
-//! the message reads history.
+//! stored: at once if it is idle, and else with a frame that leaves anyway. Nobody takes a tip on trust.
+//! A subscriber that still lacks the message reads history.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Instant, Map, TopicId};
+use base::{COPIES, GROUP, Instant, Map, Stamp, TopicId};
 
 use super::channel::keepers_in_turn;
 use super::host::Cx;
 use crate::machine::LinkId;
 use crate::timers::Timers;
-use crate::wire::frame::{Frame, Interest, Print};
+use crate::wire::frame::{Frame, Interest, Latest, MAX_PRINTS, Print};
 
-/// A tip names the latest of so many messages.
-pub const MAX_PRINTS: usize = 32;
-/// Between a topic's tips. It is longer for a crowd or under strain, up to a limit.
-const PAUSE: Duration = Duration::from_secs(4);
-const PAUSE_PER_LISTENER: Duration = Duration::from_millis(200);
-const LONGEST_PAUSE: Duration = Duration::from_secs(40);
 /// How far back a keeper tells a new listener of its messages, and of how many.
 const LATELY: (Duration, usize) = (Duration::from_secs(1), MAX_PRINTS);
 /// The same for one that has lost its entry. Any more would be older than a busy stream remembers.
@@ -31,24 +25,21 @@ const RECALLED: (Duration, usize) = (Duration::from_secs(90), 8);
 const RETRY: Duration = Duration::from_secs(10);
 /// The most ears that are moved in one tick. A lost neighbour can move a million.
 const BUDGET: usize = 2048;
-/// About what a tip takes on the wire beside its prints.
-const OVERHEAD: usize = 20;
+/// About what a tip takes on the wire for each message.
+const BYTES: usize = 28;
 
 #[derive(Default)]
 pub struct Tips {
     ears: Map<TopicId, Box<Ear>>,
-    /// Those for listeners that want only what this keeper stores. They ask nobody, so no tip can go
-    /// round in a circle.
-    direct: Map<TopicId, Box<Ear>>,
     /// How many of them each link listens at.
     taken: Map<LinkId, usize>,
     /// Those that may need other informants, and from when.
     unsettled: Timers<TopicId>,
-    /// Each with whether its ear is a direct one.
-    pauses: Timers<(TopicId, bool)>,
+    /// What this keeper has just stored.
+    stored: Map<TopicId, Vec<(Stamp, Print)>>,
     numbers: u64,
     /// For this node's followers.
-    news: VecDeque<(TopicId, Vec<Print>)>,
+    news: VecDeque<Latest>,
 }
 
 /// Where the messages of this node's followers come from.
@@ -67,8 +58,6 @@ struct Ear {
     is_unsettled: bool,
     /// It or a listener has lost its entry, which may have been dead for a while.
     recalls: bool,
-    /// While it pauses: the prints that it has heard, and how many of those it has told.
-    pause: Option<(Vec<Print>, usize)>,
 }
 
 impl Tips {
@@ -86,25 +75,19 @@ impl Tips {
         cx: &mut Cx,
         link: LinkId,
         (topic, interest): (TopicId, Interest),
-        mut lately: Vec<Print>,
+        lately: Vec<(Stamp, Print)>,
     ) {
-        let ears = [&self.ears, &self.direct].map(|ears| ears.get(&topic));
         let is_newer = |it: &(LinkId, Interest)| it.0 == link && it.1.number >= interest.number;
-        if ears.into_iter().flatten().any(|ear| ear.listeners.iter().any(is_newer)) {
+        if self.ears.get(&topic).is_some_and(|ear| ear.listeners.iter().any(is_newer)) {
             return;
         }
         self.drop_listener(link, topic, interest.number);
         let taken = self.taken.get(&link).copied().unwrap_or(0);
-        let ears = if interest.is_direct { &mut self.direct } else { &mut self.ears };
-        if cx.host.room().has_channel_for_neighbour(ears.len(), taken)
+        if cx.host.room().has_channel_for_neighbour(self.ears.len(), taken)
             && cx.host.may_overhear(link, taken)
         {
-            let Ear { listeners, recalls, pause, .. } = &mut **ears.entry(topic).or_default();
-            if interest.recalls && !interest.is_direct {
-                *recalls = true;
-                // It would not pass those on a second time.
-                lately.extend(pause.iter().flat_map(|it| it.0.iter().rev().take(RECALLED.1)));
-            }
+            let Ear { listeners, recalls, .. } = &mut **self.ears.entry(topic).or_default();
+            *recalls |= interest.recalls && !interest.is_direct;
             listeners.reserve_exact(base::growth(listeners.len(), listeners.capacity()));
             listeners.push((link, interest));
             self.taken.insert(link, taken + 1);
@@ -118,76 +101,44 @@ impl Tips {
         self.settle(cx, topic);
     }
 
-    pub fn on_tip(
-        &mut self,
-        cx: &mut Cx,
-        link: LinkId,
-        (topic, number): (TopicId, u64),
-        prints: Vec<Print>,
-    ) {
-        match self.ears.get(&topic).is_some_and(|ear| ear.informants.iter().any(|it| it.0 == link))
-        {
-            true => self.hear(cx.now, (topic, false), prints.into_iter().take(MAX_PRINTS)),
-            // That may have overtaken our request.
-            false => cx.out.send_later(cx.now, link, Frame::Enough { topic, number }),
+    pub fn on_tip(&mut self, cx: &mut Cx, link: LinkId, mut latest: Latest) {
+        let Latest { topic, number, .. } = latest;
+        let ear = self.ears.get(&topic).filter(|ear| ear.informants.iter().any(|it| it.0 == link));
+        // That may have overtaken our request.
+        let Some(ear) = ear else {
+            return cx.out.send_later(cx.now, link, Frame::Enough { topic, number });
+        };
+        latest.arrivals.truncate(MAX_PRINTS);
+        cx.add_load(1 + latest.arrivals.len().min(2));
+        ear.far_listeners().for_each(|it| tell(cx, topic, it, &latest.arrivals));
+        cx.add_load(ear.far_listeners().count());
+        self.news.extend(ear.own.map(|_| latest));
+    }
+
+    /// It is told at the next [`Tips::step`], with those that were synced with it.
+    pub fn on_stored(&mut self, topic: TopicId, arrival: (Stamp, Print)) {
+        if self.ears.contains_key(&topic) {
+            self.stored.entry(topic).or_default().push(arrival);
         }
     }
 
-    pub fn on_stored(&mut self, now: Instant, topic: TopicId, print: Print) {
-        [false, true].into_iter().for_each(|it| self.hear(now, (topic, it), [print].into_iter()));
-    }
-
-    /// These messages have reached a keeper.
-    fn hear(
-        &mut self,
-        now: Instant,
-        (topic, is_direct): (TopicId, bool),
-        prints: impl Iterator<Item = Print>,
-    ) {
-        let ears = if is_direct { &mut self.direct } else { &mut self.ears };
-        let Some(ear) = ears.get_mut(&topic) else { return };
-        let (heard, told) = ear.pause.get_or_insert_with(|| {
-            self.pauses.set(now, (topic, is_direct));
-            Default::default()
-        });
-        for print in prints {
-            if heard.len() == 2 * MAX_PRINTS {
-                heard.drain(..MAX_PRINTS);
-                *told = told.saturating_sub(MAX_PRINTS);
-            }
-            heard.extend((!heard.contains(&print)).then_some(print));
-        }
-    }
-
-    pub fn next_news(&mut self) -> Option<(TopicId, Vec<Print>)> {
+    pub fn next_news(&mut self) -> Option<Latest> {
         self.news.pop_front()
     }
 
-    /// Sends the tips of one topic that are due. Returns whether there was such a topic.
+    /// Returns whether there was anything to tell.
     pub fn step(&mut self, cx: &mut Cx) -> bool {
-        let Some((_, (topic, is_direct))) = self.pauses.pop_due(cx.now) else { return false };
-        let ears = if is_direct { &mut self.direct } else { &mut self.ears };
-        let Some(ear) = ears.get_mut(&topic) else { return true };
-        let Some((mut prints, told)) = ear.pause.take().filter(|it| it.0.len() > it.1) else {
-            return true;
-        };
-        prints.drain(..told.max(prints.len().saturating_sub(MAX_PRINTS)));
-        ear.listeners.iter().for_each(|&listener| tell(cx, topic, listener, &prints));
-        self.news.extend(ear.own.map(|_| (topic, prints.clone())));
-        let pause = PAUSE_PER_LISTENER.saturating_mul(ear.listeners.len() as u32);
-        let pause = if cx.host.is_strained() { LONGEST_PAUSE } else { pause };
-        self.pauses.set(cx.now + pause.clamp(PAUSE, LONGEST_PAUSE), (topic, is_direct));
-        let told = prints.len();
-        ear.pause = Some((prints, told));
+        let Some((topic, mut arrivals)) = self.stored.pop() else { return false };
+        let Some(ear) = self.ears.get(&topic) else { return true };
+        arrivals.drain(..arrivals.len().saturating_sub(MAX_PRINTS));
+        ear.listeners.iter().for_each(|&it| tell(cx, topic, it, &arrivals));
+        cx.add_load(2 + ear.listeners.len());
+        self.news.extend(ear.own.map(|_| Latest { topic, number: 0, arrivals }));
         true
     }
 
     pub fn on_link_down(&mut self, now: Instant, link: LinkId) {
         self.taken.swap_remove(&link);
-        self.direct.retain(|_, ear| {
-            ear.listeners.retain(|it| it.0 != link);
-            !ear.is_unused()
-        });
         for (&topic, ear) in &mut self.ears {
             let before = ear.listeners.len() + ear.informants.len();
             ear.listeners.retain(|it| it.0 != link);
@@ -217,19 +168,15 @@ impl Tips {
 
     fn drop_listener(&mut self, link: LinkId, topic: TopicId, number: u64) {
         let is_old = |it: &mut (LinkId, Interest)| it.0 == link && it.1.number <= number;
-        for ear in [&mut self.ears, &mut self.direct].into_iter().flat_map(|it| it.get_mut(&topic))
-        {
+        if let Some(ear) = self.ears.get_mut(&topic) {
             ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
-        }
-        if self.direct.get(&topic).is_some_and(|ear| ear.is_unused()) {
-            self.direct.swap_remove(&topic);
         }
     }
 
     /// Gives an ear the informants that it needs, or removes it.
     fn settle(&mut self, cx: &mut Cx, topic: TopicId) {
         let Some(ear) = self.ears.get_mut(&topic) else { return };
-        let is_far = ear.listeners.is_empty() && cx.host.distance(topic) > 0;
+        let is_far = ear.far_listeners().next().is_none() && cx.host.distance(topic) > 0;
         let (wanted, is_short) = ear.choose(cx, topic, is_far);
         let interest = Interest {
             number: 0,
@@ -247,7 +194,9 @@ impl Tips {
                     ear.informants.push((link, old))
                 }
                 true => {}
-                false => cx.out.send(link, Frame::Enough { topic, number: old.number }),
+                false => {
+                    cx.out.send_later(cx.now, link, Frame::Enough { topic, number: old.number })
+                }
             }
         }
         for link in wanted {
@@ -263,7 +212,7 @@ impl Tips {
         }
         ear.informants.shrink_to_fit();
         ear.entries().for_each(|link| cx.out.add_informant(cx.now, link));
-        if ear.is_unused() {
+        if ear.own.is_none() && ear.listeners.is_empty() {
             self.ears.swap_remove(&topic);
         } else if is_short {
             ear.unsettle(&mut self.unsettled, cx.now + RETRY, topic);
@@ -278,8 +227,9 @@ impl Interest {
 }
 
 impl Ear {
-    fn is_unused(&self) -> bool {
-        self.own.is_none() && self.listeners.is_empty()
+    /// Only these get the tips that it hears, so that none can go round in a circle.
+    fn far_listeners(&self) -> impl Iterator<Item = (LinkId, Interest)> {
+        self.listeners.iter().copied().filter(|it| !it.1.is_direct)
     }
 
     /// The informants that pass tips on, and whose death no other would make up for.
@@ -289,7 +239,7 @@ impl Ear {
 
     fn is_from_first_home(&self) -> bool {
         self.own.is_none_or(|it| it.is_from_first_home)
-            && self.listeners.iter().all(|it| it.1.is_from_first_home)
+            && self.far_listeners().all(|it| it.1.is_from_first_home)
     }
 
     fn unsettle(&mut self, unsettled: &mut Timers<TopicId>, at: Instant, topic: TopicId) {
@@ -303,7 +253,7 @@ impl Ear {
     fn choose(&self, cx: &mut Cx, topic: TopicId, is_far: bool) -> (ArrayVec<LinkId, GROUP>, bool) {
         let (me, keepers) = (cx.host.id(), keepers_in_turn(cx.host, topic).unwrap_or_default());
         let (homes, spares) = keepers.split_at(COPIES.min(keepers.len()));
-        if self.is_unused() {
+        if self.own.is_none() && self.far_listeners().next().is_none() {
             return (ArrayVec::new(), false);
         }
         let is_first = self.is_from_first_home();
@@ -336,14 +286,11 @@ impl Ear {
     }
 }
 
-/// A node that passes tips on is in no hurry, so its own wait for company.
-fn tell(cx: &mut Cx, topic: TopicId, (link, interest): (LinkId, Interest), prints: &[Print]) {
-    let bytes = OVERHEAD + size_of_val(prints);
-    if !prints.is_empty() && cx.host.meter(link, bytes, interest.relayed).is_ok() {
-        let tip = Frame::Tip { topic, number: interest.number, prints: prints.to_vec() };
-        match interest.relayed {
-            true => cx.out.send_later(cx.now, link, tip),
-            false => cx.out.send(link, tip),
-        }
+/// What takes the place of an older print in a tip that waits costs the listener nothing.
+fn tell(cx: &mut Cx, topic: TopicId, listener: (LinkId, Interest), arrivals: &[(Stamp, Print)]) {
+    let ((link, Interest { number, relayed, .. }), is_idle) = (listener, cx.is_idle());
+    let added = arrivals.len().min(MAX_PRINTS - cx.out.tipped(link, topic));
+    if !arrivals.is_empty() && (added == 0 || cx.host.meter(link, BYTES * added, relayed).is_ok()) {
+        cx.out.send_tip(cx.now, link, (topic, number, arrivals), is_idle);
     }
 }

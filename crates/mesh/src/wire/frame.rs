@@ -105,12 +105,8 @@ pub enum Frame {
         topic: TopicId,
         interest: Interest,
     },
-    /// That word, with the number of the request.
-    Tip {
-        topic: TopicId,
-        number: u64,
-        prints: Vec<Print>,
-    },
+    /// That word, for all the topics that have any.
+    Tip(Vec<Latest>),
     /// Withdraws a request with this number or a lower one.
     Enough {
         topic: TopicId,

@@ -13,6 +13,8 @@ use crate::wire::cursor::Name;
 pub const MAX_ARRIVALS: usize = 1024;
 /// The most reports in one item.
 pub const MAX_REPORTS: usize = 12;
+/// The most messages of one topic that a tip names.
+pub const MAX_PRINTS: usize = 32;
 
 /// What a subscription asks its receiver to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +42,30 @@ pub struct Interest {
     pub relayed: bool,
     /// It may have missed tips, and wants the last ones again.
     pub recalls: bool,
+}
+
+/// One topic's part of a tip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Latest {
+    pub topic: TopicId,
+    /// That of the [`Interest`].
+    pub number: u64,
+    /// Oldest first. If there are [`MAX_PRINTS`], older ones may have been left out.
+    pub arrivals: Vec<(Stamp, Print)>,
+}
+
+impl Latest {
+    /// Of two dates for one message the later counts, so that a liar cannot make it look old.
+    pub fn merge(&mut self, arrivals: &[(Stamp, Print)]) {
+        for &(arrived, print) in arrivals {
+            match self.arrivals.iter_mut().find(|it| it.1 == print) {
+                Some(known) => known.0 = known.0.max(arrived),
+                None => self.arrivals.push((arrived, print)),
+            }
+        }
+        self.arrivals.sort_by_key(|it| it.0);
+        self.arrivals.drain(..self.arrivals.len().saturating_sub(MAX_PRINTS));
+    }
 }
 
 /// The start of a message's id.

@@ -97,12 +97,16 @@ impl Channels {
         &mut self.agenda.news
     }
 
-    pub fn on_subscribe(&mut self, cx: &mut Cx, topic: TopicId, sink: Sink, from: Upstream) {
-        let (link, stream) = (sink.link, sink.stream);
-        if let Err(reason) = self.add_sink(cx, topic, sink, from) {
-            cx.out.send(link, Frame::Ended { topic, stream, reason });
-        }
+    pub fn on_subscribe(
+        &mut self,
+        cx: &mut Cx,
+        topic: TopicId,
+        sink: Sink,
+        from: Upstream,
+    ) -> Result<(), Refusal> {
+        let outcome = self.add_sink(cx, topic, sink, from);
         self.tidy(cx, topic);
+        outcome
     }
 
     fn add_sink(
@@ -167,7 +171,7 @@ impl Channels {
         let (topic, agenda) = (item.topic(), &mut self.agenda);
         let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) else {
             // Our own unsubscribe may have overtaken the subscribe.
-            return cx.out.send(link, Frame::Unsubscribe { topic, stream });
+            return cx.out.send_later(cx.now, link, Frame::Unsubscribe { topic, stream });
         };
         let mut next = channel.source(link).and_then(|it| it.put(agenda, seq, item));
         while let Some(item) = next {
@@ -224,10 +228,10 @@ impl Channels {
     }
 
     /// Moves every channel whose source is `lost`.
-    pub fn leave(&mut self, cx: &mut Cx, lost: impl Fn(LinkId) -> bool) {
+    pub fn leave(&mut self, cx: &mut Cx, lost: LinkId) {
         self.for_each(cx, |cx, channel, agenda| {
-            if let Some(link) = channel.sources.iter().map(|it| it.link).find(|&link| lost(link)) {
-                channel.lose(cx, agenda, link, Refusal::Unreachable);
+            if channel.source(lost).is_some() {
+                channel.lose(cx, agenda, lost, Refusal::Unreachable);
             }
         });
     }

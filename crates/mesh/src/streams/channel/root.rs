@@ -14,6 +14,7 @@ use store::{Came, REARRIVAL};
 use super::Channel;
 use super::search::Agenda;
 use super::source::{Source, fit};
+use crate::client::read_quorum;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::billing::Parcel;
@@ -29,8 +30,8 @@ const POLL_MESSAGES: usize = 64;
 const POLL_PAUSE: Duration = Duration::from_secs(1);
 /// A poll may come too soon for a message that is younger than this.
 const UNSETTLED: Duration = Duration::from_secs(3);
-/// A witness that has not answered a poll by then is replaced.
-const PATIENCE: Duration = Duration::from_secs(9);
+/// A witness that has not answered a poll by then may be replaced. Both frames wait for company.
+const PATIENCE: Duration = Duration::from_secs(15);
 /// Reports that wait for a message to ride on. More go down alone.
 const MAX_UNSENT: usize = 4;
 /// The weight of a witness's batches that wait for records that we have asked it for.
@@ -202,12 +203,25 @@ impl Channel {
         }
     }
 
-    /// Goes live once every witness has started. Sinks hear of a new one only if there is a gap.
+    /// Whether it is a root that can go live without the witnesses that have yet to start. Those
+    /// join when they do.
+    pub(super) fn has_quorum(&self, cx: &Cx) -> bool {
+        let started = || self.sources.iter().filter(|source| source.started);
+        let quorum = read_quorum(cx.host.group(self.topic).keepers.len());
+        started().any(|source| source.link == LOCAL) && started().count() >= quorum
+    }
+
+    /// Goes live once every witness has started.
     pub(super) fn settle(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         self.set_pace(cx);
-        if !self.search.may_end() || self.sources.iter().any(|source| !source.started) {
-            return;
+        let has_all = self.search.may_end() && self.sources.iter().all(|source| source.started);
+        if has_all || self.search.is_over() {
+            self.begin(cx, agenda);
         }
+    }
+
+    /// Sinks hear of a new witness only if there is a gap.
+    pub(super) fn begin(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         let root = self.root();
         if !std::mem::replace(&mut root.begun, true) | std::mem::take(&mut root.has_gap) {
             let wall = cx.host.now().wall;
@@ -262,15 +276,18 @@ impl Channel {
     pub(super) fn on_poll_due(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         let Some(root) = self.root.as_mut().filter(|root| root.poll_is_due) else { return };
         root.poll_is_due = false;
-        let is_late = |witness: &Witness| witness.asked.is_some_and(|at| cx.now - at > PATIENCE);
-        let late = root.witnesses.iter().find(|it| is_late(it.1)).map(|it| *it.0);
+        let owed = root.witnesses.iter().filter_map(|(&link, it)| Some((link, it.asked?)));
+        let late = owed.filter(|it| cx.now - it.1 > PATIENCE + cx.host.slowness(it.0)).min();
+        let is_owed = root.witnesses.values().any(|it| it.asked.is_some());
         let uncovered = self.branch.last_message.is_some_and(|at| at + UNSETTLED > root.polled);
         if uncovered || root.unpolled > 0 {
             self.poll(cx);
             self.plan_poll(cx, agenda);
+        } else if is_owed {
+            self.plan_poll(cx, agenda);
         }
-        match late {
-            Some(link) => self.lose(cx, agenda, link, Refusal::Unreachable),
+        match late.filter(|it| cx.may_move(it.0)) {
+            Some((link, _)) => self.lose(cx, agenda, link, Refusal::Unreachable),
             None => self.add_witnesses(cx, agenda),
         }
     }

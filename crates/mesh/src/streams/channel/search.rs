@@ -12,6 +12,7 @@ use super::crowd::Tree;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
+use crate::streams::HELD_UP;
 use crate::streams::host::Cx;
 use crate::timers::Timers;
 use crate::wire::frame::Upstream;
@@ -22,7 +23,6 @@ const BUDGET: usize = 1024;
 const ACTIVE: Duration = Duration::from_secs(60);
 /// How long each node on the way may take to start a stream.
 const START_PATIENCE: Duration = Duration::from_millis(700);
-const STRAINED_SLOWNESS: u32 = 6;
 /// Tries with other sources that follow a failure at once.
 const QUICK_TRIES: u8 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -125,6 +125,8 @@ struct Outage {
     over_quota: Option<Refusal>,
     /// One may have refused us for want of room.
     lacks_room: bool,
+    /// It has waited on for a source that was too slow to start.
+    is_late: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -184,7 +186,8 @@ impl Search {
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
         let (phase, avoid) = (Phase::Begun, ArrayVec::new());
-        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None, lacks_room: false })
+        let (tries, over_quota, lacks_room, is_late) = Default::default();
+        Box::new(Self { began, phase, tries, avoid, over_quota, lacks_room, is_late })
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -296,11 +299,15 @@ impl Channel {
         // A source that is only slow has done most of the work, and the next would be as slow.
         let hops =
             if self.root.is_some() { 2 } else { u32::from(cx.host.distance(self.topic)) + 3 };
-        let slowness = 1 + u32::from(self.search.outage(cx.now).tries.saturating_sub(1).min(3));
-        let slowness = if cx.host.is_strained() { STRAINED_SLOWNESS } else { slowness };
-        let deadline = cx.now + START_PATIENCE * hops * slowness;
+        let tries = 1 + u32::from(self.search.outage(cx.now).tries.saturating_sub(1).min(3));
+        let slowness = self.unstarted().map(|link| cx.host.slowness(link)).max();
+        let deadline = cx.now + (START_PATIENCE * tries + slowness.unwrap_or_default()) * hops;
         self.search.enter(agenda, Phase::Asking { deadline, budgeted });
         agenda.timers.set(deadline, self.topic);
+    }
+
+    fn unstarted(&self) -> impl Iterator<Item = LinkId> {
+        self.sources.iter().filter(|it| !it.started).map(|it| it.link)
     }
 
     /// A root that went live with few witnesses takes more when it can.
@@ -314,8 +321,10 @@ impl Channel {
     }
 
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        agenda.has_recovery |=
-            self.search.outage.as_ref().is_some_and(|it| it.tries >= QUICK_TRIES);
+        if let Some(outage) = self.search.outage.as_ref().filter(|it| !it.is_late) {
+            agenda.has_recovery |= outage.tries >= QUICK_TRIES && !outage.lacks_room;
+            cx.budgets.moves.earn(cx.now, 1.0);
+        }
         self.search.end(agenda);
         if self.branch.is_awaited() || self.branch.is_followed() {
             let start = self.start(cx);
@@ -326,10 +335,24 @@ impl Channel {
 
     /// Either a pause is over, or a source has been too slow to start.
     pub(super) fn on_timer(&mut self, cx: &mut Cx, agenda: &mut Agenda, at: Instant) {
+        let has_quorum = self.has_quorum(cx);
         let Some(outage) = &mut self.search.outage else { return };
         match outage.phase {
             Phase::Paused(until) if until == at => self.seek_again(cx.now, agenda),
-            Phase::Asking { deadline, .. } if deadline == at => {
+            Phase::Asking { deadline, .. } if deadline == at && has_quorum => {
+                self.begin(cx, agenda)
+            }
+            Phase::Asking { deadline, budgeted } if deadline == at => {
+                let late = self.sources.iter().find(|it| !it.started).map_or(LOCAL, |it| it.link);
+                if !cx.may_move(late) {
+                    outage.is_late = true;
+                    if cx.now - outage.began >= HELD_UP {
+                        self.tell_of_outage(cx, agenda, Refusal::Unreachable, |started| started);
+                    }
+                    let deadline = cx.now + START_PATIENCE.mul_f32(1.0 + cx.host.rng().f32());
+                    self.search.enter(agenda, Phase::Asking { deadline, budgeted });
+                    return agenda.timers.set(deadline, self.topic);
+                }
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |source| !source.started || is_own);
@@ -364,7 +387,11 @@ impl Channel {
     }
 
     pub(super) fn doubt(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        if self.root.is_none() && self.search.is_over() && cx.now >= self.search.may_leave {
+        if self.root.is_none()
+            && self.search.is_over()
+            && cx.now >= self.search.may_leave
+            && cx.may_move(self.sources[0].link)
+        {
             self.search.may_leave = cx.now + LEAVE_PAUSE;
             self.lose(cx, agenda, self.sources[0].link, Refusal::Unreachable);
         }
@@ -419,8 +446,8 @@ impl Channel {
             None if cx.host.is_isolated() => Refusal::Isolated,
             None => over_quota.unwrap_or(reason),
         };
-        self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
-        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
+        let is_long = cx.now - began >= SINK_PATIENCE;
+        self.tell_of_outage(cx, agenda, reason, |started| is_long || !started);
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
         let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
@@ -430,9 +457,21 @@ impl Channel {
         agenda.timers.set(until, self.topic);
     }
 
+    /// Tells its followers, and `ends` sinks by whether they have started.
+    fn tell_of_outage(
+        &mut self,
+        cx: &mut Cx,
+        agenda: &mut Agenda,
+        reason: Refusal,
+        ends: impl Fn(bool) -> bool,
+    ) {
+        self.branch.end(cx, self.topic, reason, ends);
+        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
+    }
+
     pub(super) fn close_if_unused(&mut self, cx: &mut Cx, agenda: &mut Agenda) -> bool {
         debug_assert!(self.root.is_some() || self.sources.len() <= 1);
-        debug_assert!(!self.search.is_over() || self.sources.iter().all(|source| source.started));
+        debug_assert!(!self.search.is_over() || self.sources.iter().any(|source| source.started));
         if self.branch.is_unused() {
             self.drop_sources(cx, agenda, |_| true);
             self.search.end(agenda);

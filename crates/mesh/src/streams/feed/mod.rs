@@ -305,11 +305,17 @@ impl Feeds {
     }
 
     /// The last messages of a topic that has a feed, if they have arrived within `span`.
-    pub fn lately(&self, cx: &Cx, topic: TopicId, (span, most): (Duration, usize)) -> Vec<Print> {
+    pub fn lately(
+        &self,
+        cx: &Cx,
+        topic: TopicId,
+        (span, most): (Duration, usize),
+    ) -> Vec<(Stamp, Print)> {
         let Some(feed) = self.feeds.get(&topic) else { return Vec::new() };
         let Some(at) = feed.stored.filter(|at| cx.now - *at < span) else { return Vec::new() };
         let since = feed.tail.last() - (span - (cx.now - at));
-        feed.tail.keys_after(since).take(most).map(Print::of).collect()
+        let latest = feed.tail.newest_first().take_while(|it| it.0 > since).take(most);
+        latest.map(|(arrived, key)| (arrived, Print::of(key))).collect()
     }
 
     pub fn newest(&self, topic: TopicId) -> Option<Key> {
@@ -349,10 +355,10 @@ impl Feeds {
         let Some(feed) = self.feeds.get_mut(&topic) else { return };
         let Some(root) = feed.root(link, stream).filter(|root| !root.is_fetching) else { return };
         root.is_fetching = true;
-        prints.truncate(BATCH_RECORDS);
+        prints.truncate(MAX_ARRIVALS);
         let (mut wanted, count) = (prints.iter().copied().collect::<Set<_>>(), prints.len());
-        let keys = feed.tail.keys().filter(|&key| wanted.swap_remove(&Print::of(key))).take(count);
-        let entries = keys.map(|key| Entry { topic, key }).collect();
+        let found = feed.tail.newest_first().filter(|it| wanted.swap_remove(&Print::of(it.1)));
+        let entries = found.take(count).map(|(_, key)| Entry { topic, key }).collect();
         let query = Query::Fetch { entries, max_bytes: 2 * BATCH_BYTES };
         self.ask(topic, Purpose::Wanted(link, stream), query);
     }

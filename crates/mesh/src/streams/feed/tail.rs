@@ -84,13 +84,8 @@ impl Tail {
         self.count(to) > self.count(mark)
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = Key> {
-        self.arrivals.iter().rev().map(|arrival| arrival.1)
-    }
-
-    /// Those that arrived after `mark`, newest first.
-    pub fn keys_after(&self, mark: Stamp) -> impl Iterator<Item = Key> {
-        self.keys().take(self.arrivals.len() - self.count(mark))
+    pub fn newest_first(&self) -> impl Iterator<Item = (Stamp, Key)> {
+        self.arrivals.iter().rev().copied()
     }
 
     /// How many had arrived by `mark`.

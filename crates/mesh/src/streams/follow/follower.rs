@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 
-use super::suspicion::Suspicion;
+use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
-use super::watch::Watch;
+use super::watch::{GRACE, WITNESS_PATIENCE, Watch};
 use super::{Handover, Manner, Queue};
 use crate::api::{Call, Notice, Page, Reply};
 use crate::client::Cut;
+use crate::link::LOCAL;
+use crate::machine::LinkId;
+use crate::streams::Headway;
 use crate::streams::host::Cx;
-use crate::streams::{HELD_UP, Headway};
+use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::Cursor;
-use crate::wire::frame::{Print, Start};
+use crate::wire::frame::{MAX_PRINTS, Print, Start};
 
 /// After an interruption this long, messages may have come and expired with no report left to say so.
 pub const LONG_ABSENCE: Duration = Duration::from_secs(15);
@@ -26,6 +29,10 @@ const LATELY: Duration = Duration::from_secs(60);
 const QUIET: Duration = Duration::from_secs(20 * 60);
 /// One that has had none for this long may be becoming so.
 const PAUSE: Duration = Duration::from_secs(4);
+/// An idle source has brought a lone message so long after its tip, unless a packet was lost.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// One that has brought others within this time gets as long, since a read would hold those up.
+const FED_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Follower {
     pub call: Call,
@@ -43,10 +50,8 @@ pub struct Follower {
     pub outage: Option<(Refusal, Instant)>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
-    /// When it was last set to sweep once more. Earlier times no longer count.
-    pub reads_again: Instant,
-    /// When it is to check after the last full tip.
-    pub burst_ends: Instant,
+    /// Where its channel's messages come from.
+    pub source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When the user last got a cursor, and a message.
@@ -86,7 +91,7 @@ impl Follower {
             }
         };
         let tally = after.map(|cursor| Tally::resume(cursor, cx.host.rng().u32(..), may_repeat));
-        let (is_answered, outage, told, reads_again, began) = Default::default();
+        let (is_answered, outage, told, began) = Default::default();
         Box::new(Self {
             call,
             topic,
@@ -98,8 +103,7 @@ impl Follower {
             is_answered,
             outage,
             told,
-            reads_again,
-            burst_ends: Instant::MAX,
+            source: LOCAL,
             began,
             moved: cx.now,
             fed: None,
@@ -157,11 +161,11 @@ impl Follower {
                 .map(|gap| (Cause::Move, gap == Gap::Certain)),
         };
         // The source will not send these, and the keepers that are read now may have yet to get them.
-        let has_missed = start.passed.iter().any(|it| !tally.has_print(it.0));
-        if has_missed {
-            self.reads_again = queue.read_again(cx.now, self.call);
+        let (arrived, due) = (Stamp::MAX, cx.now + ARRIVAL_SPREAD);
+        let mut must_read = was_checking || tally.needs_vetting();
+        for &(print, _) in &start.passed {
+            must_read |= self.suspect(Lack { print: Some(print), arrived, due, is_certain: true });
         }
-        let must_read = has_missed || was_checking || tally.needs_vetting();
         let gap = gap.or(must_read.then_some((Cause::Move, true)));
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
@@ -196,7 +200,8 @@ impl Follower {
             }
             if tally.take(cx.now, batch, false).is_ok() {
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor().marks) {
-                    self.sweep(queue, Cause::Check, true);
+                    let (arrived, due) = (Stamp::MAX, cx.now);
+                    self.suspect(Lack { print: None, arrived, due, is_certain: false });
                 }
                 return self.give(cx);
             }
@@ -211,31 +216,52 @@ impl Follower {
         self.give(cx)
     }
 
-    /// Returns when to call [`Self::on_suspicion`], if it lacks a message that a tip has named.
-    pub fn on_tip(&mut self, now: Instant, prints: &[Print]) -> Option<Instant> {
-        let tally = self.tally.as_ref()?;
-        let lacking: Vec<_> = prints.iter().copied().filter(|it| !tally.has_print(*it)).collect();
-        if !lacking.is_empty() {
-            self.suspicion.get_or_insert_default();
+    /// Returns whether it does lack that.
+    fn suspect(&mut self, lack: Lack) -> bool {
+        let is_lacking = self.tally.as_ref().is_some_and(|tally| !tally.has_made_up(&lack));
+        if is_lacking {
+            self.suspicion.get_or_insert_default().add(lack);
         }
-        self.suspicion.as_mut()?.add(now, self.fed, lacking)
+        is_lacking
     }
 
-    /// The same.
-    pub fn on_suspicion(&mut self, cx: &Cx, queue: &mut Queue) -> Option<Instant> {
+    pub fn on_tip(&mut self, cx: &Cx, arrivals: &[(Stamp, Print)]) {
+        let is_fed = self.fed.is_some_and(|at| cx.now - at < FED_PATIENCE);
+        let due = cx.now + cx.patience(self.source, if is_fed { FED_PATIENCE } else { PATIENCE });
+        for &(arrived, print) in arrivals {
+            self.suspect(Lack { print: Some(print), arrived, due, is_certain: false });
+        }
+        // A full tip may have left messages out, on which the witnesses then have to report.
+        if let Some(arrived) = arrivals.iter().map(|it| it.0).min()
+            && arrivals.len() == MAX_PRINTS
+        {
+            let due = due.max(self.fed.unwrap_or(cx.now) + WITNESS_PATIENCE);
+            self.suspect(Lack { print: None, arrived, due, is_certain: false });
+        }
+    }
+
+    /// When to call [`Self::on_suspicion`].
+    pub fn suspicion_due(&self) -> Option<Instant> {
+        self.suspicion.as_ref()?.due()
+    }
+
+    pub fn on_suspicion(&mut self, cx: &mut Cx, queue: &mut Queue) {
+        let (Some(suspicion), Some(tally)) = (&mut self.suspicion, &self.tally) else { return };
+        let lacks = suspicion.overdue(cx.now, |lack| tally.has_made_up(lack));
+        let is_certain = lacks.iter().any(|lack| lack.is_certain);
         // A sweep that is under way may have begun too early.
-        if !matches!(self.stage, Stage::Live) || self.outage.is_some() || cx.host.is_strained() {
-            return Some(cx.now + HELD_UP);
+        let is_live = matches!(self.stage, Stage::Live) && self.outage.is_none();
+        if lacks.is_empty() {
+            return;
+        } else if !is_live || !is_certain && !cx.may_check(self.source) {
+            return suspicion.put_off(cx.now);
         }
-        let (suspicion, tally) = (self.suspicion.as_mut()?, self.tally.as_ref()?);
-        let sought = suspicion.take_lacking(cx.now, |print| tally.has_print(print));
-        if !sought.is_empty() {
-            self.sweep(queue, Cause::Check, true);
+        suspicion.on_read(cx.now);
+        self.sweep(queue, if is_certain { Cause::Move } else { Cause::Check }, !is_certain);
+        if let (Stage::Sweeping(sweep), false) = (&mut self.stage, is_certain) {
+            sweep.sought =
+                lacks.iter().map(|it| it.print).collect::<Option<_>>().unwrap_or_default();
         }
-        if let Stage::Sweeping(sweep) = &mut self.stage {
-            sweep.sought = sought;
-        }
-        self.on_tip(cx.now, &[])
     }
 
     /// The channel has no source. One that has had no answer waits only for the keepers.
@@ -260,18 +286,9 @@ impl Follower {
             _ => return,
         }
         if let Stage::Sweeping(sweep) = &mut self.stage
-            && sweep.turn == Turn::Parked
+            && matches!(sweep.turn, Turn::Parked | Turn::Failed(_))
         {
             sweep.turn = queue.join(self.call, urgent);
-        }
-    }
-
-    /// A sweep that is under way may have begun too early, and is left to finish first.
-    pub fn read_again(&mut self, now: Instant, queue: &mut Queue) {
-        match self.stage {
-            Stage::Live => self.sweep(queue, Cause::Move, false),
-            Stage::Sweeping(_) => self.reads_again = queue.read_again(now, self.call),
-            Stage::Backlog { .. } | Stage::Waiting { .. } => {}
         }
     }
 
@@ -317,8 +334,7 @@ impl Follower {
                 (page, is_last)
             }
             Err(reason) => {
-                sweep.on_failure(reason);
-                sweep.turn = queue.fail(self.call);
+                sweep.turn = queue.fail(self.call, sweep.on_failure(cx.now, reason));
                 if sweep.failures > 2 || reason.is_over_quota() {
                     self.tell(cx, Some(reason));
                 }
@@ -330,13 +346,12 @@ impl Follower {
             && let Some(print) = unheard.next().map(|it| Print::of(it.key))
             && !sweep.holds(print)
         {
-            self.watch.await_message(cx.now, print);
+            self.watch.await_message(cx.now + cx.patience(self.source, GRACE), print);
         }
         let has_news = page.messages.iter().any(|it| !tally.given().has(it.key));
         let is_hampered = sweep.headway.is_hampered(cx.now, &page);
         if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
-            sweep.on_failure(Refusal::Overloaded);
-            sweep.turn = queue.fail(self.call);
+            sweep.turn = queue.fail(self.call, sweep.on_failure(cx.now, Refusal::Overloaded));
             self.tell(cx, Some(Refusal::Overloaded));
         } else if !is_last {
             sweep.turn = queue.join(self.call, true);

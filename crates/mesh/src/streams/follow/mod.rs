@@ -20,14 +20,14 @@ use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
-use super::tips::MAX_PRINTS;
+use super::tips::Supply;
 use super::{Archivist, HELD_UP};
 use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Reader};
+use crate::link::LOCAL;
 use crate::timers::Timers;
-use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Cursor, Marks};
-use crate::wire::frame::{Print, Report, Start};
+use crate::wire::frame::{Latest, Print, Report, Start};
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
@@ -37,9 +37,6 @@ const LARGE_SWEEP: usize = 32;
 const STRAINED_SWEEPS: usize = 4;
 /// The weight of the live messages that all sweeps together hold back.
 const MAX_ALL_HELD: usize = 64 << 20;
-/// A full tip may have left messages out, and no later one may show that they were withheld. So a
-/// follower checks once it has had no such tip for this long, which is over the longest pause.
-const AFTER_BURST: Duration = Duration::from_secs(45);
 
 /// How a subscription starts.
 pub enum Manner {
@@ -84,11 +81,7 @@ pub struct Followers {
 pub struct Queue {
     /// The urgent, and the rest.
     waiting: [VecDeque<Call>; 2],
-    failed: Vec<Call>,
-    /// Those that will read history once more, and when.
-    again: VecDeque<(Instant, Call)>,
-    /// Those that will check, unless another full tip comes, and when.
-    bursts: VecDeque<(Instant, Call)>,
+    failed: Timers<Call>,
     /// Those that should have had a page, and by when.
     overdue: VecDeque<(Instant, Call)>,
     held: usize,
@@ -101,15 +94,9 @@ impl Queue {
         Turn::Queued { urgent }
     }
 
-    fn fail(&mut self, call: Call) -> Turn {
-        self.failed.push(call);
-        Turn::Failed
-    }
-
-    /// Has a follower sweep once all that is being published now has reached its keepers.
-    fn read_again(&mut self, now: Instant, call: Call) -> Instant {
-        self.again.push_back((now + ARRIVAL_SPREAD, call));
-        now + ARRIVAL_SPREAD
+    fn fail(&mut self, call: Call, until: Instant) -> Turn {
+        self.failed.set(until, call);
+        Turn::Failed(until)
     }
 
     /// Returns when a follower that begins to wait for a page now is held up.
@@ -183,11 +170,18 @@ impl Followers {
     }
 
     /// The channel is live from `start`, which is news to all its followers or `only` to one.
-    pub fn on_start(&mut self, cx: &mut Cx, start: &Start, only: Option<Call>) {
+    pub fn on_start(
+        &mut self,
+        cx: &mut Cx,
+        start: &Start,
+        supply: Option<Supply>,
+        only: Option<Call>,
+    ) {
         self.notice_absence(cx);
         self.heed(cx, start.topic, &start.reports);
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
+                follower.source = supply.map_or(LOCAL, |it| it.source);
                 follower.on_start(cx, queue, start);
                 Ok(())
             });
@@ -205,6 +199,8 @@ impl Followers {
         self.heed(cx, id, &reports);
         let audience = self.audience(id);
         let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
+        cx.add_load(1);
+        cx.budgets.checks.earn(cx.now, 1.0);
         opener.prepare_to_open(parcels.iter().map(|it| &it.record));
         let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
         let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
@@ -227,13 +223,12 @@ impl Followers {
         }
     }
 
-    pub fn on_tip(&mut self, now: Instant, topic: TopicId, prints: &[Print]) {
-        for &call in self.audiences.get(&topic).into_iter().flatten() {
-            if prints.len() == MAX_PRINTS {
-                self.all[&call].burst_ends = now + AFTER_BURST;
-                self.queue.bursts.push_back((now + AFTER_BURST, call));
-            }
-            self.all[&call].on_tip(now, prints).inspect(|&at| self.suspicions.set(at, call));
+    pub fn on_tip(&mut self, cx: &mut Cx, latest: &Latest) {
+        for call in self.audience(latest.topic) {
+            self.update(cx, call, |cx, follower, _| {
+                follower.on_tip(cx, &latest.arrivals);
+                Ok(())
+            });
         }
     }
 
@@ -241,10 +236,12 @@ impl Followers {
         self.suspicions.next_wake()
     }
 
-    pub fn wake(&mut self, cx: &Cx) {
-        while let Some((_, call)) = self.suspicions.pop_due(cx.now) {
-            let again = self.all.get_mut(&call).and_then(|it| it.on_suspicion(cx, &mut self.queue));
-            again.inspect(|&at| self.suspicions.set(at, call));
+    pub fn wake(&mut self, cx: &mut Cx) {
+        while let Some((at, call)) = self.suspicions.pop_due(cx.now) {
+            if let Some(it) = self.all.get_mut(&call).filter(|it| it.suspicion_due() == Some(at)) {
+                it.on_suspicion(cx, &mut self.queue);
+                it.suspicion_due().inspect(|&at| self.suspicions.set(at, call));
+            }
         }
     }
 
@@ -325,22 +322,11 @@ impl Followers {
             self.outrun(cx.now, Duration::ZERO, at..at + 1);
         }
         self.queue.ticked = Some(cx.now);
-        for call in std::mem::take(&mut self.queue.failed) {
+        while let Some((at, call)) = self.queue.failed.pop_due(cx.now) {
             if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)
-                && sweep.turn == Turn::Failed
+                && sweep.turn == Turn::Failed(at)
             {
                 sweep.turn = self.queue.join(call, sweep.weight() > 0);
-            }
-        }
-        while let Some((at, call)) = self.queue.again.pop_front_if(|(at, _)| *at <= cx.now) {
-            if let Some(follower) = self.all.get_mut(&call).filter(|it| it.reads_again == at) {
-                follower.read_again(cx.now, &mut self.queue);
-            }
-        }
-        while let Some((at, call)) = self.queue.bursts.pop_front_if(|(at, _)| *at <= cx.now) {
-            if let Some(follower) = self.all.get_mut(&call).filter(|it| it.burst_ends == at) {
-                follower.watch.due = cx.now;
-                self.checks.set(cx.now, call);
             }
         }
         while let Some((at, call)) = self.queue.overdue.pop_front_if(|(at, _)| *at <= cx.now) {
@@ -358,6 +344,7 @@ impl Followers {
             let Some(follower) = self.all.get_mut(&call).filter(|it| it.watch.due == at) else {
                 continue;
             };
+            let is_routine = !follower.watch.is_in_doubt();
             let verdict = follower.watch.on_due(cx.now, usual);
             // This check may be skipped, or fail.
             self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
@@ -365,7 +352,10 @@ impl Followers {
             if verdict == Verdict::Withheld {
                 self.wishes.push_back(Wish::Doubt(follower.topic.id()));
             }
-            if verdict != Verdict::Nothing && follower.outage.is_none() && !cx.host.is_strained() {
+            if verdict != Verdict::Nothing
+                && follower.outage.is_none()
+                && (is_routine && !cx.host.is_strained() || cx.may_check(follower.source))
+            {
                 follower.sweep(&mut self.queue, Cause::Check, false);
             }
         }
@@ -423,7 +413,11 @@ impl Followers {
     ) {
         let Some(follower) = self.all.get_mut(&call) else { return };
         let (held, due) = (follower.held_weight(), follower.watch.due);
+        let suspected = follower.suspicion_due();
         let outcome = act(cx, follower, &mut self.queue);
+        if let Some(at) = follower.suspicion_due().filter(|&at| Some(at) != suspected) {
+            self.suspicions.set(at, call);
+        }
         self.queue.held = self.queue.held + follower.held_weight() - held;
         if follower.watch.due != due {
             self.checks.set(follower.watch.due, call);

@@ -1,60 +1,78 @@
-//! Messages that a [tip](crate::streams::tips) has named, and that a follower lacks.
+//! Messages that a follower has heard of and lacks. It reads history only for those that stay away.
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Backoff, Instant, Stamp};
 
-use crate::streams::tips::MAX_PRINTS;
-use crate::wire::frame::Print;
+use super::watch::WITNESS_PATIENCE;
+use crate::wire::frame::{MAX_PRINTS, Print};
 
-/// An honest source has brought a lone message by then, unless a packet was lost.
-const PATIENCE: Duration = Duration::from_millis(500);
-/// One that has brought others within this time gets as long, since a read would hold those up.
-const BUSY_PATIENCE: Duration = Duration::from_secs(3);
 /// A tip may be false. So each read for one doubles the pause before the next, within these bounds.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(32);
 
+#[derive(Clone, Copy)]
+pub struct Lack {
+    /// `None` stands for any that had `arrived` by then.
+    pub print: Option<Print>,
+    pub arrived: Stamp,
+    /// When to read for it.
+    pub due: Instant,
+    /// The source has said that it will not send it.
+    pub is_certain: bool,
+}
+
 #[derive(Default)]
 pub struct Suspicion {
-    lacking: Vec<Print>,
-    /// Those that were named while it waited for the others.
-    later: Vec<Print>,
-    /// When it last read for a tip, and how long it then paused.
-    read: Option<(Instant, Duration)>,
+    lacks: Vec<Lack>,
+    pause: Backoff,
+    paused_until: Instant,
 }
 
 impl Suspicion {
-    /// Returns when to [look again](Self::take_lacking), unless that is planned already. The
-    /// follower last had a message when it was `fed`.
-    pub fn add(
-        &mut self,
-        now: Instant,
-        fed: Option<Instant>,
-        prints: Vec<Print>,
-    ) -> Option<Instant> {
-        self.later.extend(prints);
-        self.later.drain(..self.later.len().saturating_sub(MAX_PRINTS));
-        if !self.lacking.is_empty() || self.later.is_empty() {
-            return None;
+    pub fn add(&mut self, mut lack: Lack) {
+        if !lack.is_certain {
+            lack.due = lack.due.max(self.paused_until);
         }
-        self.lacking = std::mem::take(&mut self.later);
-        let patience =
-            if fed.is_some_and(|at| now - at < BUSY_PATIENCE) { BUSY_PATIENCE } else { PATIENCE };
-        Some(self.read.map_or(now, |(at, pause)| at + pause).max(now + patience))
+        let mut alike = self.lacks.iter_mut().filter(|it| it.is_certain == lack.is_certain);
+        match alike.nth(2 * MAX_PRINTS) {
+            Some(last) => {
+                // The witnesses' reports will most likely account for them all.
+                let due = match last.print {
+                    _ if lack.is_certain => lack.due,
+                    Some(_) => lack.due + WITNESS_PATIENCE,
+                    None => last.due,
+                };
+                *last = Lack { print: None, arrived: last.arrived.max(lack.arrived), due, ..lack };
+            }
+            None => self.lacks.push(lack),
+        }
     }
 
-    /// What the follower is to read history for, given what it `has` by now.
-    pub fn take_lacking(&mut self, now: Instant, has: impl Fn(Print) -> bool) -> Vec<Print> {
-        self.later.retain(|it| !has(*it));
-        self.lacking.retain(|it| !has(*it));
-        if !self.lacking.is_empty() {
-            let last = self.read.filter(|(at, _)| now - *at < 2 * LONGEST_PAUSE);
-            let pause = last.map_or(SHORTEST_PAUSE, |it| (2 * it.1).min(LONGEST_PAUSE));
-            self.read = Some((now, pause));
-            self.lacking.append(&mut self.later);
+    pub fn due(&self) -> Option<Instant> {
+        self.lacks.iter().map(|it| it.due).min()
+    }
+
+    /// Forgets what the follower `has` by now, and returns those of the rest that are due.
+    pub fn overdue(&mut self, now: Instant, has: impl Fn(&Lack) -> bool) -> Vec<Lack> {
+        self.lacks.retain(|it| !has(it));
+        self.lacks.shrink_to_fit();
+        self.lacks.iter().copied().filter(|it| it.due <= now).collect()
+    }
+
+    /// The follower cannot read now.
+    pub fn put_off(&mut self, now: Instant) {
+        self.lacks.iter_mut().for_each(|it| it.due = it.due.max(now + SHORTEST_PAUSE));
+    }
+
+    /// It reads now, which also does for all that a keeper has named by its print.
+    pub fn on_read(&mut self, now: Instant) {
+        if now - self.paused_until > LONGEST_PAUSE {
+            self.pause = Backoff::default();
         }
-        std::mem::take(&mut self.lacking)
+        self.paused_until = now + self.pause.next(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let stays = |it: &Lack| it.due > now && (it.is_certain || it.print.is_none());
+        std::mem::take(&mut self.lacks).into_iter().filter(stays).for_each(|it| self.add(it));
     }
 }
 
@@ -66,13 +84,17 @@ mod tests {
 
     #[test]
     fn false_tips_without_end_cost_two_reads_a_minute() {
-        let (mut suspicion, mut due, mut reads) = (Suspicion::default(), None, 0);
-        for now in (0..6000).map(|tenth| Instant(tenth * 100_000)) {
-            due = due.or(suspicion.add(now, None, vec![Print::of(Key::MIN)]));
-            if due.take_if(|at| *at <= now).is_some() {
-                reads += usize::from(!suspicion.take_lacking(now, |_| false).is_empty());
+        for print in [Some(Print::of(Key::MIN)), None] {
+            let (mut suspicion, mut reads) = (Suspicion::default(), 0);
+            for now in (0..6000).map(|tenth| Instant(tenth * 100_000)) {
+                let due = now + SHORTEST_PAUSE / 2;
+                suspicion.add(Lack { print, arrived: Stamp::MAX, due, is_certain: false });
+                if !suspicion.overdue(now, |_| false).is_empty() {
+                    suspicion.on_read(now);
+                    reads += 1;
+                }
             }
+            assert!((18..25).contains(&reads), "{reads}");
         }
-        assert!((18..25).contains(&reads), "{reads}");
     }
 }

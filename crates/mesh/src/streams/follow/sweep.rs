@@ -1,6 +1,8 @@
 //! A *sweep*: reading a follower's gap from history, while its live messages wait.
 
-use base::{Instant, Key, Message, Now, Refusal};
+use std::time::Duration;
+
+use base::{Backoff, Instant, Key, Message, Now, Refusal};
 
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
@@ -12,6 +14,8 @@ use crate::wire::frame::{Print, Report};
 /// The weight of the live messages that one sweep holds back. Beyond it, it starts again.
 const MAX_HELD: usize = 16 << 20;
 const THROTTLED_PAGE: usize = 50;
+/// The pause after a read in vain doubles within these bounds.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(125), Duration::from_secs(4));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
@@ -40,8 +44,8 @@ pub enum Turn {
     Reading(u64),
     /// Until the channel is live.
     Parked,
-    /// Until the next tick.
-    Failed,
+    /// Until then.
+    Failed(Instant),
 }
 
 /// How to read the page that follows a cursor.
@@ -58,6 +62,7 @@ pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
     pub failures: u8,
+    pause: Backoff,
     pub headway: Headway,
     /// When it is held up, unless it has had a page by then.
     pub overdue: Instant,
@@ -88,6 +93,7 @@ impl Sweep {
             cause,
             turn,
             failures,
+            pause: Backoff::default(),
             headway: Headway::default(),
             overdue: Instant::MAX,
             listed: Vec::new(),
@@ -128,9 +134,11 @@ impl Sweep {
         }
     }
 
-    pub fn on_failure(&mut self, reason: Refusal) {
+    /// Returns when to read again. A debtor hears of its hard limit only when it asks.
+    pub fn on_failure(&mut self, now: Instant, reason: Refusal) -> Instant {
         self.failures = self.failures % 128 + 1;
         self.on_refusal(reason);
+        if reason.is_for_debt() { now } else { now + self.pause.next(PAUSE.0, PAUSE.1) }
     }
 
     pub fn on_refusal(&mut self, reason: Refusal) {
@@ -177,6 +185,7 @@ impl Sweep {
         let large = more && !self.is_throttled;
         (self.cut, self.large) = (cut.filter(|_| late_enough && large), large);
         self.failures = if more { self.failures % 2 } else { 0 };
+        self.pause.ease();
         // What went out of turn must be remembered until then, however much follows.
         if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
             let given = tally.given_mut();

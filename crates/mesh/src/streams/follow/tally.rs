@@ -9,16 +9,19 @@ use std::time::Duration;
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Stamp};
 use membership::Group;
 
+use super::suspicion::Lack;
 use crate::api::Event;
 use crate::client::read_quorum;
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::ARRIVAL_SPREAD;
-use crate::wire::cursor::{Cursor, Marks, Name, Panel};
+use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Name, Panel};
 use crate::wire::frame::{Print, Report, Start};
 
 /// A busy topic's witnesses have reported within this time.
 const MOMENT: Duration = Duration::from_secs(6);
+/// Marks that cover this much more than a message's arrival at one keeper cover those at the others.
+const SETTLED: Duration = Duration::from_secs(13);
 
 /// A batch whose records have been opened.
 #[derive(Clone)]
@@ -41,6 +44,8 @@ pub struct Tally {
     /// Everything behind it has been given.
     cursor: Cursor,
     had: Recent,
+    /// Where a stream from now began at each keeper, while a read could look back past that.
+    outset: Option<Box<Marks>>,
     panel: Panel,
     /// Keepers without a mark, and how far back and on the reports of each have joined up.
     joining: Vec<(Name, Stamp, Stamp)>,
@@ -53,9 +58,9 @@ pub struct Tally {
 
 impl Tally {
     pub fn resume(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
-        let (panel, joining, given, events, is_too_late) = Default::default();
+        let (outset, panel, joining, given, events, is_too_late) = Default::default();
         let had = Recent::salted(salt);
-        Self { cursor, had, panel, joining, given, may_repeat, events, is_too_late }
+        Self { cursor, had, outset, panel, joining, given, may_repeat, events, is_too_late }
     }
 
     /// For one who wants only what comes after `start`.
@@ -66,6 +71,7 @@ impl Tally {
         // A relay can name only messages that were published already.
         start.passed.iter().for_each(|&(print, by)| _ = tally.had.add(print, newest, by));
         tally.cursor.lone = tally.had.lone();
+        tally.outset = Some(Box::new(tally.cursor.marks.clone()));
         tally
     }
 
@@ -93,6 +99,8 @@ impl Tally {
     /// Reports come from this group from now on.
     pub fn regroup(&mut self, group: &Group) {
         self.panel = Panel::of(&group.keepers);
+        let has_left = |name| group.keepers.iter().all(|keeper| Name::from(keeper) != name);
+        self.outset.take_if(|outset| outset.iter().any(|it| has_left(it.0)));
         self.note_if_among_few();
     }
 
@@ -152,9 +160,10 @@ impl Tally {
         self.given.has(key) || self.had.has(Print::of(key))
     }
 
-    /// Whether it has lately had the message with this print.
-    pub fn has_print(&self, print: Print) -> bool {
-        self.had.has(print)
+    /// Whether it has had what it lacked, or the keepers' reports have left that behind.
+    pub fn has_made_up(&self, lack: &Lack) -> bool {
+        lack.print.is_some_and(|print| self.had.has(print))
+            || self.cursor.marks.covered() - lack.arrived > SETTLED
     }
 
     /// Whether `reports` list a message that lies ahead of the cursor, and has not been had.
@@ -354,6 +363,19 @@ impl Tally {
         }
         self.had.confirm_all();
         self.cursor = newer;
+        self.keep_outset();
+    }
+
+    /// A page has marks only for the keepers that it read. Any other would be read from some way back,
+    /// and show what came before the stream.
+    fn keep_outset(&mut self) {
+        let Cursor { marks, lap: None, .. } = &mut self.cursor else { return };
+        self.outset.take_if(|outset| outset.newest() <= marks.covered() - LOOK_BACK);
+        for (keeper, mark) in self.outset.iter().flat_map(|outset| outset.iter()) {
+            if marks.get(keeper).is_none() && (COPIES..GROUP).contains(&marks.len()) {
+                marks.set(keeper, mark);
+            }
+        }
     }
 
     fn admit(&mut self, now: Instant, message: &Message) -> bool {

@@ -19,9 +19,9 @@ const QUICKEST_CHECK: Duration = Duration::from_secs(1);
 /// The first check after a read of too few keepers to be sure.
 const UNSURE_CHECK: Duration = Duration::from_secs(4);
 /// A message that history has shown should come through the stream within this time.
-const GRACE: Duration = Duration::from_secs(2);
+pub const GRACE: Duration = Duration::from_secs(2);
 /// Honest witnesses have reported on a message by then.
-const WITNESS_PATIENCE: Duration = Duration::from_secs(40);
+pub const WITNESS_PATIENCE: Duration = Duration::from_secs(40);
 
 pub struct Watch {
     pub due: Instant,
@@ -55,6 +55,10 @@ impl Watch {
         Self { due, interval, awaited, is_waiting, unwitnessed, is_unsure }
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.interval.is_some()
+    }
+
     pub fn on_start(&mut self) {
         (self.awaited, self.unwitnessed) = (None, None);
     }
@@ -83,10 +87,10 @@ impl Watch {
         self.due = self.due.min(now + (retention / 4).max(2 * UNSURE_CHECK));
     }
 
-    /// History has shown a message first.
-    pub fn await_message(&mut self, now: Instant, print: Print) {
+    /// History has shown a message first. The stream has until `due` to bring it.
+    pub fn await_message(&mut self, due: Instant, print: Print) {
         if self.awaited.is_none() {
-            (self.awaited, self.is_waiting, self.due) = (Some(print), true, now + GRACE);
+            (self.awaited, self.is_waiting, self.due) = (Some(print), true, due);
         }
     }
 

@@ -12,6 +12,7 @@ use membership::{Group, View};
 use store::{Append, MemoryDisk, Store};
 
 use crate::api::{Call, Command, Event, Reply};
+use crate::link::Family;
 use crate::machine::LinkId;
 use crate::streams::Streams;
 use crate::streams::host::{Action, Host, Log};
@@ -236,6 +237,14 @@ impl Host for Node {
 
     fn peer(&self, link: LinkId) -> Option<NodeId> {
         self.ids.get((link.0 as usize).checked_sub(1)?).copied()
+    }
+
+    fn family(&self, _: LinkId) -> Family {
+        None
+    }
+
+    fn slowness(&self, _: LinkId) -> Duration {
+        Duration::ZERO
     }
 
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {

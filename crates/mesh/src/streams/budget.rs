@@ -1,0 +1,72 @@
+//! Lateness may only delay or merge work. Only evidence, or one of these budgets, may add any.
+//!
+//! Evidence is a dead link, a refusal, or a report that shows a gap. A source that is merely late is
+//! most likely short of CPU, and so are those that would take its work.
+
+use std::time::Duration;
+
+use base::{Bucket, Budget, Rate};
+
+use super::host::Cx;
+use crate::link::Family;
+use crate::machine::LinkId;
+
+/// Leaving a source that is late. Each stream that starts in time pays for one more.
+const MOVES: Budget<Family> = Budget::new(Rate::new(0.25, 8.0), 1.0);
+/// The same where the link or this node is slow, which most likely is all that is wrong.
+const SLOW_MOVES: Budget<Family> = Budget::new(Rate::new(0.05, 2.0), 0.0);
+const SLOW: Duration = Duration::from_millis(100);
+/// Reading history for what a source may be withholding. So many batches pay for one more.
+const CHECKS: Budget<Family> = Budget::new(Rate::new(0.25, 12.0), 1.0 / 64.0);
+/// A node is *idle* while it has no more tips and batches to handle than this.
+const IDLE: Rate = Rate::new(4.0, 16.0);
+/// A busy node's tips come in lumps, so it stays busy for up to this many seconds.
+const BUSY_MEMORY: f64 = 20.0;
+/// How long a busy node waits for a message that it knows of.
+const BUSY_PATIENCE: Duration = Duration::from_secs(8);
+
+pub struct Budgets {
+    pub moves: Budget<Family>,
+    slow_moves: Budget<Family>,
+    pub checks: Budget<Family>,
+    load: Bucket,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        Self { moves: MOVES, slow_moves: SLOW_MOVES, checks: CHECKS, load: Bucket::default() }
+    }
+}
+
+impl Cx<'_> {
+    /// Whether a stream may leave the source on `link` for being late. If so, that is paid for.
+    pub fn may_move(&mut self, link: LinkId) -> bool {
+        let moves =
+            if self.is_slow(link) { &mut self.budgets.slow_moves } else { &mut self.budgets.moves };
+        moves.spend(self.now, self.host.family(link))
+    }
+
+    /// The same for reading history past it.
+    pub fn may_check(&mut self, link: LinkId) -> bool {
+        !self.host.is_strained() && self.budgets.checks.spend(self.now, self.host.family(link))
+    }
+
+    pub fn is_slow(&self, link: LinkId) -> bool {
+        self.host.is_strained() || self.host.slowness(link) > SLOW
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.budgets.load.left(self.now, IDLE) > 0.0
+    }
+
+    /// Counts so many tips or batches, heard or sent.
+    pub fn add_load(&mut self, count: usize) {
+        let room = self.budgets.load.left(self.now, IDLE) + BUSY_MEMORY * IDLE.per_second;
+        self.budgets.load.spend(self.now, IDLE, room.min(count as f64));
+    }
+
+    /// How long to wait for a message from the source on `link`, if an idle node would for `least`.
+    pub fn patience(&self, link: LinkId, least: Duration) -> Duration {
+        self.host.slowness(link) + if self.is_idle() { least } else { BUSY_PATIENCE }
+    }
+}
