@@ -229,7 +229,10 @@ impl Cursor {
     /// is all that was unread if `before` was at the end. Otherwise it notes where to go back to.
     pub(crate) fn doubted(mut self, before: &Self) -> Self {
         let lap = self.lap.iter_mut().map(|lap| &mut lap.marks);
-        lap.chain([&mut self.marks]).for_each(|marks| marks.hold_at(before.marks.covered()));
+        lap.chain([&mut self.marks]).for_each(|marks| match before.marks.covered() {
+            Stamp::MAX if marks.len() == 1 => marks.doubt_if_lone(),
+            covered => marks.hold_at(covered),
+        });
         let has_passed = !before.at_end && self.through > before.through;
         let back = Rewind { key: before.through, is_to_start: false };
         let rewind = before.rewind.clone().or_else(|| has_passed.then(|| back.into()));
@@ -323,7 +326,10 @@ impl Cursor {
         let parts = match form & (PLAIN | FULL) {
             _ if *sum != check(topic, body) => None,
             PLAIN => codec::decode_prefix(rest).ok().map(|((through, each), rest)| {
-                ((through, Marks { each, floor: None }, None, Runs::new()), rest)
+                let mut marks = Marks { each, floor: None };
+                // Earlier releases did not.
+                marks.doubt_if_lone();
+                ((through, marks, None, Runs::new()), rest)
             }),
             FULL => codec::decode_prefix(rest).ok(),
             _ => None,
@@ -489,6 +495,13 @@ impl Marks {
         self.floor = NonZeroU64::new(self.covered().min(most).0.max(1));
     }
 
+    /// One keeper's mark may be false, and so covers nothing. Only an earlier cursor can bound it.
+    pub(crate) fn doubt_if_lone(&mut self) {
+        if matches!(self.each[..], [only] if only.name != Name::default()) {
+            self.hold_at(Stamp(0));
+        }
+    }
+
     /// Where to start reading `keeper`: its own mark, but never much before what the marks cover.
     pub(crate) fn since(&self, keeper: impl Into<Name>) -> Stamp {
         self.get(keeper).unwrap_or_default().max(self.covered() - LOOK_BACK)
@@ -634,7 +647,7 @@ mod tests {
     #[test]
     fn text_round_trips_for_its_own_topic_only_and_unchanged() {
         let topic = TopicId([1; 16]);
-        let marks = [(NodeId([2; 32]), Stamp(7))].into_iter().collect();
+        let marks = [2, 3].map(|it| (NodeId([it; 32]), Stamp(7))).into_iter().collect();
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
         (cursor.lone, cursor.is_wary, cursor.is_in_step) = (Digest::from([9; 8]), true, true);
         cursor.unread_since = Stamp(6);
@@ -646,6 +659,13 @@ mod tests {
             assert_eq!(Cursor::decode(&text[..at], topic), Err(CursorError));
             assert_eq!(Cursor::decode(&text[at + 1..], topic), Err(CursorError));
         }
+    }
+
+    #[test]
+    fn an_earlier_releases_cursor_from_one_keeper_covers_nothing() {
+        let (topic, marks) = (TopicId([1; 16]), [(NodeId([2; 32]), Stamp(1 << 40))]);
+        let text = Cursor::new(topic, Key::MAX, marks.into_iter().collect()).encode();
+        assert_eq!(Cursor::decode(&text, topic).unwrap().marks.since(NodeId([3; 32])), Stamp(0));
     }
 
     #[test]

@@ -27,7 +27,7 @@ use super::read_quorum;
 use crate::api::{Call, DEADLINE, Start};
 use crate::slots::Slots;
 use crate::transfer::blames_keeper;
-use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Panel, Place};
+use crate::wire::cursor::{Cursor, Marks, Panel, Place};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, ShortId};
 
 /// How long a read that may be partial waits for a quorum.
@@ -264,12 +264,6 @@ impl History {
             paging.signs.note(&findings);
             return self.answer(paging.reader, Ok((paging.into_page(true), None)));
         }
-        if paging.waiting.is_none() && paging.messages.is_empty() && refute(&paging.from, &findings)
-        {
-            paging.from.marks = Marks::default();
-            paging.at = Place { through: Key::MIN, marks: Marks::default() };
-            return self.take_step(at, paging, Step::Scan);
-        }
         let bounds = paging.bounds();
         let merged = bounds.merge(findings.iter().filter(|_| paging.waiting.is_none()));
         match bounds.spoiler(&findings, &merged, |it| paging.is_credible(it)) {
@@ -462,15 +456,6 @@ impl History {
 fn is_regrouping(reason: Refusal, findings: &[(NodeId, Finding)], waited: Duration) -> bool {
     matches!(reason, Refusal::CatchingUp | Refusal::StaleView)
         || is_passing(reason) && findings.iter().any(|it| it.1.time_ready() <= waited)
-}
-
-/// Whether `cursor` rests on one keeper's word, for a time that none of the others has come near.
-/// It then says nothing of what its reader has had.
-fn refute(Cursor { marks, is_wary, .. }: &Cursor, findings: &[(NodeId, Finding)]) -> bool {
-    let is_lone = marks.len() == 1 && *marks != Marks::at(marks.newest()) && !is_wary;
-    let others = findings.iter().filter(|it| marks.get(it.0).is_none());
-    is_lone
-        && others.map(|it| it.1.position).max().is_some_and(|it| marks.covered() - it > LOOK_BACK)
 }
 
 /// Whether most keepers say that the lap has only just begun. One that claims to have caught up since

@@ -183,8 +183,7 @@ impl Filter for Hasty {
 
 /// An honest keeper would have given the same cursor a minute later.
 #[test]
-#[should_panic(expected = "skipped")]
-fn so_does_one_whose_false_mark_has_passed_by_the_time_it_is_used() {
+fn a_cursor_from_a_liar_alone_skips_nothing_though_its_false_mark_has_passed_by_now() {
     let hasty: Build = Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Hasty));
     read_on_from_a_liar_alone(hasty, 120 * SECOND, false);
 }
