@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::{COPIES, Instant, Key, Map, NodeId, Now, Set, Stamp, TopicId, codec};
+use store::Expired;
 
 use super::anchor::HoldUps;
 use super::contents::Reading;
@@ -50,6 +51,11 @@ impl Chapter {
         self.terms.closes - self.span()
     }
 
+    /// Covers every message that can be acknowledged in it.
+    fn extent(&self) -> Expired {
+        Expired { arrived: self.terms.closes, key: self.terms.last() }
+    }
+
     /// It is open for less than this. No writer counts on it for longer without word from the home.
     fn span(&self) -> Duration {
         span(self.terms.until - self.pointer.sent_at)
@@ -80,6 +86,10 @@ pub struct Book {
     reach: Option<Reach>,
     /// The furthest that the keepers of any chapter have let messages go, which may be beyond the home's.
     gone: Option<Reach>,
+    /// Covers the chapters whose pointers had expired at the last reading.
+    expired: Expired,
+    /// Covers those that it has struck or forgotten.
+    dropped: Expired,
     /// Planners have seen the chapters close that were to by this time.
     closed: Stamp,
     /// While the contents are read again from their start: the chapters that they have yet to list.
@@ -110,6 +120,8 @@ impl Book {
             heard,
             reach,
             gone: None,
+            expired: Expired::ALL,
+            dropped: Expired::default(),
             closed,
             unlisted,
             next_recount,
@@ -150,6 +162,11 @@ impl Book {
     /// What may have expired, in any part.
     pub fn reach(&self) -> Option<Reach> {
         further(self.reach, self.gone)
+    }
+
+    /// Covers the messages of every chapter that it no longer lists, or never did.
+    pub fn expired(&self) -> Expired {
+        self.expired.and(self.dropped)
     }
 
     pub fn on_reach(&mut self, chapter: Option<Reach>) {
@@ -193,6 +210,7 @@ impl Book {
 
     /// Takes a page of its contents. Returns false if they list too many chapters.
     pub fn take_page(&mut self, now: Instant, reading: Reading, page: &Page) -> bool {
+        self.expired = page.signs.expired.filter(|_| reading.is_whole).unwrap_or(Expired::ALL);
         let has_room = self.take_pointers(now, reading, page);
         self.overflowed = (!has_room).then(|| self.overflowed.unwrap_or(now));
         has_room
@@ -252,7 +270,8 @@ impl Book {
     /// If the recount `is_whole`, forgets the chapters that no new reader would find.
     pub fn end_recount(&mut self, is_whole: bool) {
         if let Some(gone) = self.unlisted.take().filter(|_| is_whole) {
-            self.chapters.retain(|id, _| !gone.contains(id));
+            let gone = self.chapters.extract_if(.., |id, _| gone.contains(id));
+            self.dropped = self.dropped.and(Expired::of(gone.map(|it| it.1.extent())));
         }
     }
 
@@ -275,6 +294,7 @@ impl Book {
 
     /// The chapter has closed with no message, so nobody need read it again.
     pub fn strike(&mut self, id: TopicId) {
+        self.dropped = self.dropped.and(Expired::of(self.get(id).map(Chapter::extent)));
         self.struck.extend(self.chapters.shift_remove(&id).map(|it| (id, it.terms.closes)));
         self.struck.drain(..self.struck.len().saturating_sub(MAX_OPEN));
     }

@@ -161,10 +161,9 @@ impl Spanning {
         let page = page.unwrap_or_else(|_| lacking());
         self.search.iter_mut().for_each(|search| search.note(id, page.signs.anchor));
         // Only the whole can say whether a chapter that it has not begun was owed to it.
-        self.expired |= match id.is_chapter() && self.start_in(book, id) == unread(id) {
-            true => page.signs.reach.is_some_and(|reach| self.from.is_beyond(reach)),
-            false => page.expired,
-        };
+        let is_unbegun = id.is_chapter() && self.start_in(book, id) == unread(id);
+        let is_owed = !is_unbegun || page.signs.reach.is_some_and(|it| self.from.is_beyond(it));
+        self.expired |= page.expired && is_owed;
         if !page.complete {
             let begins = begins(book, id);
             self.gap = Some(self.gap.map_or(begins, |gap| gap.min(begins)));
@@ -486,7 +485,9 @@ impl Spanning {
             }
         }
         page.newer = self.ending(book, place.restated(book), self.is_complete() && !page.more);
-        page.expired = self.expired || book.reach().is_some_and(|it| self.from.is_beyond(it));
+        let is_old = book.reach().is_some_and(|it| self.from.is_beyond(it));
+        let is_clear = self.is_complete() && self.from.has_passed(book.expired());
+        page.expired = self.expired || is_old && !is_clear;
     }
 
     /// Beyond which key a reader at `through` may lack messages, once it has this page up to `key`.

@@ -1,10 +1,11 @@
 //! A reader's place in a whole topic: one cursor for the home, and a [`Bookmark`] for the chapters.
 
 use base::{Key, Stamp, TopicId};
+use store::Expired;
 
 use super::book::{Book, Chapter};
 use crate::wire::chapter::{Bookmark, MAX_NAMED};
-use crate::wire::cursor::{self, Cursor, Marks, Reach};
+use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Reach};
 
 /// The place of one who has had nothing.
 pub fn unread(id: TopicId) -> Cursor {
@@ -194,6 +195,15 @@ impl Place {
         let marks = if at_end { Marks::at(unread_since) } else { Marks::default() };
         let whole = Cursor { at_end, unread_since, ..Cursor::new(self.home.topic, through, marks) };
         whole.is_beyond(reach) || Cursor { through: self.sure_through(), ..whole }.is_beyond(reach)
+    }
+
+    /// Whether it lacks nothing of the chapters that `expired` covers.
+    pub fn has_passed(&self, expired: Expired) -> bool {
+        let Bookmark { settled, at_end, doubted, ref named, .. } = self.mark;
+        let settled = if self.home.is_wary { Stamp(0) } else { settled };
+        let read = named.iter().map(|it| it.marks.covered()).fold(settled, Stamp::min);
+        let key = if at_end && doubted.is_none() { Key::MAX } else { self.sure_through() };
+        Expired { arrived: read - LOOK_BACK, key }.covers(expired)
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -6,6 +6,7 @@ use base::{GROUP, Key, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
+use store::Expired;
 
 use crate::wire::cursor::{self, Cursor, CursorError, Reach};
 use crate::wire::frame::Finding;
@@ -123,6 +124,8 @@ pub struct Signs {
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,
+    /// What has expired, if all of them but one gave their notes in the last round.
+    pub(crate) expired: Option<Expired>,
     /// For a topic's contents: each one's arrival clock, and how that has run.
     pub(crate) paces: [(Stamp, Pace); GROUP],
     /// The least [`Finding::earliest`] of all rounds.

@@ -1,6 +1,7 @@
 //! Whether a page says `expired`: its cursor must be old enough, and the keepers' notes must not clear it.
 
 use base::NodeId;
+use store::Expired;
 
 use super::paging::Paging;
 use crate::wire::cursor::{Cursor, Reach};
@@ -11,18 +12,20 @@ impl Paging {
     /// notes. Those of another round would not do, since keepers let a message go at different moments.
     pub(super) fn judge_expiry(&mut self, keepers: usize, findings: &[(NodeId, Finding)]) -> bool {
         self.signs.note(findings);
+        let whole = || findings.iter().map(|it| &it.1).filter(|it| !it.incomplete);
+        let are_enough = whole().count() + 1 >= keepers;
+        let notes = whole().try_fold(Expired::default(), |all, it| Some(all.and(it.expired?)));
+        self.signs.expired = notes.filter(|_| are_enough);
         if self.expired || !self.signs.reach.is_some_and(|reach| self.is_beyond(reach)) {
             return true;
         }
-        let whole = || findings.iter().map(|it| &it.1).filter(|it| !it.incomplete);
         // A stream has only the home's word on chapters that have come and gone.
-        let is_for_chapters = self.signs.has_chapters && self.reader.stream().is_some();
-        if whole().count() + 1 < keepers || is_for_chapters {
-            self.expired = true;
-        } else if self.wants_notes {
-            self.expired = !whole().all(|it| it.expired.is_some_and(|it| self.from.has_passed(it)));
+        let may_clear = are_enough && !(self.signs.has_chapters && self.reader.stream().is_some());
+        if may_clear && !std::mem::replace(&mut self.wants_notes, true) {
+            return false;
         }
-        std::mem::replace(&mut self.wants_notes, true) || self.expired
+        self.expired = !(may_clear && notes.is_some_and(|it| self.from.has_passed(it)));
+        true
     }
 
     /// Goes by the cursor, and by the key that a complete page is about to take it back to.

@@ -71,7 +71,7 @@ pub struct Paging {
     /// Enough keepers have answered every round.
     pub(super) complete: bool,
     pub(super) expired: bool,
-    /// Its cursor is old enough for that, so its rounds ask what has in fact expired.
+    /// Its rounds ask what has in fact expired: its cursor is old enough, or it lists a topic's chapters.
     pub(super) wants_notes: bool,
     pub(super) signs: Signs,
     pub(super) waiting: Option<Box<Waiting>>,
@@ -141,6 +141,7 @@ impl Paging {
         };
         Box::new(Self {
             reader,
+            wants_notes: topic.id().is_contents(),
             topic,
             direction,
             limit,
@@ -169,7 +170,6 @@ impl Paging {
             rounds: 0,
             complete: true,
             expired: false,
-            wants_notes: false,
             signs: Signs::default(),
             waiting: None,
             listing: None,

@@ -130,6 +130,20 @@ fn a_reader_that_was_at_the_end_is_told_of_chapters_that_have_come_and_gone() {
     }
 }
 
+#[test]
+fn a_reader_that_had_all_chapters_hears_of_no_expiry_however_long_it_stays_away() {
+    let mut busy = Busy::new(Settings { retention: 240 * SECOND, ..small_chapters(32) });
+    let reader = busy.world.relays()[0];
+    busy.publish(10, 20, 300);
+    busy.run_for(120 * SECOND);
+    let cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    assert!(cursor.encode().contains('.'));
+    for _ in 0..4 {
+        busy.run_for(125 * SECOND);
+        assert!(!read_on(&mut busy.world, reader, &mut cursor.clone()).1, "it hears `expired`");
+    }
+}
+
 /// The home's keepers keep everything, as they do for a while after they have all been down.
 fn with_a_lasting_home(largest_chapter: u64) -> Busy {
     let mut world = World::new(Settings {

@@ -75,20 +75,38 @@ fn no_page_says_expired_because_the_first_stores_began_with_their_clocks_ahead()
     assert!(!first.expired && !second.expired);
 }
 
+fn falsify(mut output: Output, lie: fn(&mut Finding)) -> Output {
+    if let Output::Send { frame: Frame::Done { reading: Some(reading), .. }, .. } = &mut output
+        && matches!(reading.seal, Seal::Link)
+    {
+        let mut finding: Finding = codec::decode(&reading.body).unwrap();
+        lie(&mut finding);
+        reading.body = codec::encode(&finding).into();
+    }
+    output
+}
+
 /// Says that all of its history has expired.
 struct Mourner;
 
 impl Filter for Mourner {
-    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
-        if let Output::Send { frame: Frame::Done { reading: Some(reading), .. }, .. } = &mut output
-            && matches!(reading.seal, Seal::Link)
-        {
-            let mut finding: Finding = codec::decode(&reading.body).unwrap();
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        pass.outward(falsify(output, |finding| {
             finding.reach.iter_mut().for_each(|reach| reach.arrived = Stamp::MAX);
             finding.expired = Some(store::Expired::ALL);
-            reading.body = codec::encode(&finding).into();
-        }
-        pass.outward(output);
+        }));
+    }
+}
+
+/// Says that nothing has.
+struct Denier;
+
+impl Filter for Denier {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        pass.outward(falsify(output, |finding| {
+            finding.reach.iter_mut().for_each(|it| (it.sent, it.arrived) = Default::default());
+            finding.expired = Some(store::Expired::default());
+        }));
     }
 }
 

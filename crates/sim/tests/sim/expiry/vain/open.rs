@@ -6,10 +6,10 @@ use lab::adversary::filter;
 use mesh::{Core, Cursor, Start};
 use sim::{Node, Settings, World};
 
-use super::{Mourner, restart_all, start_all};
+use super::{Denier, Mourner, restart_all, start_all};
 use crate::expiry::with_retention;
 use crate::readers::partial_page;
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, topic};
 
 fn latest(world: &mut World) -> Cursor {
     world.page(world.relays()[0], &topic(0), Start::Latest, 1).unwrap().newer
@@ -47,6 +47,29 @@ fn one_of_only_two_keepers_in_reach_makes_no_cursor_expire() {
     let cursor = latest(&mut world);
     world.kill(Node(1));
     assert_not_told(&mut world, cursor);
+}
+
+#[test]
+fn one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry() {
+    let mourner: sim::Build = Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Mourner));
+    let denier: sim::Build = Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Denier));
+    for liar in [mourner, denier] {
+        let retention = 60 * SECOND;
+        let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
+        world.set_build(Node(0), liar);
+        start_all(&mut world);
+        world.run_for(100 * SECOND);
+        let (reader, after) = (world.relays()[0], Start::After(latest(&mut world)));
+        let sent = world.publish(reader, &topic(0), b"m").unwrap().0;
+        world.kill(Node(1));
+        assert_eq!(
+            ids(&partial_page(&mut world, reader, after.clone(), 9).unwrap().messages),
+            [sent]
+        );
+        world.run_for(2 * retention);
+        let page = partial_page(&mut world, reader, after, 9).unwrap();
+        assert!(page.messages.is_empty() && page.expired);
+    }
 }
 
 /// The keepers have saved no reading of the arrival clock between the cursor and the clock's step.
