@@ -1,0 +1,146 @@
+//! An account: its key, its rooms, its inbox and whom it ignores.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Identity, NetworkId, NodeId, Stamp, Topic};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::address::{from_text, to_text};
+use crate::crypto::{self, Rng};
+use crate::record::{Body, Ids, Invitation, Signed, is_name};
+use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
+
+const EXPORT: &str = "account1.";
+/// Past this many, the oldest from the node that has sent most goes.
+const MAX_INVITATIONS: usize = 200;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Account {
+    #[serde(serialize_with = "write_key", deserialize_with = "read_key")]
+    pub key: Identity,
+    pub name: String,
+    pub rooms: BTreeMap<RoomId, Joined>,
+    pub ignored: BTreeSet<AccountId>,
+    /// With the answered ones, which would otherwise come back with the next read.
+    pub(crate) inbox: BTreeMap<RecordId, Invited>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Joined {
+    pub address: Address,
+    /// The room's when they joined. One who is removed learns no later one.
+    pub name: String,
+    /// When they joined, by their node's clock.
+    pub at: Stamp,
+    /// Their removals until then. After any other they must join again.
+    pub(crate) after: Ids,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invited {
+    pub from: AccountId,
+    pub origin: NodeId,
+    pub sent_at: Stamp,
+    pub(crate) is_answered: bool,
+    /// As it was signed, since an [`Invitation`] may grow.
+    bytes: Bytes,
+}
+
+impl Account {
+    pub(crate) fn new(key: Identity, name: String) -> Self {
+        let (rooms, ignored, inbox) = Default::default();
+        Self { key, name, rooms, ignored, inbox }
+    }
+
+    pub fn id(&self) -> AccountId {
+        AccountId::of(&self.key)
+    }
+
+    /// Whoever has this text is this person. Rooms' keys are not in it: their logs have a copy of each.
+    pub fn export(&self, network: &Network) -> String {
+        to_text(EXPORT, &(network.charter.network(), self))
+    }
+
+    pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
+        let is_sound = |(_, it): &(NetworkId, Self)| {
+            is_name(&it.name)
+                && it.rooms.len().max(it.ignored.len()) <= MAX_ROOMS
+                && it.inbox.len() <= MAX_INVITATIONS
+                && it.rooms.iter().all(|(id, joined)| *id == joined.address.id())
+        };
+        match from_text(EXPORT, text).filter(is_sound) {
+            Some((id, account)) if id == network.charter.network() => Ok(account),
+            Some(_) => Err("that account belongs to another network"),
+            None => Err("that is not a whole exported account; copy it again"),
+        }
+    }
+
+    /// Those that await an answer, from people who are not ignored, on nodes that are not revoked.
+    pub(crate) fn invitations(
+        &self,
+        network: &Network,
+    ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
+        let open =
+            self.inbox.values().filter(|it| !it.is_answered && !self.ignored.contains(&it.from));
+        open.filter_map(|it| Some((Signed::trust(it.bytes.clone(), &(self.id(), it.origin))?, it)))
+            .filter(|(it, _): &(Signed<Invitation>, _)| {
+                !network.directory.is_revoked(&it.body.credential)
+            })
+    }
+
+    /// Takes in a message of its inbox. Returns whether that was a new invitation.
+    pub(crate) fn receive(&mut self, network: &Network, message: &base::Message) -> bool {
+        let (origin, sent_at) = (message.origin, message.key.sent_at);
+        let is_sound = |it: &Signed<Invitation>| {
+            let Invitation { address, credential, .. } = &it.body;
+            !self.inbox.contains_key(&it.id)
+                && network.is_genuine(&origin, credential)
+                && !network.directory.is_revoked(credential)
+                && (address.kind != Kind::Direct
+                    || Address::direct(&self.key, it.author) == Some(*address))
+        };
+        let opened = crypto::open_as(&self.key, Invitation::PURPOSE, &message.payload);
+        let signed = opened.and_then(|it| Signed::verify(it.into(), &(self.id(), origin)));
+        let Some(Signed { id, author: from, bytes, .. }) = signed.filter(is_sound) else {
+            return false;
+        };
+        self.inbox.retain(|_, it| it.sent_at + 2 * network.retention > sent_at);
+        self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
+        if self.inbox.len() > MAX_INVITATIONS {
+            let sent = |origin| self.inbox.values().filter(|it| it.origin == origin).count();
+            let worst = self.inbox.iter().max_by_key(|(_, it)| (sent(it.origin), !it.sent_at.0));
+            let worst = *worst.expect("it is not empty").0;
+            self.inbox.remove(&worst);
+        }
+        true
+    }
+}
+
+impl AccountId {
+    /// Anybody who knows the id can write here, and only the account can open what they wrote.
+    pub fn inbox(&self, network: &Network) -> Topic {
+        network.topic(&("inbox", self))
+    }
+}
+
+impl Invitation {
+    /// The payload for the inbox of `to`, which `node` must publish.
+    pub(crate) fn seal(
+        self,
+        from: &Identity,
+        to: AccountId,
+        node: NodeId,
+        rng: &mut Rng,
+    ) -> Option<Bytes> {
+        crypto::seal_to(to, Self::PURPOSE, &Signed::sign(from, &(to, node), self).bytes, rng)
+    }
+}
+
+fn write_key<S: Serializer>(key: &Identity, serializer: S) -> Result<S::Ok, S::Error> {
+    key.seed().serialize(serializer)
+}
+
+fn read_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Identity, D::Error> {
+    Deserialize::deserialize(deserializer).map(Identity::from_seed)
+}

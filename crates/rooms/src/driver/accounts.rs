@@ -1,0 +1,174 @@
+//! What the driver does for an account by itself, and what it tells one.
+
+use base::Identity;
+
+use super::api::{Output, Source, Standing};
+use super::feed::Feed;
+use super::jobs::Finished;
+use super::plan::Outcome;
+use super::space::Space;
+use super::{Done, Driver, Slot};
+use crate::record::{Invitation, Role, Signed, is_name};
+use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, RecordId, Room, RoomId};
+
+impl Account {
+    /// `None` if the room is not on its list.
+    pub(super) fn standing(&self, room: &Room) -> Option<Standing> {
+        let (joined, person) = (self.rooms.get(&room.id)?, room.roster.person(self.id()));
+        let is_back =
+            |role: &Role| *role >= Role::Moderator || person.expulsions().is_subset(&joined.after);
+        let out = if person.is_banned() { Standing::Banned } else { Standing::Removed };
+        Some(room.role(self.id()).filter(is_back).map_or(out, Standing::In))
+    }
+
+    pub(super) fn is_in(&self, room: &Room) -> bool {
+        matches!(self.standing(room), Some(Standing::In(_)))
+    }
+}
+
+impl<E: Clone> Driver<E> {
+    pub fn account(&self, id: AccountId) -> Option<&Account> {
+        self.accounts.get(&id)
+    }
+
+    pub fn create_account(&mut self, name: String) -> Result<AccountId, Error<E>> {
+        let key = Identity::from_seed(self.cx.rng.bytes());
+        self.add_account(Account::new(key, name))
+    }
+
+    /// Takes in one that was [exported](Account::export).
+    pub fn add_account(&mut self, account: Account) -> Result<AccountId, Error<E>> {
+        let id = account.id();
+        if !is_name(&account.name) {
+            return Err(Error::Name);
+        }
+        if self.accounts.contains_key(&id) {
+            return Err(Error::AccountExists);
+        }
+        self.seat(account);
+        self.announce(id);
+        Ok(id)
+    }
+
+    /// Forgets its key. It leaves no room, since it may live on at another node.
+    pub fn drop_account(&mut self, id: AccountId) {
+        let Some(account) = self.accounts.remove(&id) else { return };
+        for joined in account.rooms.values() {
+            self.space(joined.address).0.accounts.remove(&id);
+        }
+        self.inboxes.remove(&id).into_iter().for_each(|mut inbox| inbox.reset(&mut self.cx));
+        self.save_account(id);
+    }
+
+    pub fn rename(&mut self, id: AccountId, name: String) -> Result<(), Error<E>> {
+        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        account.name = Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?;
+        self.announce(id);
+        Ok(())
+    }
+
+    /// Nobody else learns of it.
+    pub fn ignore(&mut self, id: AccountId, whom: AccountId, is_on: bool) -> Result<(), Error<E>> {
+        let ignored = &mut self.accounts.get_mut(&id).ok_or(Error::NoAccount)?.ignored;
+        match is_on {
+            true if whom == id => return Err(Error::Target),
+            true if ignored.len() >= MAX_ROOMS => return Err(Error::TooMany),
+            true => ignored.insert(whom),
+            false => ignored.remove(&whom),
+        };
+        self.save_account(id);
+        Ok(())
+    }
+
+    /// Those to rooms that the account is not in.
+    pub fn invitations(
+        &self,
+        id: AccountId,
+    ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
+        let all = self.account(id).into_iter().flat_map(|it| it.invitations(&self.cx.network));
+        all.filter(move |(invitation, it)| {
+            self.room(id, invitation.body.address.id()).is_err()
+                && !self.blocked.accounts.contains(&it.from)
+                && !self.blocked.nodes.contains(&it.origin)
+        })
+    }
+
+    /// Its sender is not told.
+    pub fn decline(&mut self, id: AccountId, invitation: RecordId) -> Result<(), Error<E>> {
+        let inbox = &mut self.accounts.get_mut(&id).ok_or(Error::NoAccount)?.inbox;
+        inbox.get_mut(&invitation).ok_or(Error::NoInvitation)?.is_answered = true;
+        self.save_account(id);
+        Ok(())
+    }
+
+    /// `None` if the room is not on the account's list.
+    pub fn standing(&self, id: AccountId, room: RoomId) -> Option<Standing> {
+        self.account(id)?.standing(&self.spaces.get(&room)?.room)
+    }
+
+    /// The room, for one who is in it. Ask this before showing any message: another account of this
+    /// node may still get what one who was removed must not.
+    pub fn room(&self, id: AccountId, room: RoomId) -> Result<&Room, Error<E>> {
+        let account = self.account(id).ok_or(Error::NoAccount)?;
+        let room = self.spaces.get(&room).map(|space| &space.room);
+        room.filter(|room| account.is_in(room)).ok_or(Error::NotMember)
+    }
+
+    pub(super) fn seat(&mut self, account: Account) {
+        let id = account.id();
+        account.rooms.values().for_each(|joined| self.space(joined.address).0.seat(id));
+        self.inboxes.insert(id, Feed::new(Source::Inbox(id), id.inbox(&self.cx.network)));
+        self.accounts.insert(id, account);
+    }
+
+    pub(super) fn finish(&mut self, room: RoomId, Finished { call, account, result }: Finished<E>) {
+        self.touched.insert(room);
+        let result = result.and_then(|outcome| self.conclude(room, account, outcome));
+        self.cx.outputs.extend(call.map(|call| Output::Answer(call, result)));
+    }
+
+    fn conclude(
+        &mut self,
+        room: RoomId,
+        id: AccountId,
+        outcome: Outcome,
+    ) -> Result<Done, Error<E>> {
+        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        let space = self.spaces.get_mut(&room).expect("a room outlasts its jobs");
+        let done = match outcome {
+            Outcome::Done(done) => return Ok(done),
+            Outcome::Joined(joined) => {
+                let answered = account.invitations(&self.cx.network).map(|(it, _)| it);
+                for it in
+                    answered.filter(|it| it.body.address == joined.address).collect::<Vec<_>>()
+                {
+                    account.inbox.entry(it.id).and_modify(|it| it.is_answered = true);
+                }
+                account.rooms.insert(room, *joined);
+                space.seat(id);
+                Done::Joined(room)
+            }
+            Outcome::Left => {
+                account.rooms.remove(&room);
+                space.accounts.remove(&id);
+                Done::Ok
+            }
+        };
+        self.save_account(id);
+        Ok(done)
+    }
+
+    /// Saves the account, and has its rooms hear of its name and its node.
+    fn announce(&mut self, id: AccountId) {
+        for room in self.accounts[&id].rooms.keys() {
+            self.spaces.get_mut(room).into_iter().for_each(Space::hasten_upkeep);
+            self.touched.insert(*room);
+        }
+        self.save_account(id);
+    }
+
+    pub(super) fn save_account(&mut self, id: AccountId) {
+        self.cx.save(Slot::Account(id), self.accounts.get(&id).map(base::codec::encode));
+        self.cx.push(Output::AccountChanged(id));
+    }
+}

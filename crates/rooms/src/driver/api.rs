@@ -1,0 +1,163 @@
+//! What goes into a [`Driver`](super::Driver), and what comes out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base::{NodeId, Stamp, Topic};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{About, Role};
+use crate::{AccountId, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
+
+/// What an account asks that takes the network.
+#[derive(Clone, Debug)]
+pub enum Request {
+    Create(Kind, About),
+    Join(Link),
+    /// Joins the room of this invitation.
+    Accept(RecordId),
+    /// Opens the direct room with somebody, and sends them a request unless they are in it.
+    Direct(AccountId),
+    In(RoomId, Action),
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// A retry with the same `key` and text, through the same node, is the same message.
+    Send {
+        text: String,
+        key: Option<Vec<u8>>,
+    },
+    /// Starts the read that a private send would have to wait for.
+    Typing,
+    /// Done once the node has all that was acknowledged [`FRESH`](super::FRESH) ago.
+    CatchUp,
+    /// Changes those that are given.
+    Describe {
+        name: Option<String>,
+        description: Option<String>,
+        open: Option<bool>,
+    },
+    Invite(AccountId),
+    MakeLink,
+    /// With `undo`, all whom the open links have admitted are out too.
+    CloseLinks {
+        undo: bool,
+    },
+    SetRole(AccountId, Role),
+    /// With `purge` their messages go, and with `undo` all that they did as a moderator.
+    Remove {
+        who: AccountId,
+        ban: bool,
+        purge: bool,
+        undo: bool,
+    },
+    /// Deletes all of a person's messages so far.
+    Purge(AccountId),
+    Unban(AccountId),
+    Delete(RecordId),
+    Leave,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Done {
+    Ok,
+    Joined(RoomId),
+    Sent(RecordId),
+    Link(Box<Link>),
+}
+
+/// An account's place in a room that it has joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    In(Role),
+    Removed,
+    Banned,
+}
+
+/// What a node's operator keeps from its users.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Blocked {
+    pub accounts: BTreeSet<AccountId>,
+    pub messages: BTreeSet<RecordId>,
+    pub nodes: BTreeSet<NodeId>,
+}
+
+/// A topic that the driver reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Source {
+    Inbox(AccountId),
+    Log(RoomId),
+    Messages(RoomId, Option<KeyId>),
+}
+
+/// Ties an answer to the [`Output`] that asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    /// No two of one driver are equal.
+    pub number: u64,
+    pub(crate) source: Source,
+}
+
+/// A whole page. A partial one must be given as a failure.
+#[derive(Debug)]
+pub struct Page {
+    pub messages: Vec<base::Message>,
+    pub newer: String,
+    pub more: bool,
+    /// How long the topic's keepers hold a message, if they have said.
+    pub retention: Option<Duration>,
+}
+
+/// A row to keep, and to give back to [`Driver::open`](super::Driver::open). It may hold secrets.
+#[derive(Clone)]
+pub struct Saved {
+    pub key: Vec<u8>,
+    /// `None` removes the row.
+    pub value: Option<Vec<u8>>,
+    /// Nothing could bring it back. The other rows can be read from the network again, if all of them
+    /// are lost together with the kept messages.
+    pub is_of_account: bool,
+}
+
+/// The node carries these out in order. What they store must reach the disk in that order too, and
+/// before any later [`Output::Answer`] is given.
+pub enum Output<E> {
+    /// With an empty sender, since others than members can open some of these topics. Answered by
+    /// [`on_published`](super::Driver::on_published).
+    Publish {
+        ticket: Ticket,
+        payer: AccountId,
+        topic: Topic,
+        payload: Bytes,
+    },
+    /// From the start of history if there is no cursor. Answered by [`on_page`](super::Driver::on_page).
+    Read {
+        ticket: Ticket,
+        topic: Topic,
+        after: Option<String>,
+    },
+    /// Answered by [`on_event`](super::Driver::on_event), until
+    /// [`on_stream_end`](super::Driver::on_stream_end).
+    Follow {
+        ticket: Ticket,
+        topic: Topic,
+        after: String,
+    },
+    Unfollow(Ticket),
+    Save(Saved),
+    /// Keep this message, whether or not the driver [shows](super::Driver::shows) it. It may come again.
+    Keep(RoomId, Box<Message>),
+    /// Ask again which of these are shown.
+    Review(RoomId, Scope),
+    /// Give the kept messages to [`on_listed`](super::Driver::on_listed).
+    List(Ticket, RoomId, Scope),
+    /// Drop the messages that were sent before this time.
+    Expire(RoomId, Stamp),
+    /// Its name or its members may be different.
+    RoomChanged(RoomId),
+    /// Its name, its rooms, its invitations or whom it ignores may be different.
+    AccountChanged(AccountId),
+    Answer(u64, Result<Done, Error<E>>),
+}

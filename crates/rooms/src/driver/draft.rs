@@ -1,0 +1,173 @@
+//! Gathers what one job publishes, and turns it into payloads. A private room moves here.
+
+use std::collections::BTreeSet;
+
+use base::{Identity, Stamp, Topic};
+use bytes::Bytes;
+
+use super::Cx;
+use super::api::Source;
+use crate::crypto::Secret;
+use crate::keyring::Keyring;
+use crate::packet::{self, Item};
+use crate::record::{Act, Change, Ids, Presence, Signed};
+use crate::roster::Roster;
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Room};
+
+/// Invitations that cross can take a room past its limit, but only a misused link takes it past this.
+const MAX_COPIES: usize = 2 * MAX_MEMBERS;
+
+#[derive(Clone)]
+pub(super) struct Publish {
+    pub source: Source,
+    pub topic: Topic,
+    pub payload: Bytes,
+}
+
+pub(super) struct Draft<'a, E> {
+    pub cx: &'a mut Cx<E>,
+    pub room: &'a Room,
+    pub account: &'a Account,
+    due: Stamp,
+    /// For the log. Each follows those that it needs.
+    records: Vec<Signed<Change>>,
+    credentials: Vec<Item>,
+    /// The room's key must be made ready, even if there are no records.
+    needs_key: bool,
+    /// It goes to another topic, after all else.
+    pub last: Option<Publish>,
+}
+
+impl Room {
+    /// Whether members would get a message that this node sent now.
+    pub(super) fn is_ready_for_messages(&self, network: &Network) -> bool {
+        self.hears(&network.node) && (self.address.kind != Kind::Private || self.keyring.is_ready())
+    }
+}
+
+impl<'a, E> Draft<'a, E> {
+    pub fn new(cx: &'a mut Cx<E>, room: &'a Room, account: &'a Account, due: Stamp) -> Self {
+        let (records, credentials, needs_key, last) = Default::default();
+        Self { cx, room, account, due, records, credentials, needs_key, last }
+    }
+
+    /// Whether it has nothing for the log.
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.credentials.is_empty() && !self.needs_key
+    }
+
+    /// Signs a change under the account's grant. The grants above it go along, so that whoever reads
+    /// it can check it, though the publish of one of those had failed.
+    pub fn change(&mut self, act: Act) -> RecordId {
+        self.change_as(&self.account.key, act)
+    }
+
+    pub fn change_as(&mut self, key: &Identity, act: Act) -> RecordId {
+        let under = self.room.roster.person(AccountId::of(key)).grant().and_then(|it| it.id);
+        self.records.extend(self.room.chain(under).cloned());
+        self.sign(key, Change { under, act })
+    }
+
+    /// Signs a record that takes no grant.
+    pub fn note(&mut self, act: Act) -> RecordId {
+        self.sign(&self.account.key, Change { under: None, act })
+    }
+
+    fn sign(&mut self, key: &Identity, change: Change) -> RecordId {
+        self.records.push(Signed::sign(key, &self.room.id, change));
+        self.records[self.records.len() - 1].id
+    }
+
+    /// Says that the account is in the room or has left, unless the log says so and will for long.
+    /// With `is_news`, that outranks what it has said through other nodes.
+    pub fn presence(&mut self, is_in: bool, after: &Ids, is_news: bool) {
+        let (id, node, name) = (self.account.id(), self.cx.network.node, &self.account.name);
+        let own = self.room.presences(id).find(|it| is_news || it.1.node == node);
+        let is_same =
+            |it: &Presence| (it.node, &it.name, it.is_in, &it.after) == (node, name, is_in, after);
+        if let Some((record, _, carrier)) = own.filter(|it| is_same(it.1)) {
+            return self.records.extend((carrier.sent_at < self.due).then(|| record.clone()));
+        }
+        let last = self.room.presences(id).next().map_or(0, |it| it.1.version.saturating_add(1));
+        // The time puts it above those that this node has forgotten.
+        let version = last.max(self.cx.now.wall.0);
+        self.note(Act::Presence(Presence {
+            node,
+            version,
+            name: name.clone(),
+            is_in,
+            after: after.clone(),
+        }));
+    }
+
+    /// Makes the room ready for this node's messages.
+    pub fn prepare(&mut self) {
+        self.credentials = self.room.fading_credentials(&self.cx.network, self.due);
+        self.needs_key = self.room.address.kind == Kind::Private && !self.room.keyring.is_ready();
+    }
+
+    /// What a member publishes unasked: for itself, and if it `pays`, for the room.
+    pub fn upkeep(&mut self, pays: bool) {
+        let (room, account) = (self.room, self.account);
+        self.presence(true, &account.rooms[&room.id].after, false);
+        for (_, key) in room.keyring.lacks.iter().filter(|it| it.0 == account.id()) {
+            self.note(Act::Lack(*key));
+        }
+        if pays {
+            self.prepare();
+            // A move can wait for a sender, or every node would make one.
+            self.needs_key &= room.keyring.current.is_some();
+            self.records.extend(room.fading(self.due).cloned());
+        }
+    }
+
+    /// The publishes, each of which must be acknowledged before the next. `own` are the node's accounts.
+    pub fn finish(mut self, own: &BTreeSet<AccountId>) -> Result<Vec<Publish>, Error<E>> {
+        if self.is_empty() {
+            return Ok(self.last.into_iter().collect());
+        }
+        let key = match self.room.address.kind {
+            Kind::Private => Some(self.ready_key(own)?),
+            _ => None,
+        };
+        let (mut items, mut sealed, mut copies) = (Vec::new(), self.credentials, Vec::new());
+        let mut seen = Ids::new();
+        for record in self.records.iter().filter(|it| seen.insert(it.id)) {
+            match record.body.act {
+                Act::Key(_) => copies.push(record.item()),
+                _ if record.is_plain() => items.push(record.item()),
+                _ => sealed.push(record.item()),
+            }
+        }
+        // A lower grant goes before the removal of the higher. A key goes last, so that nobody uses it
+        // before the older keys are there.
+        let sealed = key.map(|key| packet::seal(&sealed, &key, &mut self.cx.rng)).unwrap_or(sealed);
+        let (source, topic) = (Source::Log(self.room.id), self.room.address.log(&self.cx.network));
+        let payloads = packet::pack(&[sealed, items, copies].concat()).into_iter();
+        let log = payloads.map(|payload| Publish { source, topic: topic.clone(), payload });
+        Ok(log.chain(self.last).collect())
+    }
+
+    /// The key of the room as it will be after these records. Adds what it takes for all to have it.
+    fn ready_key(&mut self, own: &BTreeSet<AccountId>) -> Result<Secret, Error<E>> {
+        let room = self.room;
+        let after = self.roster_after();
+        // One who leaves must not make the key that follows.
+        let roster = if after.has_member(self.account.id()) { &after } else { &room.roster };
+        if roster.holders().count() > MAX_COPIES {
+            return Err(Error::Full);
+        }
+        let keyring = Keyring::of(roster, room.records(), &room.secrets, own);
+        if keyring.current.is_none() {
+            self.records.extend(room.latest_removals().cloned());
+        }
+        let (key, acts) = keyring.prepare(roster, &mut self.cx.rng);
+        acts.into_iter().for_each(|act| _ = self.change(act));
+        Ok(key)
+    }
+
+    fn roster_after(&self) -> Roster {
+        let new = self.records.iter().filter(|it| self.room.record(it.id).is_none());
+        Roster::of(&self.room.address, self.room.records().chain(new))
+    }
+}

@@ -1,0 +1,163 @@
+//! Reads one topic from its start, follows it, and knows when it was last read whole.
+
+use std::time::Duration;
+
+use base::{Instant, Now, Topic};
+
+use super::api::{Output, Page, Source, Ticket};
+use super::{Cx, Slot};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const MAX_DOUBLINGS: u32 = 3;
+
+/// How recent a whole read must be.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Need {
+    /// Any since the node started, after which the stream has brought the rest.
+    Any,
+    /// One that began within this time.
+    Within(Duration),
+    /// One that began after the request came.
+    New,
+}
+
+/// When the first page of a read was asked for.
+#[derive(Clone, Copy)]
+struct Start {
+    number: u64,
+    at: Now,
+}
+
+pub(super) struct Feed<E> {
+    source: Source,
+    pub topic: Topic,
+    pub cursor: Option<String>,
+    read: Option<(Ticket, Start)>,
+    stream: Option<Ticket>,
+    /// Of the last read that reached the end.
+    whole: Option<Start>,
+    /// The last failure, numbered among tickets and requests.
+    failure: Option<(u64, E)>,
+    failures: u32,
+    retry_at: Instant,
+}
+
+impl<E: Clone> Feed<E> {
+    pub fn new(source: Source, topic: Topic) -> Self {
+        let (cursor, read, stream, whole, failure, failures, retry_at) = Default::default();
+        Self { source, topic, cursor, read, stream, whole, failure, failures, retry_at }
+    }
+
+    pub fn has_been_read(&self) -> bool {
+        self.whole.is_some()
+    }
+
+    /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
+    /// has failed since the request came fails the request.
+    pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {
+        let is_met = self.whole.is_some_and(|start| match need {
+            Need::Any => true,
+            // The monotonic clock may have stood still while the machine slept.
+            Need::Within(age) => {
+                (cx.now.instant - start.at.instant).max(cx.now.wall - start.at.wall) < age
+            }
+            Need::New => start.number > number,
+        });
+        match &self.failure {
+            _ if is_met => {}
+            Some((failed, error)) if *failed > number => return Err(error.clone()),
+            _ => self.begin(cx),
+        }
+        Ok(is_met)
+    }
+
+    /// Reads the topic if it has not been read, and then follows it if it `is_live`.
+    pub fn drive(&mut self, cx: &mut Cx<E>, is_live: bool) {
+        if cx.now.instant < self.retry_at {
+            return;
+        }
+        match &self.cursor {
+            _ if self.whole.is_none() => self.begin(cx),
+            Some(after) if is_live && self.stream.is_none() => {
+                let ticket = *self.stream.insert(cx.ticket(self.source));
+                cx.push(Output::Follow { ticket, topic: self.topic.clone(), after: after.clone() });
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends the stream. If it is driven again, it first reads what that had not brought.
+    pub fn stop(&mut self, cx: &mut Cx<E>) {
+        cx.outputs.extend(self.stream.take().map(Output::Unfollow));
+        (self.read, self.whole) = (None, None);
+    }
+
+    /// Goes back to the start of history.
+    pub fn reset(&mut self, cx: &mut Cx<E>) {
+        self.stop(cx);
+        self.cursor = None;
+        self.save(cx);
+    }
+
+    /// Returns the messages. The cursor must be [saved](Self::save) after them.
+    pub fn on_page(
+        &mut self,
+        cx: &mut Cx<E>,
+        ticket: Ticket,
+        page: Result<Page, E>,
+    ) -> Vec<base::Message> {
+        let Some((_, start)) = self.read.take_if(|it| it.0 == ticket) else { return Vec::new() };
+        match page {
+            Ok(Page { messages, newer, more, .. }) => {
+                self.cursor = Some(newer);
+                match more {
+                    true => self.ask(cx, start),
+                    false => self.whole = Some(start),
+                }
+                messages
+            }
+            Err(error) => {
+                self.failure = Some((cx.number(), error));
+                self.pause(cx);
+                Vec::new()
+            }
+        }
+    }
+
+    /// Returns whether it is of this feed's stream.
+    pub fn on_event(&mut self, ticket: Ticket, cursor: String) -> bool {
+        let is_own = self.stream == Some(ticket);
+        if is_own && self.read.is_none() {
+            (self.cursor, self.failures) = (Some(cursor), 0);
+        }
+        is_own
+    }
+
+    pub fn on_stream_end(&mut self, cx: &mut Cx<E>, ticket: Ticket) {
+        if self.stream.take_if(|it| *it == ticket).is_some() {
+            self.pause(cx);
+        }
+    }
+
+    pub fn save(&self, cx: &mut Cx<E>) {
+        cx.save(Slot::Cursor(self.source), self.cursor.clone().map(String::into_bytes));
+    }
+
+    fn begin(&mut self, cx: &mut Cx<E>) {
+        if self.read.is_none() {
+            let start = Start { number: cx.number(), at: cx.now };
+            self.ask(cx, start);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Cx<E>, start: Start) {
+        let ticket = cx.ticket(self.source);
+        self.read = Some((ticket, start));
+        cx.push(Output::Read { ticket, topic: self.topic.clone(), after: self.cursor.clone() });
+    }
+
+    fn pause(&mut self, cx: &Cx<E>) {
+        self.retry_at = cx.now.instant + FIRST_PAUSE * (1 << self.failures);
+        self.failures = MAX_DOUBLINGS.min(self.failures + 1);
+    }
+}

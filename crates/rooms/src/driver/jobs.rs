@@ -1,0 +1,262 @@
+//! A room's requests, from the reads that they wait for to their last publish.
+//!
+//! One job at a time writes to the log, so each is planned on all that the last one did. Messages leave
+//! side by side, in the order in which they were asked for.
+
+use std::mem;
+use std::time::Duration;
+
+use base::{Identity, Instant, Stamp};
+
+use super::api::{Action, Output, Source, Ticket};
+use super::draft::{Draft, Publish};
+use super::feed::Need;
+use super::plan::{Listed, Outcome};
+use super::space::Space;
+use super::{Accounts, Cx, FRESH};
+use crate::crypto::Secret;
+use crate::record::About;
+use crate::room::Carrier;
+use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
+
+/// A job that has published nothing by then is refused.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// Of one account in one room.
+const MAX_JOBS: usize = 256;
+
+pub(super) enum Task {
+    Create(About),
+    /// With the key of a link.
+    Join(Option<Secret>),
+    Direct(AccountId),
+    Act(Action),
+    Upkeep,
+}
+
+pub(super) struct Job<E> {
+    call: Option<u64>,
+    pub account: AccountId,
+    task: Task,
+    number: u64,
+    deadline: Instant,
+    stage: Stage<E>,
+}
+
+enum Stage<E> {
+    Waiting,
+    Listing(Ticket),
+    Listed(Listed),
+    /// The publishes that remain, the next one last. Without an outcome, the job is then planned again.
+    Publishing(Option<Ticket>, Vec<Publish>, Option<Outcome>),
+    Over(Result<Outcome, Error<E>>),
+}
+
+pub(super) struct Finished<E> {
+    pub call: Option<u64>,
+    pub account: AccountId,
+    pub result: Result<Outcome, Error<E>>,
+}
+
+impl<E> Job<E> {
+    pub fn link_key(&self) -> Option<Identity> {
+        let Task::Join(key) = &self.task else { return None };
+        key.map(|seed| Identity::from_seed(seed.0))
+    }
+
+    pub fn is_upkeep(&self) -> bool {
+        matches!(self.task, Task::Upkeep)
+    }
+
+    fn is_waiting_send(&self) -> bool {
+        matches!((&self.task, &self.stage), (Task::Act(Action::Send { .. }), Stage::Waiting))
+    }
+
+    /// Whether it has its turn at the log. One that is over has it until its account is changed.
+    fn has_turn(&self) -> bool {
+        match (&self.task, &self.stage) {
+            (_, Stage::Publishing(.., None)) => true,
+            (Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp), _) => false,
+            (_, stage) => !matches!(stage, Stage::Waiting),
+        }
+    }
+
+    /// The kept messages that it must know of.
+    fn scope(&self) -> Option<Scope> {
+        match self.task {
+            Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
+            Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
+                Some(Scope::Author(who))
+            }
+            Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
+            Task::Act(Action::Leave) => Some(Scope::Author(self.account)),
+            _ => None,
+        }
+    }
+}
+
+impl<E: Clone> Space<E> {
+    pub fn enqueue(
+        &mut self,
+        cx: &mut Cx<E>,
+        call: Option<u64>,
+        account: AccountId,
+        task: Task,
+    ) -> Result<(), Error<E>> {
+        match &task {
+            Task::Act(Action::Send { text, .. }) if text.len() > MAX_TEXT => {
+                return Err(Error::TooLong);
+            }
+            Task::Join(_) => self.room.recheck_keys(),
+            _ => {}
+        }
+        if self.jobs.iter().filter(|job| job.account == account).count() >= MAX_JOBS {
+            return Err(Error::Busy);
+        }
+        let (number, deadline) = (cx.number(), cx.now.instant + PATIENCE);
+        self.jobs.push(Job { call, account, task, number, deadline, stage: Stage::Waiting });
+        Ok(())
+    }
+
+    pub fn on_listed(&mut self, ticket: Ticket, messages: Result<Vec<Message>, E>) {
+        let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it) if it == ticket);
+        let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
+        job.stage = match messages {
+            Ok(all) => {
+                let posts = all.iter().map(|it| &it.post).filter(|post| self.room.allows(post));
+                Stage::Listed(posts.map(|post| (post.id, post.author)).collect())
+            }
+            Err(error) => Stage::Over(Err(Error::Network(error))),
+        };
+    }
+
+    /// What this node has published counts here once it is acknowledged, like anything that is read.
+    pub fn on_published(&mut self, cx: &mut Cx<E>, ticket: Ticket, sent_at: Result<Stamp, E>) {
+        let awaits =
+            |it: &&mut Stage<E>| matches!(it, Stage::Publishing(Some(it), ..) if *it == ticket);
+        let Some(stage) = self.jobs.iter_mut().map(|job| &mut job.stage).find(awaits) else {
+            return;
+        };
+        match (sent_at, stage) {
+            (Ok(sent_at), Stage::Publishing(awaited, rest, _)) => {
+                let Publish { source, payload, .. } = rest.pop().expect("one was under way");
+                *awaited = None;
+                self.receive(cx, source, Carrier { origin: cx.network.node, sent_at }, &payload);
+            }
+            (Ok(_), _) => unreachable!("it is publishing"),
+            (Err(error), stage) => *stage = Stage::Over(Err(Error::Network(error))),
+        }
+    }
+
+    pub fn run_jobs(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
+        let mut jobs = mem::take(&mut self.jobs);
+        let mut turn = jobs.iter().find(|job| job.has_turn()).map(|job| job.number);
+        let (mut finished, mut is_send_held) = (Vec::new(), false);
+        for job in &mut jobs {
+            let is_free = turn.is_none_or(|it| it == job.number);
+            if !(is_send_held && job.is_waiting_send()) {
+                let account = accounts.get(&job.account).ok_or(Error::NoAccount);
+                if let Err(error) = account.and_then(|it| self.advance(cx, job, it, is_free)) {
+                    job.stage = Stage::Over(Err(error));
+                }
+            }
+            is_send_held |= job.is_waiting_send();
+            if is_free {
+                turn = job.has_turn().then_some(job.number);
+            }
+        }
+        for job in jobs {
+            match job {
+                Job { call, account, stage: Stage::Over(result), .. } => {
+                    finished.push(Finished { call, account, result });
+                }
+                job => self.jobs.push(job),
+            }
+        }
+        finished
+    }
+
+    /// Takes `job` as far as it can go now. It may write to the log if that `is_free`.
+    fn advance(
+        &mut self,
+        cx: &mut Cx<E>,
+        job: &mut Job<E>,
+        account: &Account,
+        is_free: bool,
+    ) -> Result<(), Error<E>> {
+        let log = Source::Log(self.room.id);
+        loop {
+            job.stage = match &mut job.stage {
+                Stage::Waiting if cx.now.instant >= job.deadline => return Err(Error::Stale),
+                Stage::Waiting => {
+                    if !self.is_read_for(cx, job, account)?
+                        || (!is_free && self.writes_log(cx, job))
+                    {
+                        return Ok(());
+                    }
+                    match job.scope() {
+                        Some(scope) => {
+                            let ticket = cx.ticket(log);
+                            cx.push(Output::List(ticket, self.room.id, scope));
+                            Stage::Listing(ticket)
+                        }
+                        None => Stage::Listed(Listed::new()),
+                    }
+                }
+                Stage::Listed(listed) => {
+                    let due = self.due(cx);
+                    let mut draft = Draft::new(cx, &self.room, account, due);
+                    let outcome = draft.plan(&job.task, listed)?;
+                    let publishes = draft.finish(&self.accounts)?;
+                    Stage::Publishing(None, publishes.into_iter().rev().collect(), outcome)
+                }
+                Stage::Publishing(awaited @ None, rest, outcome) => match rest.last().cloned() {
+                    Some(Publish { topic, payload, .. }) => {
+                        let ticket = *awaited.insert(cx.ticket(log));
+                        cx.push(Output::Publish { ticket, payer: job.account, topic, payload });
+                        return Ok(());
+                    }
+                    None => outcome.take().map_or(Stage::Waiting, |it| Stage::Over(Ok(it))),
+                },
+                Stage::Listing(_) | Stage::Publishing(..) | Stage::Over(_) => return Ok(()),
+            };
+        }
+    }
+
+    fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {
+        match job.task {
+            Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
+            Task::Act(Action::Typing | Action::CatchUp) => false,
+            _ => true,
+        }
+    }
+
+    /// Whether the node has read all that `job` must have seen. If not, it starts to.
+    fn is_read_for(
+        &mut self,
+        cx: &mut Cx<E>,
+        job: &Job<E>,
+        account: &Account,
+    ) -> Result<bool, Error<E>> {
+        let is_private = self.room.address.kind == Kind::Private;
+        let (log, messages) = match job.task {
+            Task::Create(_) => return Ok(true),
+            Task::Act(Action::Send { .. }) if is_private => (Need::Within(FRESH), None),
+            Task::Act(Action::Typing) if is_private => (Need::Within(FRESH / 2), None),
+            Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, None),
+            Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
+            Task::Upkeep => (Need::Within(FRESH), None),
+            // A removal voids what it does not name, so it must have seen all that was acknowledged.
+            _ => (Need::New, job.scope().map(|_| Need::New)),
+        };
+        let mut is_read = self.log.require(cx, job.number, log).map_err(Error::Network)?;
+        if let Some(need) =
+            messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
+        {
+            for topic in self.topics.values_mut() {
+                let need = if topic.open_until.is_some() { need } else { Need::Any };
+                is_read &= topic.feed.require(cx, job.number, need).map_err(Error::Network)?;
+            }
+        }
+        Ok(is_read)
+    }
+}

@@ -1,0 +1,313 @@
+//! A node's accounts and their rooms. Requests, what the network brings and the time go in, and
+//! [`Output`]s come out.
+//!
+//! After any inputs, and at least once a second, the node calls [`Driver::poll`].
+
+mod accounts;
+mod api;
+mod draft;
+mod feed;
+mod jobs;
+mod plan;
+mod space;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use base::{Instant, Now, Stamp, codec};
+use serde::{Deserialize, Serialize};
+
+pub use api::{Action, Blocked, Done, Output, Page, Request, Saved, Standing, Ticket};
+
+use crate::crypto::{Rng, Secret};
+use crate::room::{Carrier, Part};
+use crate::{Account, AccountId, Address, Error, Kind, Link, MAX_ROOMS, Message, Network};
+use crate::{Room, RoomId, Scope};
+use api::Source;
+use feed::Feed;
+use jobs::Task;
+use space::Space;
+
+/// A private message is sent only after a whole read of the log that began within this time. A stream
+/// would not do, since a quiet one can be late without a sign.
+pub const FRESH: Duration = Duration::from_secs(5);
+const TICK: Duration = Duration::from_millis(500);
+
+type Accounts = BTreeMap<AccountId, Account>;
+
+/// `E` is the node's reason for a publish or a read that failed.
+pub struct Driver<E> {
+    cx: Cx<E>,
+    accounts: Accounts,
+    inboxes: BTreeMap<AccountId, Feed<E>>,
+    spaces: BTreeMap<RoomId, Space<E>>,
+    blocked: Blocked,
+    /// The rooms that have had an input since the last poll.
+    touched: BTreeSet<RoomId>,
+    /// The feeds whose cursors have moved since then.
+    moved: BTreeSet<Source>,
+    next_tick: Instant,
+}
+
+/// What every part of the driver borrows.
+struct Cx<E> {
+    network: Network,
+    now: Now,
+    rng: Rng,
+    outputs: Vec<Output<E>>,
+    numbers: u64,
+}
+
+/// The key of a [`Saved`] row. Rows are loaded in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Slot {
+    Room(RoomId, Part),
+    Account(AccountId),
+    Cursor(Source),
+}
+
+impl<E> Cx<E> {
+    /// Orders requests, reads and failures, which no clock could do as surely.
+    fn number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+
+    fn ticket(&mut self, source: Source) -> Ticket {
+        Ticket { number: self.number(), source }
+    }
+
+    fn push(&mut self, output: Output<E>) {
+        self.outputs.push(output);
+    }
+
+    fn save(&mut self, slot: Slot, value: Option<Vec<u8>>) {
+        let is_of_account = matches!(slot, Slot::Account(_) | Slot::Cursor(Source::Inbox(_)));
+        self.push(Output::Save(Saved { key: codec::encode(&slot), value, is_of_account }));
+    }
+
+    /// A factor from 1 to 1.5, so that a room's nodes do not all do the same work at once.
+    fn jitter(&mut self) -> f64 {
+        1.0 + f64::from(u16::from_le_bytes(self.rng.bytes())) / f64::from(2 << 16)
+    }
+}
+
+impl<E: Clone> Driver<E> {
+    /// `seed` must be random, and new at each start. `None` if a saved row is damaged.
+    pub fn open(
+        network: Network,
+        now: Now,
+        seed: [u8; 32],
+        saved: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+    ) -> Option<Self> {
+        let cx = Cx { network, now, rng: Rng::new(seed), outputs: Vec::new(), numbers: 0 };
+        let (accounts, inboxes, spaces, blocked, touched, moved, next_tick) = Default::default();
+        let mut driver = Self { cx, accounts, inboxes, spaces, blocked, touched, moved, next_tick };
+        let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
+        for (slot, value) in rows.collect::<Option<BTreeMap<Slot, _>>>()? {
+            driver.load(slot, value)?;
+        }
+        // So that nothing is shown by less than was known before.
+        driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
+        Some(driver)
+    }
+
+    fn load(&mut self, slot: Slot, value: Vec<u8>) -> Option<()> {
+        match slot {
+            Slot::Room(id, Part::Head) => {
+                self.spaces.insert(id, Space::new(&mut self.cx, Room::load_head(&value)?));
+            }
+            Slot::Room(id, part) => self.spaces.get_mut(&id)?.load(&self.cx, part, &value)?,
+            Slot::Account(_) => self.seat(crate::record::decode(&value)?),
+            Slot::Cursor(source) => {
+                let cursor = String::from_utf8(value).ok();
+                self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
+            }
+        }
+        Some(())
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.cx.network
+    }
+
+    pub fn set_network(&mut self, network: Network) {
+        if network.directory.version() != self.cx.network.directory.version() {
+            self.spaces.values_mut().for_each(|space| space.room.recheck_nodes());
+            self.next_tick = Instant(0);
+        }
+        self.cx.network = network;
+    }
+
+    pub fn set_blocked(&mut self, blocked: Blocked) {
+        let Blocked { accounts, messages, nodes } = mem::replace(&mut self.blocked, blocked);
+        let scopes = ((&accounts ^ &self.blocked.accounts).into_iter().map(Scope::Author))
+            .chain((&messages ^ &self.blocked.messages).into_iter().map(Scope::Message))
+            .chain((&nodes ^ &self.blocked.nodes).into_iter().map(Scope::Node));
+        for scope in scopes {
+            self.cx.outputs.extend(self.spaces.keys().map(|room| Output::Review(*room, scope)));
+        }
+    }
+
+    /// Whether this node shows `message` to the room's members, but for those who ignore its author.
+    pub fn shows(&self, room: RoomId, message: &Message) -> bool {
+        self.spaces.get(&room).is_some_and(|space| space.room.shows(message))
+            && !self.blocked.accounts.contains(&message.post.author)
+            && !self.blocked.messages.contains(&message.post.id)
+            && !self.blocked.nodes.contains(&message.origin)
+    }
+
+    /// The accounts for whom the topic of `ticket` is read.
+    pub fn readers(&self, ticket: Ticket) -> Vec<AccountId> {
+        match ticket.source {
+            Source::Inbox(account) => vec![account],
+            Source::Log(room) | Source::Messages(room, _) => self.joined(room).collect(),
+        }
+    }
+
+    /// This node's accounts that have `room` on their lists, though they may have been removed.
+    pub fn joined(&self, room: RoomId) -> impl Iterator<Item = AccountId> {
+        self.spaces.get(&room).into_iter().flat_map(|space| space.accounts.iter().copied())
+    }
+
+    /// It gets one [`Output::Answer`] with this `call`.
+    pub fn request(&mut self, now: Now, call: u64, account: AccountId, request: Request) {
+        self.cx.now = now;
+        if let Err(error) = self.start(call, account, request) {
+            self.cx.push(Output::Answer(call, Err(error)));
+        }
+    }
+
+    fn start(&mut self, call: u64, id: AccountId, request: Request) -> Result<(), Error<E>> {
+        let account = self.accounts.get(&id).ok_or(Error::NoAccount)?;
+        let (address, task) = match request {
+            Request::Create(Kind::Direct, _) => return Err(Error::Target),
+            Request::Create(kind, about) => {
+                let secret = Secret(self.cx.rng.bytes());
+                (Address { kind, founder: id, peer: None, secret }, Task::Create(about))
+            }
+            Request::Join(Link { address, key }) => (address, Task::Join(key)),
+            Request::Accept(invitation) => {
+                let found = self.invitations(id).find(|(it, _)| it.id == invitation);
+                (found.ok_or(Error::NoInvitation)?.0.body.address, Task::Join(None))
+            }
+            Request::Direct(other) => {
+                (Address::direct(&account.key, other).ok_or(Error::Target)?, Task::Direct(other))
+            }
+            Request::In(room, action) => {
+                (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Act(action))
+            }
+        };
+        let room = address.id();
+        if account.rooms.len() >= MAX_ROOMS && !account.rooms.contains_key(&room) {
+            return Err(Error::TooMany);
+        }
+        let (space, cx) = self.space(address);
+        space.enqueue(cx, Some(call), id, task)
+    }
+
+    /// `sent_at` is the time that the node gave the publish.
+    pub fn on_published(&mut self, ticket: Ticket, sent_at: Result<Stamp, E>) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
+            space.on_published(&mut self.cx, ticket, sent_at);
+        }
+    }
+
+    pub fn on_listed(&mut self, ticket: Ticket, messages: Result<Vec<Message>, E>) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
+            space.on_listed(ticket, messages);
+        }
+    }
+
+    pub fn on_page(&mut self, ticket: Ticket, page: Result<Page, E>) {
+        if let (Source::Log(room), Ok(Page { retention: Some(retention), .. })) =
+            (ticket.source, &page)
+            && let Some(space) = self.spaces.get_mut(&room)
+        {
+            space.room.retention = Some(*retention);
+        }
+        let Some((feed, cx)) = self.feed(ticket.source) else { return };
+        let messages = feed.on_page(cx, ticket, page);
+        self.receive(ticket.source, &messages);
+    }
+
+    /// A cursor may come without a message.
+    pub fn on_event(&mut self, ticket: Ticket, message: Option<base::Message>, cursor: String) {
+        if self.feed(ticket.source).is_some_and(|(feed, _)| feed.on_event(ticket, cursor)) {
+            self.receive(ticket.source, message.as_slice());
+        }
+    }
+
+    pub fn on_stream_end(&mut self, ticket: Ticket) {
+        if let Some((feed, cx)) = self.feed(ticket.source) {
+            feed.on_stream_end(cx, ticket);
+        }
+    }
+
+    /// Does the work that inputs and the time have left. What the outputs store belongs in one transaction.
+    pub fn poll(&mut self, now: Now) -> Vec<Output<E>> {
+        self.cx.now = now;
+        if now.instant >= self.next_tick {
+            self.next_tick = now.instant + TICK;
+            self.inboxes.values_mut().for_each(|inbox| inbox.drive(&mut self.cx, true));
+            self.touched.extend(self.spaces.keys());
+        }
+        while let Some(room) = self.touched.pop_first() {
+            let Some(space) = self.spaces.get_mut(&room) else { continue };
+            let finished = space.drive(&mut self.cx, &self.accounts);
+            if finished.is_empty() && space.is_deserted() {
+                self.spaces.remove(&room).expect("it is there").close(&mut self.cx);
+            }
+            finished.into_iter().for_each(|job| self.finish(room, job));
+        }
+        for source in mem::take(&mut self.moved) {
+            self.feed(source).into_iter().for_each(|(feed, cx)| feed.save(cx));
+        }
+        mem::take(&mut self.cx.outputs)
+    }
+
+    fn receive(&mut self, source: Source, messages: &[base::Message]) {
+        self.moved.insert(source);
+        let messages = messages.iter().filter(|it| it.verified);
+        if let Source::Inbox(id) = source {
+            let Some(account) = self.accounts.get_mut(&id) else { return };
+            if messages.filter(|it| account.receive(&self.cx.network, it)).count() > 0 {
+                self.save_account(id);
+            }
+        } else if let Some(space) = touch(&mut self.spaces, &mut self.touched, source) {
+            for message in messages {
+                let carrier = Carrier { origin: message.origin, sent_at: message.key.sent_at };
+                space.receive(&mut self.cx, source, carrier, &message.payload);
+            }
+        }
+    }
+
+    /// Makes it if it is missing.
+    fn space(&mut self, address: Address) -> (&mut Space<E>, &mut Cx<E>) {
+        let (id, cx) = (address.id(), &mut self.cx);
+        self.touched.insert(id);
+        (self.spaces.entry(id).or_insert_with(|| Space::new(cx, Room::new(address))), cx)
+    }
+
+    fn feed(&mut self, source: Source) -> Option<(&mut Feed<E>, &mut Cx<E>)> {
+        let feed = match source {
+            Source::Inbox(account) => self.inboxes.get_mut(&account)?,
+            Source::Log(room) => &mut self.spaces.get_mut(&room)?.log,
+            Source::Messages(room, key) => {
+                &mut self.spaces.get_mut(&room)?.topics.get_mut(&key)?.feed
+            }
+        };
+        Some((feed, &mut self.cx))
+    }
+}
+
+fn touch<'a, E>(
+    spaces: &'a mut BTreeMap<RoomId, Space<E>>,
+    touched: &mut BTreeSet<RoomId>,
+    source: Source,
+) -> Option<&'a mut Space<E>> {
+    let (Source::Log(room) | Source::Messages(room, _)) = source else { return None };
+    touched.insert(room);
+    spaces.get_mut(&room)
+}

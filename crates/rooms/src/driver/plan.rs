@@ -1,0 +1,334 @@
+//! What each request publishes, and when it is refused. Readers believe none of these checks, and make
+//! their own in the roster.
+
+use std::collections::BTreeMap;
+
+use base::Identity;
+
+use super::api::{Action, Done, Source};
+use super::draft::{Draft, Publish};
+use super::jobs::Task;
+use crate::crypto::{self, Secret};
+use crate::record::{
+    About, Act, Content, Ids, Invitation, Post, Removal, Role, Sanction, Signed, is_name,
+};
+use crate::roster::{Person, Rank};
+use crate::{
+    AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, RecordId,
+};
+
+/// So many ids fit in one record.
+const A_LIST: usize = 4000;
+
+/// The messages of a job's scope that the room allows, with their authors.
+pub(super) type Listed = BTreeMap<RecordId, AccountId>;
+
+/// What a job comes to, once all its publishes are acknowledged.
+pub(super) enum Outcome {
+    Done(Done),
+    Joined(Box<Joined>),
+    Left,
+}
+
+impl<'a, E> Draft<'a, E> {
+    /// `None` if the draft only prepares for the task, which must then be planned again.
+    pub fn plan(&mut self, task: &Task, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
+        let is_in = self.account.is_in(self.room);
+        Ok(Some(match task {
+            Task::Create(about) => {
+                self.describe(about.clone())?;
+                self.enter(about)?
+            }
+            Task::Join(key) => self.join(*key)?,
+            Task::Direct(other) => {
+                if self.room.member(*other).is_none_or(|it| it.name.is_none()) {
+                    self.send_invitation(*other)?;
+                }
+                self.enter(&About::default())?
+            }
+            Task::Act(Action::Leave) if !is_in => Outcome::Left,
+            _ if !is_in => return Err(Error::NotMember),
+            Task::Upkeep => {
+                self.upkeep(true);
+                Outcome::Done(Done::Ok)
+            }
+            Task::Act(action) => return self.act(action, listed),
+        }))
+    }
+
+    fn act(&mut self, action: &Action, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
+        let me = self.account.id();
+        match *action {
+            Action::Send { ref text, ref key } => return self.send(text, key.as_deref()),
+            Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
+            Action::Leave => return self.leave(listed).map(Some),
+            Action::Typing | Action::CatchUp => {}
+            Action::Describe { ref name, ref description, open } => {
+                let old = self.room.about().cloned().unwrap_or_default();
+                self.describe(About {
+                    name: name.clone().unwrap_or(old.name),
+                    description: description.clone().unwrap_or(old.description),
+                    open: open.unwrap_or(old.open),
+                })?;
+            }
+            Action::Invite(who) => self.invite(who)?,
+            Action::CloseLinks { undo } => {
+                self.rank(Role::Moderator)?;
+                self.close_links(undo);
+            }
+            Action::SetRole(who, role) => self.set_role(who, role, listed)?,
+            Action::Remove { who, ban, undo, .. } => {
+                self.outrank(who)?;
+                // They may know a link, and a link gets the room's keys.
+                self.close_links(false);
+                self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
+            }
+            Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
+            Action::Purge(who) => {
+                self.outrank(who)?;
+                self.remove(who, Sanction::Purge, &Listed::new(), true);
+            }
+            Action::Unban(who) => {
+                self.rank(Role::Moderator)?;
+                if !self.person(who).bans().is_empty() {
+                    self.change(Act::Unban(self.person(who).bans().clone()));
+                }
+            }
+            Action::Delete(id) if *listed.get(&id).ok_or(Error::NoMessage)? == me => {
+                self.note(Act::Delete([id].into()));
+            }
+            Action::Delete(id) => {
+                self.rank(Role::Moderator)?;
+                self.change(Act::Delete([id].into()));
+            }
+        }
+        Ok(Some(Outcome::Done(Done::Ok)))
+    }
+
+    fn send(&mut self, text: &str, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
+        let (room, me) = (self.room, self.person(self.account.id()));
+        if me.role() < room.role_to_send() {
+            return Err(Error::Role);
+        }
+        self.check_heard(room.is_open())?;
+        if !room.is_ready_for_messages(&self.cx.network) {
+            self.prepare();
+            return Ok(None);
+        }
+        let keyed =
+            |key| crypto::hash("ledgerpost 3 message salt", &(self.account.key.seed(), key));
+        let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| keyed(key).prefix().to_be_bytes());
+        let (name, content) = (self.account.name.clone(), Content::Text(text.into()));
+        let post = Post { salt, name, after: me.purges(), content };
+        let post = Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post);
+        let secret = room.keyring.current.as_ref();
+        self.last = Some(Publish {
+            source: Source::Messages(room.id, secret.map(Secret::id)),
+            topic: room.address.messages(&self.cx.network, secret),
+            payload: post.bytes,
+        });
+        Ok(Some(Outcome::Done(Done::Sent(post.id))))
+    }
+
+    fn join(&mut self, link: Option<Secret>) -> Result<Outcome, Error<E>> {
+        let (room, me) = (self.room, self.account.id());
+        if room.address.kind == Kind::Direct {
+            let mut both = room.address.peer.into_iter().chain([room.address.founder]);
+            let is_own =
+                both.any(|it| Address::direct(&self.account.key, it) == Some(room.address));
+            return if is_own { self.enter(&About::default()) } else { Err(Error::Closed) };
+        }
+        if self.person(me).is_banned() {
+            return Err(Error::Banned);
+        }
+        let missing = if room.records().next().is_none() { Error::NoRoom } else { Error::Closed };
+        let about = room.about().ok_or(missing)?;
+        if room.role(me).is_none() {
+            let key = link.map(|seed| Identity::from_seed(seed.0));
+            let is_open =
+                |key: &Identity| self.person(AccountId::of(key)).role() == Some(Role::Link);
+            let key = key.filter(is_open).ok_or(Error::Closed)?;
+            self.check_room()?;
+            self.change_as(&key, self.grant(me, Role::Member));
+        }
+        self.enter(about)
+    }
+
+    fn enter(&mut self, about: &About) -> Result<Outcome, Error<E>> {
+        self.check_heard(about.open)?;
+        let after = self.person(self.account.id()).expulsions();
+        self.prepare();
+        self.presence(true, &after, true);
+        Ok(Outcome::Joined(Box::new(Joined {
+            address: self.room.address,
+            name: about.name.clone(),
+            at: self.cx.now.wall,
+            after,
+        })))
+    }
+
+    fn leave(&mut self, listed: &Listed) -> Result<Outcome, Error<E>> {
+        let me = self.account.id();
+        if self.room.members().any(|it| it.account != me) {
+            self.check_other_owner()?;
+        }
+        if self.room.address.kind != Kind::Direct && self.person(me).role().is_some() {
+            self.remove(me, Sanction::Remove, listed, false);
+        }
+        self.presence(false, &Default::default(), true);
+        Ok(Outcome::Left)
+    }
+
+    fn describe(&mut self, about: About) -> Result<(), Error<E>> {
+        self.rank(Role::Owner)?;
+        if !is_name(&about.name) {
+            return Err(Error::Name);
+        }
+        if about.description.chars().count() > MAX_DESCRIPTION {
+            return Err(Error::Description);
+        }
+        let version = self.room.roster.about.as_ref().map_or(0, |it| it.0.saturating_add(1));
+        self.change(Act::Describe { version, about });
+        Ok(())
+    }
+
+    fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
+        match self.room.address.kind {
+            _ if self.person(who).is_banned() => return Err(Error::Banned),
+            Kind::Direct => return Err(Error::Role),
+            Kind::Private if self.room.role(who).is_none() => {
+                self.rank(Role::Moderator)?;
+                self.check_room()?;
+                self.change(self.grant(who, Role::Member));
+            }
+            _ => self.prepare(),
+        }
+        self.send_invitation(who)
+    }
+
+    fn send_invitation(&mut self, to: AccountId) -> Result<(), Error<E>> {
+        let (network, from) = (&self.cx.network, self.account);
+        let invitation = Invitation {
+            salt: self.cx.rng.bytes(),
+            address: self.room.address,
+            room_name: self.room.about().map_or(&from.name, |it| &it.name).clone(),
+            from_name: from.name.clone(),
+            credential: network
+                .credential
+                .clone()
+                .filter(|_| network.is_invited())
+                .ok_or(Error::Uninvited)?,
+        };
+        let sealed = invitation.seal(&from.key, to, network.node, &mut self.cx.rng);
+        let payload = sealed.filter(|_| to != from.id()).ok_or(Error::Target)?;
+        self.last = Some(Publish { source: Source::Inbox(to), topic: to.inbox(network), payload });
+        Ok(())
+    }
+
+    fn link(&mut self) -> Result<Link, Error<E>> {
+        let key = match self.room.address.kind {
+            Kind::Public | Kind::Announcements => None,
+            Kind::Private | Kind::Direct => {
+                self.rank(Role::Moderator)?;
+                self.check_room()?;
+                let seed = self.cx.rng.bytes();
+                self.change(self.grant(AccountId::of(&Identity::from_seed(seed)), Role::Link));
+                Some(Secret(seed))
+            }
+        };
+        Ok(Link { address: self.room.address, key })
+    }
+
+    fn close_links(&mut self, undo: bool) {
+        self.room
+            .links()
+            .for_each(|link| self.remove(link, Sanction::Remove, &Listed::new(), undo));
+    }
+
+    fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {
+        let held = self.room.member(who).ok_or(Error::NoMember)?.role;
+        if role == held {
+            return Ok(());
+        }
+        self.rank(Role::Moderator)?
+            .grants(role)
+            .filter(|_| role != Role::Link)
+            .ok_or(Error::Role)?;
+        let grant = self.change(self.grant(who, role));
+        if role < held {
+            let is_own = who == self.account.id();
+            if is_own {
+                self.check_other_owner()?
+            } else {
+                self.outrank(who)?
+            }
+            let changes = self.changes_of(who).chain(is_own.then_some(grant));
+            self.sanction(who, Sanction::Demote(role), changes, listed);
+        }
+        Ok(())
+    }
+
+    /// With `undo`, none of their changes stands.
+    fn remove(&mut self, who: AccountId, sanction: Sanction, stay: &Listed, undo: bool) {
+        self.sanction(who, sanction, self.changes_of(who).filter(|_| !undo), stay);
+    }
+
+    fn sanction(
+        &mut self,
+        who: AccountId,
+        sanction: Sanction,
+        changes: impl Iterator<Item = RecordId>,
+        messages: &Listed,
+    ) {
+        let changes = self.lists(changes, Act::List);
+        let messages = self.lists(messages.keys().copied(), Act::List);
+        let salt = self.cx.rng.bytes();
+        self.change(Act::Remove(Removal { who, sanction, changes, messages, salt }));
+    }
+
+    fn changes_of(&self, who: AccountId) -> impl Iterator<Item = RecordId> + use<'a, E> {
+        let room = self.room;
+        let valid = room.roster.valid.iter().filter_map(|id| room.record(*id));
+        valid.filter(move |it| it.author == who).map(|it| it.id)
+    }
+
+    /// Signs as many records as hold `ids`.
+    fn lists(&mut self, ids: impl Iterator<Item = RecordId>, act: fn(Ids) -> Act) -> Vec<RecordId> {
+        let ids: Vec<_> = ids.collect();
+        ids.chunks(A_LIST).map(|part| self.note(act(part.iter().copied().collect()))).collect()
+    }
+
+    fn grant(&self, to: AccountId, role: Role) -> Act {
+        Act::Grant { to, role, after: self.person(to).all_removals() }
+    }
+
+    fn person(&self, id: AccountId) -> &'a Person {
+        self.room.roster.person(id)
+    }
+
+    /// The account's rank, if its role is at least `role`.
+    fn rank(&self, role: Role) -> Result<Rank, Error<E>> {
+        let rank = self.person(self.account.id()).grant().map(|it| it.rank);
+        rank.filter(|it| it.role >= role).ok_or(Error::Role)
+    }
+
+    fn outrank(&self, who: AccountId) -> Result<(), Error<E>> {
+        let is_above =
+            Some(self.rank(Role::Moderator)?) > self.person(who).grant().map(|it| it.rank);
+        is_above.then_some(()).ok_or(Error::Role)
+    }
+
+    fn check_other_owner(&self) -> Result<(), Error<E>> {
+        let owners = self.room.roster.holders().filter(|it| it.1 == Role::Owner).map(|it| it.0);
+        if owners.eq([self.account.id()]) { Err(Error::LastOwner) } else { Ok(()) }
+    }
+
+    fn check_room(&self) -> Result<(), Error<E>> {
+        let members = self.room.roster.holders().filter(|it| it.1 != Role::Link);
+        if members.count() < MAX_MEMBERS { Ok(()) } else { Err(Error::Full) }
+    }
+
+    fn check_heard(&self, is_open: bool) -> Result<(), Error<E>> {
+        if is_open || self.cx.network.is_invited() { Ok(()) } else { Err(Error::Uninvited) }
+    }
+}

@@ -1,0 +1,205 @@
+//! One room on one node: its records, and the topics that bring them. All the node's accounts share it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use base::{Instant, Stamp};
+use bytes::Bytes;
+
+use super::api::{Output, Source};
+use super::draft::Draft;
+use super::feed::Feed;
+use super::jobs::{Finished, Job, Task};
+use super::{Accounts, Cx, Slot};
+use crate::record::Signed;
+use crate::room::{Carrier, Part};
+use crate::{AccountId, KeyId, Kind, Message, Room};
+
+/// A topic that the room has left is read once more after this long, when no send can be on its way.
+const LINGER: Duration = Duration::from_secs(60);
+/// How often a node looks for what it should publish unasked, unless the retention is very short.
+const UPKEEP: Duration = Duration::from_secs(20);
+
+pub(super) struct Space<E> {
+    pub room: Room,
+    /// Those that have it on their lists.
+    pub accounts: BTreeSet<AccountId>,
+    pub log: Feed<E>,
+    /// A private room has one for each key.
+    pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
+    pub jobs: Vec<Job<E>>,
+    /// This node renews a record whose latest copy has had this part of the retention.
+    patience: f64,
+    next_upkeep: Instant,
+    expired: Stamp,
+}
+
+pub(super) struct MessageTopic<E> {
+    pub feed: Feed<E>,
+    /// Until when messages may still come.
+    pub open_until: Option<Instant>,
+}
+
+impl<E: Clone> Space<E> {
+    pub fn new(cx: &mut Cx<E>, room: Room) -> Self {
+        let mut space = Self {
+            accounts: BTreeSet::new(),
+            log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
+            topics: BTreeMap::new(),
+            jobs: Vec::new(),
+            patience: cx.jitter() / 3.0,
+            next_upkeep: Instant(0),
+            expired: Stamp(0),
+            room,
+        };
+        space.add_topics(cx);
+        space
+    }
+
+    pub fn load(&mut self, cx: &Cx<E>, part: Part, value: &[u8]) -> Option<()> {
+        self.room.load(part, value)?;
+        if matches!(part, Part::Secret(_)) {
+            self.add_topics(cx);
+        }
+        Some(())
+    }
+
+    /// Ends the loading. The kept messages were reviewed by these same records.
+    pub fn restore(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
+        let (first, cursor) = (cx.outputs.len(), self.log.cursor.clone());
+        self.settle(cx, accounts);
+        cx.outputs.truncate(first);
+        if self.log.cursor != cursor {
+            self.log.save(cx);
+        }
+    }
+
+    pub fn seat(&mut self, account: AccountId) {
+        self.accounts.insert(account);
+        self.room.recheck_keys();
+    }
+
+    pub fn hasten_upkeep(&mut self) {
+        self.next_upkeep = Instant(0);
+    }
+
+    pub fn is_deserted(&self) -> bool {
+        self.accounts.is_empty() && self.jobs.is_empty()
+    }
+
+    /// Records whose latest copy is from before this time are due: between a third and a half of the
+    /// retention ago, so the first node to renew them spares the others.
+    pub fn due(&self, cx: &Cx<E>) -> Stamp {
+        cx.now.wall - self.room.retention(&cx.network).mul_f64(self.patience)
+    }
+
+    pub fn receive(&mut self, cx: &mut Cx<E>, source: Source, carrier: Carrier, payload: &Bytes) {
+        let (id, Carrier { origin, sent_at }) = (self.room.id, carrier);
+        match source {
+            Source::Inbox(_) => {}
+            Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
+            Source::Messages(..) => {
+                let Some(post) = Signed::verify(payload.clone(), &(id, origin)) else { return };
+                cx.push(Output::Keep(id, Box::new(Message { post, origin, sent_at })));
+            }
+        }
+    }
+
+    pub fn drive(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
+        self.settle(cx, accounts);
+        if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {
+            self.upkeep(cx, accounts);
+        }
+        let finished = self.run_jobs(cx, accounts);
+        self.log.drive(cx, !self.accounts.is_empty());
+        // The log goes first, so that nothing which it has deleted is ever shown.
+        if self.log.has_been_read() && !self.accounts.is_empty() {
+            self.drive_topics(cx);
+        }
+        for part in self.room.take_unsaved() {
+            cx.save(Slot::Room(self.room.id, part), self.room.save(part));
+        }
+        finished
+    }
+
+    /// Forgets all of it.
+    pub fn close(mut self, cx: &mut Cx<E>) {
+        self.log.reset(cx);
+        self.topics.values_mut().for_each(|topic| topic.feed.reset(cx));
+        cx.push(Output::Expire(self.room.id, Stamp::MAX));
+        self.room.parts().for_each(|part| cx.save(Slot::Room(self.room.id, part), None));
+    }
+
+    fn settle(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
+        let readers = || {
+            let own = self.accounts.iter().chain(self.jobs.iter().map(|job| &job.account));
+            let own = own.filter_map(|id| accounts.get(id)).map(|account| account.key.clone());
+            own.chain(self.jobs.iter().filter_map(Job::link_key)).collect()
+        };
+        let (id, lacks) = (self.room.id, self.room.keyring.lacks.len());
+        let settled = self.room.settle(&cx.network, readers);
+        cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
+        cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
+        if settled.must_reread {
+            self.log.reset(cx);
+        }
+        if self.room.keyring.lacks.len() > lacks {
+            self.hasten_upkeep();
+        }
+        self.add_topics(cx);
+    }
+
+    fn add_topics(&mut self, cx: &Cx<E>) {
+        let Room { address, id, secrets, .. } = &self.room;
+        let keys = secrets.iter().map(|(key, (secret, _))| (Some(*key), Some(secret)));
+        for (key, secret) in keys.chain((address.kind != Kind::Private).then_some((None, None))) {
+            self.topics.entry(key).or_insert_with(|| MessageTopic {
+                feed: Feed::new(Source::Messages(*id, key), address.messages(&cx.network, secret)),
+                open_until: Some(cx.now.instant + LINGER),
+            });
+        }
+    }
+
+    fn drive_topics(&mut self, cx: &mut Cx<E>) {
+        for (key, topic) in &mut self.topics {
+            let is_in_use = key.is_none_or(|key| self.room.keyring.in_use.contains(&key));
+            if is_in_use {
+                topic.open_until = Some(cx.now.instant + LINGER);
+            } else if topic.open_until.take_if(|until| *until <= cx.now.instant).is_some() {
+                topic.feed.stop(cx);
+            }
+            topic.feed.drive(cx, is_in_use);
+        }
+    }
+
+    fn upkeep(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
+        let rest = UPKEEP.min(self.room.retention(&cx.network) / 20);
+        self.next_upkeep = cx.now.instant + rest.mul_f64(cx.jitter());
+        let expired = self.room.expire(&cx.network);
+        if expired > self.expired {
+            self.expired = expired;
+            cx.push(Output::Expire(self.room.id, expired));
+        }
+        let is_gone =
+            |key: &Option<_>| key.is_some_and(|key| !self.room.secrets.contains_key(&key));
+        self.topics.extract_if(.., |key, _| is_gone(key)).for_each(|(_, mut it)| it.feed.reset(cx));
+        self.settle(cx, accounts);
+        if self.jobs.iter().any(Job::is_upkeep) {
+            return;
+        }
+        let (room, due) = (&self.room, self.due(cx));
+        let members =
+            self.accounts.iter().filter_map(|id| accounts.get(id)).filter(|it| it.is_in(room));
+        let members: Vec<_> = members.collect();
+        // They take turns to pay for the room's own needs.
+        let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
+        let needy = members.into_iter().enumerate().filter(|(index, account)| {
+            let mut draft = Draft::new(cx, room, account, due);
+            draft.upkeep(*index == payer);
+            !draft.is_empty()
+        });
+        for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
+            _ = self.enqueue(cx, None, account, Task::Upkeep);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Why a request was refused.
+
+use crate::{MAX_DESCRIPTION, MAX_MEMBERS, MAX_NAME, MAX_ROOMS, MAX_TEXT};
+
+/// `E` is the node's own reason for a publish or a read that failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error<E> {
+    #[error("this node has no such account")]
+    NoAccount,
+    #[error("that account is on this node already")]
+    AccountExists,
+    #[error("you are not in that room; join it by a link or an invitation")]
+    NotMember,
+    #[error("there is no such room, or none of its members has been online for a whole retention")]
+    NoRoom,
+    #[error("that account is not in the room")]
+    NoMember,
+    #[error("there is no such invitation")]
+    NoInvitation,
+    #[error("that room shows no such message")]
+    NoMessage,
+    #[error("that link or invitation no longer admits anybody; ask a moderator for another")]
+    Closed,
+    #[error("that account is banned from the room")]
+    Banned,
+    #[error("your role in the room does not allow that")]
+    Role,
+    #[error("make somebody else an owner first")]
+    LastOwner,
+    #[error("the room shows nothing from this node, which is uninvited or revoked")]
+    Uninvited,
+    #[error("that cannot be done to your own account, or to an id that is no key")]
+    Target,
+    #[error("a name is 1 to {MAX_NAME} characters, on one line")]
+    Name,
+    #[error("a description is at most {MAX_DESCRIPTION} characters")]
+    Description,
+    #[error("a message holds at most {MAX_TEXT} bytes; split it")]
+    TooLong,
+    #[error("a private room holds at most {MAX_MEMBERS} members; remove some")]
+    Full,
+    #[error("an account has at most {MAX_ROOMS} rooms, and ignores as many people; drop some")]
+    TooMany,
+    #[error("too many requests are waiting in this room; retry shortly")]
+    Busy,
+    #[error("the room could not be read in time, so nothing was sent; retry")]
+    Stale,
+    /// If it was a publish that failed, it may have taken effect.
+    #[error("{0}")]
+    Network(E),
+}

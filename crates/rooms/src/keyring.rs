@@ -1,0 +1,141 @@
+//! Which of a private room's keys is safe to send under, and who still lacks it.
+//!
+//! A key is made for one [epoch](Roster::epoch), and is given only to those who are members in it. So
+//! no removed member has a key of the present epoch. Two removals at once make a third epoch, which
+//! neither of their keys is for, and the next sender moves the room again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Identity, MessageId, Stamp};
+
+use crate::crypto::{self, Rng, Secret};
+use crate::record::{Act, Change, Key, Signed};
+use crate::roster::Roster;
+use crate::{AccountId, KeyId};
+
+const PURPOSE: &str = "ledgerpost 3 room key";
+/// So many copies, or old keys, fit in one record.
+const A_RECORD: usize = 700;
+
+/// The keys that a node has, each with the time of its last use.
+pub(crate) type Secrets = BTreeMap<KeyId, (Secret, Stamp)>;
+
+impl Key {
+    /// A reader whose id is no key gets an empty copy, and so holds nobody up.
+    pub fn new(
+        secret: &Secret,
+        epoch: MessageId,
+        readers: impl Iterator<Item = AccountId>,
+        rng: &mut Rng,
+    ) -> Self {
+        let (id, mut copy) =
+            (secret.id(), |reader| crypto::seal_to(reader, PURPOSE, &secret.0, rng));
+        let copies = readers.map(|it| (Self::tag(id, it), copy(it).unwrap_or_default())).collect();
+        Self { id, epoch, copies }
+    }
+
+    pub fn tag(id: KeyId, reader: AccountId) -> [u8; 8] {
+        crypto::hash("ledgerpost 3 room key tag", &(id, reader)).prefix().to_be_bytes()
+    }
+
+    /// `None` if it has no copy for `reader`, or a false one.
+    pub fn open(&self, reader: &Identity) -> Option<Secret> {
+        let copy = self.copies.get(&Self::tag(self.id, AccountId::of(reader)))?;
+        let secret = Secret(crypto::open_as(reader, PURPOSE, copy)?.try_into().ok()?);
+        (secret.id() == self.id).then_some(secret)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Keyring {
+    /// The key to send under. `None` if the room must move first.
+    pub current: Option<Secret>,
+    /// The readers who have no copy of it.
+    unserved: Vec<AccountId>,
+    /// The other keys that those who have it have not been given.
+    unlisted: Vec<(Secret, Stamp)>,
+    /// The keys that members may still be sending under.
+    pub in_use: BTreeSet<KeyId>,
+    /// The false copies that this node's accounts have yet to complain of.
+    pub lacks: BTreeSet<(AccountId, KeyId)>,
+}
+
+impl Keyring {
+    /// `own` are this node's accounts. Only the word of today's members counts.
+    pub fn of<'a>(
+        roster: &Roster,
+        records: impl Iterator<Item = &'a Signed<Change>>,
+        secrets: &Secrets,
+        own: &BTreeSet<AccountId>,
+    ) -> Self {
+        let (mut keys, mut lacks, mut listed) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for record in records.filter(|it| roster.has_member(it.author)) {
+            match &record.body.act {
+                Act::Key(key) => keys.push((record.author, key)),
+                Act::Lack(key) => _ = lacks.insert((record.author, *key)),
+                Act::OldKeys { under, keys } => {
+                    listed.extend(keys.iter().map(|(secret, _)| (secret.0, *under)));
+                }
+                _ => {}
+            }
+        }
+        let is_present = |key: &Key| key.epoch == roster.epoch;
+        let held = keys.iter().filter_map(|(_, key)| Some((*key, secrets.get(&key.id)?.0)));
+        let current = held.clone().filter(|(key, _)| is_present(key)).min_by_key(|(key, _)| key.id);
+        let id = current.map(|(key, _)| key.id);
+
+        // For each copy, whether this node made it. After a complaint it believes no other.
+        let mut copies = BTreeMap::<_, bool>::new();
+        for (author, key) in keys.iter().filter(|(_, key)| Some(key.id) == id) {
+            key.copies
+                .keys()
+                .for_each(|tag| *copies.entry(tag).or_default() |= own.contains(author));
+        }
+        let is_served = |reader: AccountId| {
+            id.is_some_and(|id| {
+                let is_own = copies.get(&Key::tag(id, reader));
+                is_own.is_some_and(|is_own| *is_own || !lacks.contains(&(reader, id)))
+            })
+        };
+        let is_listed = |key: &KeyId, secret: &Secret| {
+            id.is_some_and(|id| id == *key || listed.contains(&(secret.0, id)))
+        };
+        let old: BTreeSet<_> = listed.iter().map(|(secret, _)| secret).collect();
+        let in_use = held.filter(|(key, secret)| is_present(key) || !old.contains(&secret.0));
+        let unopened =
+            keys.iter().filter(|(_, key)| is_present(key) && !secrets.contains_key(&key.id));
+        let false_copies = unopened.flat_map(|(_, key)| {
+            let readers = own.iter().filter(|it| key.copies.contains_key(&Key::tag(key.id, **it)));
+            readers.map(|reader| (*reader, key.id))
+        });
+        Self {
+            current: current.map(|(_, secret)| secret),
+            unserved: roster.holders().map(|(id, _)| id).filter(|it| !is_served(*it)).collect(),
+            unlisted: secrets
+                .iter()
+                .filter(|(id, it)| !is_listed(id, &it.0))
+                .map(|it| *it.1)
+                .collect(),
+            in_use: in_use.map(|(key, _)| key.id).collect(),
+            lacks: false_copies.filter(|it| !lacks.contains(it)).collect(),
+        }
+    }
+
+    /// Whether every reader can read what is sent now, and all that came before.
+    pub fn is_ready(&self) -> bool {
+        self.current.is_some() && self.unserved.is_empty() && self.unlisted.is_empty()
+    }
+
+    /// The key to send under, and what must be published before it is ready.
+    pub fn prepare(&self, roster: &Roster, rng: &mut Rng) -> (Secret, Vec<Act>) {
+        let secret = self.current.unwrap_or_else(|| Secret(rng.bytes()));
+        let id = secret.id();
+        let old = self.unlisted.chunks(A_RECORD);
+        let mut acts: Vec<_> =
+            old.map(|keys| Act::OldKeys { under: id, keys: keys.into() }).collect();
+        for readers in self.unserved.chunks(A_RECORD) {
+            acts.push(Act::Key(Key::new(&secret, roster.epoch, readers.iter().copied(), rng)));
+        }
+        (secret, acts)
+    }
+}

@@ -1,0 +1,49 @@
+//! Accounts, rooms and moderation, above topics. No IO.
+//!
+//! An account is a key. A room is a set of records that accounts have signed, and all that it shows is
+//! a function of that set. Its *log*, a topic that never moves, carries the changes. Its messages go to
+//! another topic, which in a private room moves whenever somebody is removed.
+//!
+//! | module | job |
+//! |---|---|
+//! | [`record`], [`packet`] | what is signed, and what one publish carries |
+//! | `address` | where a room is, and links to it |
+//! | `roster` | who holds which role, and which changes count |
+//! | `keyring` | a private room's keys, and which one is safe to send under |
+//! | `room` | one room's records, and what they show |
+//! | `account` | an account's rooms and invitations, and its export |
+//! | `driver` | tells a node what to publish, read, follow and save |
+
+mod account;
+mod address;
+pub mod crypto;
+mod driver;
+mod error;
+mod ids;
+mod keyring;
+mod network;
+pub mod packet;
+pub mod record;
+mod room;
+mod roster;
+
+pub use account::{Account, Invited, Joined};
+pub use address::{Address, Kind, Link};
+pub use driver::{
+    Action, Blocked, Done, Driver, FRESH, Output, Page, Request, Saved, Standing, Ticket,
+};
+pub use error::Error;
+pub use ids::{AccountId, KeyId, RecordId, RoomId};
+pub use network::Network;
+pub use room::{Member, Message, Room, Scope};
+
+/// The most members of a private room.
+pub const MAX_MEMBERS: usize = 1000;
+/// The most rooms of one account.
+pub const MAX_ROOMS: usize = 1000;
+/// The most bytes of a message's text. The rest of a payload is for its signature and its sender.
+pub const MAX_TEXT: usize = 60_000;
+/// The most characters in the name of an account or of a room.
+pub const MAX_NAME: usize = 64;
+/// The most characters in a room's description.
+pub const MAX_DESCRIPTION: usize = 1000;

@@ -1,0 +1,297 @@
+//! What accounts sign.
+//!
+//! A record is its author's key, a signature and a body in [`codec`]. A body can grow in two ways: by
+//! fields at its very end, which an earlier release skips, and by variants before an `Unknown`.
+//! Records are kept and passed on as the bytes that were signed, so neither is lost on the way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{Identity, MessageId, NodeId, Signature, Stamp, codec};
+use bytes::Bytes;
+use membership::Credential;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{self, Secret};
+use crate::{AccountId, Address, KeyId, MAX_DESCRIPTION, MAX_NAME, RecordId, RoomId};
+
+pub type Ids = BTreeSet<RecordId>;
+
+pub trait Body: Serialize + DeserializeOwned {
+    const PURPOSE: &str;
+    /// Signed but not sent, so that a record means nothing elsewhere.
+    type Context: Serialize;
+
+    fn is_within_limits(&self) -> bool;
+}
+
+#[derive(Clone, Debug)]
+pub struct Signed<T> {
+    pub id: RecordId,
+    pub author: AccountId,
+    pub body: T,
+    pub bytes: Bytes,
+}
+
+impl<T: Body> Signed<T> {
+    pub fn sign(key: &Identity, context: &T::Context, body: T) -> Self {
+        let (author, encoded) = (AccountId::of(key), codec::encode(&body));
+        let mut bytes = codec::encode(&(author, key.sign(&Self::covered(context, &encoded))));
+        bytes.extend(encoded);
+        Self::new(context, author, body, bytes.into())
+    }
+
+    /// `None` if it is malformed, forged, or made for another `context`.
+    pub fn verify(bytes: Bytes, context: &T::Context) -> Option<Self> {
+        let ((author, signature), body) =
+            codec::decode_prefix::<(NodeId, Signature)>(&bytes).ok()?;
+        author.verify(&Self::covered(context, body), &signature).then_some(())?;
+        Self::trust(bytes, context).filter(|it| it.body.is_within_limits())
+    }
+
+    /// For bytes that this node has verified before.
+    pub fn trust(bytes: Bytes, context: &T::Context) -> Option<Self> {
+        let (author, _, body): (_, Signature, _) = decode(&bytes)?;
+        Some(Self::new(context, author, body, bytes))
+    }
+
+    pub(crate) fn id_of(bytes: &Bytes, context: &T::Context) -> RecordId {
+        RecordId(crypto::hash(T::PURPOSE, &(context, bytes)))
+    }
+
+    fn new(context: &T::Context, author: AccountId, body: T, bytes: Bytes) -> Self {
+        Self { id: Self::id_of(&bytes, context), author, body, bytes }
+    }
+
+    fn covered(context: &T::Context, body: &[u8]) -> Vec<u8> {
+        [&codec::encode(&(T::PURPOSE, context)), body].concat()
+    }
+}
+
+/// Skips the fields that a later release has added.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    codec::decode_prefix(bytes).ok().map(|(value, _)| value)
+}
+
+pub fn is_name(name: &str) -> bool {
+    !name.trim().is_empty() && name.chars().count() <= MAX_NAME && !name.contains(char::is_control)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Member,
+    /// A link's key, which can admit members and do nothing else.
+    Link,
+    Moderator,
+    Owner,
+}
+
+/// A record of a room's log. It has no time, so there is none to lie about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// The [`Act::Grant`] that its author acts under. `None` for the founder, and where none is needed.
+    pub under: Option<RecordId>,
+    pub act: Act,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Act {
+    /// The highest version holds.
+    Describe {
+        version: u64,
+        about: About,
+    },
+    /// Any removal of that person which is not in `after` ends it.
+    Grant {
+        to: AccountId,
+        role: Role,
+        after: Ids,
+    },
+    Remove(Removal),
+    /// Lifts these bans.
+    Unban(Ids),
+    /// A part of what a [`Removal`] names.
+    List(Ids),
+    /// Deletes these messages: anybody's for a moderator, and otherwise the author's own.
+    Delete(Ids),
+    Presence(Presence),
+    Key(Key),
+    /// Its author cannot open the copy of this key that it was given.
+    Lack(KeyId),
+    /// Gives those who have the key `under` the others, each with the time of its last use.
+    OldKeys {
+        under: KeyId,
+        keys: Vec<(Secret, Stamp)>,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct About {
+    pub name: String,
+    pub description: String,
+    // Off by default. It lets people on uninvited and revoked nodes be heard. It is off because such
+    // nodes cost nothing to make, so no ban keeps them out. Turn it on for a room that must be open to
+    // anybody, and is watched. See journal/rooms-without-an-order.md.
+    pub open: bool,
+}
+
+/// Takes something from a person, and names all that it has seen them do. The rest is void.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removal {
+    pub who: AccountId,
+    pub sanction: Sanction,
+    /// The [lists](Act::List) of their changes that stand. It has no effect until all are there.
+    pub changes: Vec<RecordId>,
+    /// The lists of their messages that stay. They expire after those messages.
+    pub messages: Vec<RecordId>,
+    /// So that nobody can name it before it is made.
+    pub salt: [u8; 16],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sanction {
+    /// Takes only messages.
+    Purge,
+    /// Takes the roles above this one.
+    Demote(Role),
+    Remove,
+    /// Removes them, and keeps them out until it is lifted.
+    Ban,
+}
+
+/// What a person says of themselves. Joining a public room takes no more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    /// The only node that may publish it.
+    pub node: NodeId,
+    /// The highest holds.
+    pub version: u64,
+    pub name: String,
+    pub is_in: bool,
+    /// Their removals that they have come back from.
+    pub after: Ids,
+}
+
+/// Copies of a private room's key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Key {
+    pub id: KeyId,
+    /// The hash of the removals that it was made after.
+    pub epoch: MessageId,
+    /// Each is sealed to one reader, and filed under a hash of that reader and the key's id.
+    pub copies: BTreeMap<[u8; 8], Bytes>,
+}
+
+impl Body for Change {
+    const PURPOSE: &str = "ledgerpost 3 room change";
+    type Context = RoomId;
+
+    fn is_within_limits(&self) -> bool {
+        match &self.act {
+            Act::Describe { about, .. } => {
+                is_name(&about.name) && about.description.chars().count() <= MAX_DESCRIPTION
+            }
+            Act::Presence(presence) => is_name(&presence.name),
+            _ => true,
+        }
+    }
+}
+
+/// A message. Its time is that of the publish that carries it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post {
+    pub salt: [u8; 8],
+    /// Its author's, so that it needs no other record to be shown.
+    pub name: String,
+    /// Its author's removals that it comes after.
+    pub after: Ids,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Text(String),
+    #[serde(other)]
+    Unknown,
+}
+
+impl Body for Post {
+    const PURPOSE: &str = "ledgerpost 3 room message";
+    /// With the node that publishes it, so that no other can publish it again.
+    type Context = (RoomId, NodeId);
+
+    fn is_within_limits(&self) -> bool {
+        is_name(&self.name)
+    }
+}
+
+/// What comes to an inbox. One to a direct room is a request for direct messages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub salt: [u8; 8],
+    pub address: Address,
+    pub room_name: String,
+    pub from_name: String,
+    /// That of the node that publishes it.
+    pub credential: Credential,
+}
+
+impl Body for Invitation {
+    const PURPOSE: &str = "ledgerpost 3 room invitation";
+    /// Whom it is for, and the node that publishes it.
+    type Context = (AccountId, NodeId);
+
+    fn is_within_limits(&self) -> bool {
+        is_name(&self.room_name) && is_name(&self.from_name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A change as a later release might write it.
+    #[derive(Serialize, Deserialize)]
+    struct Later(Option<RecordId>, u32, Ids, String);
+
+    impl Body for Later {
+        const PURPOSE: &str = Change::PURPOSE;
+        type Context = RoomId;
+
+        fn is_within_limits(&self) -> bool {
+            true
+        }
+    }
+
+    const ROOM: RoomId = RoomId(MessageId([1; 16]));
+
+    fn later(variant: u32) -> Signed<Later> {
+        let body = Later(None, variant, Ids::new(), "a new field".into());
+        Signed::sign(&Identity::from_seed([1; 32]), &ROOM, body)
+    }
+
+    #[test]
+    fn a_record_with_a_new_field_or_a_new_act_opens_and_keeps_its_id() {
+        let open = |it: Signed<Later>| {
+            let opened = Signed::<Change>::verify(it.bytes, &ROOM).unwrap();
+            assert_eq!(opened.id, it.id);
+            opened.body.act
+        };
+        assert!(matches!(open(later(5)), Act::Delete(_)));
+        assert!(matches!(open(later(99)), Act::Unknown));
+    }
+
+    #[test]
+    fn a_record_opens_in_no_other_room_and_with_no_byte_changed() {
+        let bytes = later(5).bytes;
+        assert!(Signed::<Change>::verify(bytes.clone(), &RoomId(MessageId([2; 16]))).is_none());
+        for at in 0..bytes.len() {
+            let mut spoiled = bytes.to_vec();
+            spoiled[at] ^= 1;
+            assert!(Signed::<Change>::verify(spoiled.into(), &ROOM).is_none(), "byte {at}");
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Takes in what a room's log brings, and works out what follows from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use base::{Identity, NodeId, Stamp};
+use bytes::Bytes;
+use membership::Credential;
+
+use super::{Carrier, Part, Room, Scope};
+use crate::crypto::{self, Secret};
+use crate::keyring::Keyring;
+use crate::packet::{Item, unpack};
+use crate::record::{Act, Change, Signed};
+use crate::roster::Roster;
+use crate::{AccountId, KeyId, Kind, Network, RecordId};
+
+/// Past this many bytes of items without a key, the oldest go, and the log is read again when a key comes.
+const MAX_UNOPENED: usize = 2 << 20;
+/// Past this many bytes of records that need no right, those of the node that brought most go.
+const MAX_UNEARNED: usize = 64 << 20;
+/// Roughly the memory that holding anything takes, beside its bytes.
+const OVERHEAD: usize = 256;
+
+/// What [`Room::settle`] found.
+#[derive(Default)]
+pub(crate) struct Settled {
+    /// The messages that may have appeared or gone.
+    pub reviews: Vec<Scope>,
+    pub has_changed: bool,
+    /// The log must be read again from its start.
+    pub must_reread: bool,
+}
+
+impl Room {
+    pub(crate) fn receive(&mut self, network: &Network, carrier: Carrier, packet: &[u8]) {
+        self.latest = self.latest.max(carrier.sent_at);
+        unpack(packet).into_iter().for_each(|item| self.take(network, carrier, item));
+    }
+
+    /// The revocations have changed.
+    pub(crate) fn recheck_nodes(&mut self) {
+        self.news.nodes = true;
+    }
+
+    /// This node has other readers.
+    pub(crate) fn recheck_keys(&mut self) {
+        self.news.keys = true;
+    }
+
+    /// Opens what `readers` have keys for, and brings all that follows from the records up to date.
+    pub(crate) fn settle(
+        &mut self,
+        network: &Network,
+        readers: impl FnOnce() -> Vec<Identity>,
+    ) -> Settled {
+        let mut settled = Settled::default();
+        let has_keys = self.address.kind == Kind::Private && (self.news.changes || self.news.keys);
+        let readers = if has_keys { readers() } else { Vec::new() };
+        let mut has_grown = has_keys && self.unlock(network, &readers);
+        if self.news.changes {
+            has_grown |= self.judge(&mut settled);
+        }
+        if has_keys {
+            let own = readers.iter().map(AccountId::of).collect();
+            self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &own);
+        }
+        if mem::take(&mut self.news.nodes) {
+            let sound =
+                self.credentials.iter().filter(|(_, it)| !network.directory.is_revoked(&it.0));
+            let before = mem::replace(&mut self.invited, sound.map(|(key, _)| key.0).collect());
+            settled.reviews.extend((&before ^ &self.invited).into_iter().map(Scope::Node));
+        }
+        settled.has_changed |= mem::take(&mut self.news.presences) || !settled.reviews.is_empty();
+        (self.news.changes, self.news.keys) = (false, false);
+        if has_grown && mem::take(&mut self.has_skipped) {
+            settled.must_reread = true;
+            (self.unopened, self.unopened_bytes) = Default::default();
+            self.news.unsaved.insert(Part::Head);
+        }
+        self.shed();
+        settled
+    }
+
+    fn take(&mut self, network: &Network, carrier: Carrier, item: Item) {
+        match item {
+            Item::Change(bytes) => self.take_change(carrier, bytes),
+            Item::Credential(node, it) => self.take_credential(network, carrier, node, *it),
+            Item::Sealed(..) if self.address.kind != Kind::Private => {}
+            Item::Sealed(key, sealed) => self.take_sealed(network, carrier, key, sealed),
+        }
+    }
+
+    fn take_change(&mut self, carrier: Carrier, bytes: Bytes) {
+        let id = Signed::<Change>::id_of(&bytes, &self.id);
+        let is_due = |record: &Signed<Change>| match &record.body.act {
+            Act::Presence(presence) => presence.node == carrier.origin,
+            _ => true,
+        };
+        match self.records.get_mut(&id) {
+            Some((record, held)) if is_due(record) => {
+                held.sent_at = held.sent_at.max(carrier.sent_at)
+            }
+            None if let Some(record) = Signed::verify(bytes, &self.id).filter(is_due) => {
+                self.hold(record, carrier)
+            }
+            _ => return,
+        }
+        self.news.unsaved.insert(Part::Record(id));
+        if let Some(Act::Key(key)) = self.record(id).map(|it| &it.body.act)
+            && let Some((secret, _)) = self.secrets.get(&key.id)
+        {
+            self.learn(*secret, carrier.sent_at);
+        }
+    }
+
+    pub(super) fn hold(&mut self, record: Signed<Change>, carrier: Carrier) {
+        if let Act::Presence(presence) = &record.body.act {
+            self.presences.entry(record.author).or_default().insert((presence.version, record.id));
+            self.news.presences = true;
+        } else {
+            self.news.changes = true;
+        }
+        self.latest = self.latest.max(carrier.sent_at);
+        self.news.bytes += record.bytes.len() + OVERHEAD;
+        self.records.insert(record.id, (record, carrier));
+    }
+
+    pub(super) fn drop_record(&mut self, id: RecordId) {
+        let Some((record, _)) = self.records.remove(&id) else { return };
+        if let Act::Presence(presence) = &record.body.act {
+            let all = self.presences.entry(record.author).or_default();
+            all.remove(&(presence.version, id));
+            if all.is_empty() {
+                self.presences.remove(&record.author);
+            }
+            self.news.presences = true;
+        } else {
+            self.news.changes = true;
+        }
+        self.news.unsaved.insert(Part::Record(id));
+    }
+
+    fn take_credential(
+        &mut self,
+        network: &Network,
+        carrier: Carrier,
+        node: NodeId,
+        it: Credential,
+    ) {
+        let key = (node, RecordId(crypto::hash("ledgerpost 3 shown credential", &it)));
+        match self.credentials.get_mut(&key) {
+            Some((_, copied)) => *copied = carrier.sent_at.max(*copied),
+            None if network.is_genuine(&node, &it) => {
+                self.credentials.insert(key, (it, carrier.sent_at));
+                self.news.nodes = true;
+            }
+            None => return,
+        }
+        self.news.unsaved.insert(Part::Credential(key.0, key.1));
+    }
+
+    fn take_sealed(&mut self, network: &Network, carrier: Carrier, key: KeyId, sealed: Bytes) {
+        if let Some((secret, _)) = self.secrets.get(&key) {
+            let items = unpack(&secret.open(&sealed).unwrap_or_default());
+            let items = items.into_iter().filter(|it| !matches!(it, Item::Sealed(..)));
+            return items.for_each(|item| self.take(network, carrier, item));
+        }
+        self.unopened_bytes += sealed.len() + OVERHEAD;
+        self.unopened.push_back((key, sealed, carrier));
+        while self.unopened_bytes > MAX_UNOPENED
+            && let Some((_, oldest, _)) = self.unopened.pop_front()
+        {
+            self.unopened_bytes -= oldest.len() + OVERHEAD;
+            self.has_skipped = true;
+        }
+        self.news.unsaved.insert(Part::Head);
+    }
+
+    /// Returns whether it is new.
+    fn learn(&mut self, secret: Secret, used: Stamp) -> bool {
+        let id = secret.id();
+        let known = self.secrets.get(&id).map(|(_, used)| *used);
+        if known < Some(used) {
+            self.secrets.insert(id, (secret, used));
+            self.news.unsaved.insert(Part::Secret(id));
+        }
+        known.is_none()
+    }
+
+    /// A key opens items, which may hold older keys. Anybody's will do for that, since each record
+    /// speaks for itself. Returns whether any key is new.
+    fn unlock(&mut self, network: &Network, readers: &[Identity]) -> bool {
+        let before = self.secrets.len();
+        loop {
+            let mut found = Vec::new();
+            for (record, Carrier { sent_at, .. }) in self.records.values() {
+                match &record.body.act {
+                    Act::Key(key) if !self.secrets.contains_key(&key.id) => {
+                        found.extend(readers.iter().find_map(|it| Some((key.open(it)?, *sent_at))));
+                    }
+                    Act::OldKeys { keys, .. } => {
+                        let keys = keys.iter().map(|(secret, used)| (*secret, *used.min(sent_at)));
+                        found.extend(keys.filter(|(_, used)| *used >= self.horizon(network)));
+                    }
+                    _ => {}
+                }
+            }
+            let new = found.into_iter().filter(|(secret, used)| self.learn(*secret, *used));
+            if new.count() == 0 {
+                return self.secrets.len() > before;
+            }
+            self.unopened_bytes = 0;
+            for (key, sealed, carrier) in mem::take(&mut self.unopened) {
+                self.take_sealed(network, carrier, key, sealed);
+            }
+            self.news.unsaved.insert(Part::Head);
+        }
+    }
+
+    /// Returns whether any change counts that did not.
+    fn judge(&mut self, settled: &mut Settled) -> bool {
+        let (was_open, roster) = (self.is_open(), Roster::of(&self.address, self.records()));
+        let mut retracted = BTreeSet::new();
+        for record in self.records() {
+            if let Act::Delete(messages) = &record.body.act {
+                retracted.extend(messages.iter().map(|id| (record.author, *id)));
+            }
+        }
+        let before = mem::replace(&mut self.roster, roster);
+        let people: BTreeSet<_> =
+            before.people.keys().chain(self.roster.people.keys()).copied().collect();
+        let authors = people.into_iter().filter(|it| before.person(*it) != self.roster.person(*it));
+        let mut messages = &before.deleted ^ &self.roster.deleted;
+        messages.extend(self.retracted.symmetric_difference(&retracted).map(|(_, id)| id));
+        self.retracted = retracted;
+        settled.reviews.extend(authors.map(Scope::Author));
+        settled.reviews.extend(messages.into_iter().map(Scope::Message));
+        settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
+        settled.has_changed = before.about != self.roster.about;
+        !self.roster.valid.is_subset(&before.valid)
+    }
+
+    /// Anybody who knows the log can sign records, so those that no right stands behind are bounded.
+    fn shed(&mut self) {
+        if self.news.bytes < MAX_UNEARNED / 16 {
+            return;
+        }
+        self.news.bytes = 0;
+        let mut brought = BTreeMap::<_, (usize, Vec<_>)>::new();
+        for (record, Carrier { origin, .. }) in self.records.values() {
+            if !self.roster.valid.contains(&record.id) && !self.roster.lasting.contains(&record.id)
+            {
+                // Uninvited nodes cost nothing to make, and so count as one.
+                let (bytes, ids) = brought.entry(self.invited.get(origin)).or_default();
+                *bytes += record.bytes.len() + OVERHEAD;
+                ids.push(record.id);
+            }
+        }
+        let mut brought: Vec<_> = brought.into_values().collect();
+        brought.sort();
+        let mut total: usize = brought.iter().map(|(bytes, _)| bytes).sum();
+        while let Some((bytes, ids)) = brought.pop().filter(|_| total > MAX_UNEARNED) {
+            total -= bytes;
+            ids.into_iter().for_each(|id| self.drop_record(id));
+            self.has_skipped = true;
+            self.news.unsaved.insert(Part::Head);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! One room's records as a node holds them.
+
+mod intake;
+mod saved;
+mod upkeep;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use base::{NodeId, Stamp};
+use bytes::Bytes;
+use membership::Credential;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use saved::Part;
+pub use view::{Member, Message, Scope};
+
+use crate::keyring::{Keyring, Secrets};
+use crate::record::{Change, Signed};
+use crate::roster::Roster;
+use crate::{AccountId, Address, KeyId, RecordId, RoomId};
+
+/// The publish that brought something.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Carrier {
+    pub origin: NodeId,
+    pub sent_at: Stamp,
+}
+
+pub struct Room {
+    pub address: Address,
+    pub id: RoomId,
+    /// Each with the node that first brought it, and the time of its latest copy.
+    records: BTreeMap<RecordId, (Signed<Change>, Carrier)>,
+    /// By their nodes and hashes.
+    credentials: BTreeMap<(NodeId, RecordId), (Credential, Stamp)>,
+    pub(crate) secrets: Secrets,
+    /// Sealed items whose keys have not come.
+    unopened: VecDeque<(KeyId, Bytes, Carrier)>,
+    unopened_bytes: usize,
+    /// Something of the log was let go that may matter later.
+    has_skipped: bool,
+    /// The latest time in the log. Stores bound it, which they do not this node's clock.
+    latest: Stamp,
+    /// How long the log's keepers hold a message, once they have said.
+    pub(crate) retention: Option<Duration>,
+
+    // What follows from those, as of the last `settle`.
+    pub(crate) roster: Roster,
+    pub(crate) keyring: Keyring,
+    /// By author and version.
+    presences: BTreeMap<AccountId, BTreeSet<(u64, RecordId)>>,
+    /// The messages that each account has deleted, which counts for its own.
+    retracted: BTreeSet<(AccountId, RecordId)>,
+    /// The nodes that have shown a credential which is not revoked.
+    invited: BTreeSet<NodeId>,
+
+    news: News,
+}
+
+/// What has changed, and is not yet taken account of.
+#[derive(Default)]
+struct News {
+    changes: bool,
+    keys: bool,
+    nodes: bool,
+    presences: bool,
+    /// Bytes of records since their total was last checked.
+    bytes: usize,
+    unsaved: BTreeSet<Part>,
+}
+
+impl Room {
+    pub(crate) fn new(address: Address) -> Self {
+        Self {
+            id: address.id(),
+            records: BTreeMap::new(),
+            credentials: BTreeMap::new(),
+            secrets: Secrets::new(),
+            unopened: VecDeque::new(),
+            unopened_bytes: 0,
+            has_skipped: false,
+            latest: Stamp(0),
+            retention: None,
+            roster: Roster::of(&address, [].into_iter()),
+            keyring: Keyring::default(),
+            presences: BTreeMap::new(),
+            retracted: BTreeSet::new(),
+            invited: BTreeSet::new(),
+            news: News { unsaved: [Part::Head].into(), ..News::default() },
+            address,
+        }
+    }
+
+    pub(crate) fn records(&self) -> impl Iterator<Item = &Signed<Change>> + Clone {
+        self.records.values().map(|(record, _)| record)
+    }
+
+    pub(crate) fn record(&self, id: RecordId) -> Option<&Signed<Change>> {
+        self.records.get(&id).map(|(record, _)| record)
+    }
+}

@@ -1,0 +1,126 @@
+//! What a room shows.
+
+use std::collections::BTreeSet;
+
+use base::{NodeId, Stamp};
+use serde::Serialize;
+
+use super::{Carrier, Room};
+use crate::record::{About, Act, Change, Post, Presence, Role, Signed};
+use crate::{AccountId, Kind, RecordId};
+
+#[derive(Clone, Debug)]
+pub struct Message {
+    pub post: Signed<Post>,
+    pub origin: NodeId,
+    /// By its origin's clock. A retry has the same id and a later time, and the earliest counts.
+    pub sent_at: Stamp,
+}
+
+/// Some of a room's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    All,
+    Author(AccountId),
+    Node(NodeId),
+    Message(RecordId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Member {
+    pub account: AccountId,
+    pub role: Role,
+    /// `None` for one who has been invited and has not joined, or whose node the room does not hear.
+    pub name: Option<String>,
+}
+
+impl Room {
+    /// `None` for a direct room, and until the log has been read.
+    pub fn about(&self) -> Option<&About> {
+        self.roster.about.as_ref().map(|(.., about)| about)
+    }
+
+    /// In the order of their ids.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        self.people().filter_map(|account| self.member(account))
+    }
+
+    /// All of whom it has a record, in the same order.
+    pub fn people(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let all = self.roster.people.keys().chain(self.presences.keys());
+        all.copied().collect::<BTreeSet<_>>().into_iter()
+    }
+
+    pub fn member(&self, account: AccountId) -> Option<Member> {
+        let person = self.roster.person(account);
+        let presence = self.presences(account).map(|it| it.1).find(|it| self.hears(&it.node));
+        let is_back = |it: &Presence| {
+            person.role() >= Some(Role::Moderator) || person.expulsions().is_subset(&it.after)
+        };
+        let name = presence.filter(|it| it.is_in && is_back(it)).map(|it| it.name.clone());
+        let role = self.role(account).filter(|_| name.is_some() || person.role().is_some())?;
+        Some(Member { account, role, name })
+    }
+
+    /// The last name that `account` gave here, though it may have gone since.
+    pub fn name_of(&self, account: AccountId) -> Option<&str> {
+        self.presences(account).find(|it| self.hears(&it.1.node)).map(|it| &*it.1.name)
+    }
+
+    pub fn is_banned(&self, account: AccountId) -> bool {
+        self.roster.person(account).is_banned()
+    }
+
+    /// The keys of the links that admit people to a private room.
+    pub fn links(&self) -> impl Iterator<Item = AccountId> {
+        self.roster.holders().filter(|(_, role)| *role == Role::Link).map(|(id, _)| id)
+    }
+
+    /// The role that `account` has, or would have by joining.
+    pub(crate) fn role(&self, account: AccountId) -> Option<Role> {
+        let person = self.roster.person(account);
+        let is_public = matches!(self.address.kind, Kind::Public | Kind::Announcements);
+        let anybodys = (is_public && !person.is_banned()).then_some(Role::Member);
+        person.role().filter(|role| *role != Role::Link).or(anybodys)
+    }
+
+    /// The grant that it takes to send a message.
+    pub(crate) fn role_to_send(&self) -> Option<Role> {
+        match self.address.kind {
+            Kind::Public => None,
+            Kind::Private | Kind::Direct => Some(Role::Member),
+            Kind::Announcements => Some(Role::Moderator),
+        }
+    }
+
+    pub fn shows(&self, message: &Message) -> bool {
+        self.hears(&message.origin) && self.allows(&message.post)
+    }
+
+    /// Whether it stands, whichever node it came through.
+    pub(crate) fn allows(&self, post: &Signed<Post>) -> bool {
+        self.roster.person(post.author).could_send(post, self.role_to_send())
+            && !self.roster.deleted.contains(&post.id)
+            && !self.retracted.contains(&(post.author, post.id))
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.about().is_some_and(|about| about.open)
+    }
+
+    pub(crate) fn hears(&self, node: &NodeId) -> bool {
+        self.is_open() || self.invited.contains(node)
+    }
+
+    /// The latest first.
+    pub(crate) fn presences(
+        &self,
+        account: AccountId,
+    ) -> impl Iterator<Item = (&Signed<Change>, &Presence, &Carrier)> {
+        self.presences.get(&account).into_iter().flatten().rev().filter_map(|(_, id)| {
+            let (record, carrier) = self.records.get(id)?;
+            let Act::Presence(presence) = &record.body.act else { return None };
+            Some((record, presence, carrier))
+        })
+    }
+}

@@ -1,0 +1,319 @@
+//! Who holds which role, and which changes count. It is a function of the set of records alone.
+//!
+//! Each change names the grant that it is made under. A removal ends its target's grants, but for those
+//! that name it, and of all that was done under them only what it names stands. So a removal beats what
+//! it has not seen, whenever that claims to have been done.
+//!
+//! Only a higher rank can remove: the founder, the owners whom she made, those whom they made and so on,
+//! and then the moderators. Grants are judged from the top down, so no verdict depends on itself.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use base::MessageId;
+
+use crate::record::{About, Act, Change, Ids, Post, Removal, Role, Sanction, Signed};
+use crate::{AccountId, Address, Kind, RecordId, crypto};
+
+/// The most owners between the founder and another. A change travels with the grants above it.
+const MAX_DEPTH: u8 = 32;
+
+type Record = Signed<Change>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub role: Role,
+    /// For an owner, how many grants lie between the founder and them.
+    depth: Reverse<u8>,
+}
+
+impl Rank {
+    const fn of(role: Role) -> Self {
+        Self { role, depth: Reverse(0) }
+    }
+
+    /// The rank of a grant of `role` by this one, if it may make that. It is always lower.
+    pub fn grants(self, role: Role) -> Option<Self> {
+        match (self.role, role) {
+            (Role::Owner, Role::Owner) => {
+                (self.depth.0 < MAX_DEPTH).then(|| Self { role, depth: Reverse(self.depth.0 + 1) })
+            }
+            _ => (role < self.role).then_some(Self::of(role)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Grant {
+    /// `None` for the founder's.
+    pub id: Option<RecordId>,
+    pub rank: Rank,
+    /// The removals that it was made after.
+    after: Ids,
+    /// Those that have ended it.
+    ends: Vec<RecordId>,
+}
+
+/// A removal that counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Verdict {
+    sanction: Sanction,
+    /// `None` if it is the person's own.
+    by: Option<Rank>,
+    changes: Ids,
+    messages: Ids,
+}
+
+impl Verdict {
+    fn takes(&self, role: Role) -> bool {
+        match self.sanction {
+            Sanction::Purge => false,
+            Sanction::Demote(to) => role > to,
+            Sanction::Remove | Sanction::Ban => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Person {
+    /// The highest first.
+    grants: Vec<Grant>,
+    removals: BTreeMap<RecordId, Verdict>,
+    /// Those that have not been lifted.
+    bans: Ids,
+}
+
+static STRANGER: Person =
+    Person { grants: Vec::new(), removals: BTreeMap::new(), bans: Ids::new() };
+
+impl Person {
+    /// The highest that they hold now. A ban that does not outrank a grant leaves it alone.
+    pub fn grant(&self) -> Option<&Grant> {
+        let grant = self.grants.iter().find(|it| it.ends.is_empty());
+        grant.filter(|it| self.bans.is_empty() || it.rank.role >= Role::Moderator)
+    }
+
+    pub fn role(&self) -> Option<Role> {
+        self.grant().map(|it| it.rank.role)
+    }
+
+    pub fn is_banned(&self) -> bool {
+        !self.bans.is_empty() && self.grant().is_none()
+    }
+
+    pub fn bans(&self) -> &Ids {
+        &self.bans
+    }
+
+    /// What a new grant must name.
+    pub fn all_removals(&self) -> Ids {
+        self.removals.keys().copied().collect()
+    }
+
+    /// What they must name to be back in the room.
+    pub fn expulsions(&self) -> Ids {
+        self.sanctions().filter(|(_, it)| it.takes(Role::Member)).map(|(id, _)| *id).collect()
+    }
+
+    /// What a new message must name.
+    pub fn purges(&self) -> Ids {
+        self.sanctions().map(|(id, _)| *id).collect()
+    }
+
+    /// The removals by others that say which of their messages stay, whatever their role.
+    fn sanctions(&self) -> impl Iterator<Item = (&RecordId, &Verdict)> {
+        let counts = |it: &Verdict| it.by.is_some() && !matches!(it.sanction, Sanction::Demote(_));
+        self.removals.iter().filter(move |(_, it)| counts(it))
+    }
+
+    /// Whether they had the right to send `post`, in a room where that takes the role `needed`.
+    pub fn could_send(&self, post: &Signed<Post>, needed: Option<Role>) -> bool {
+        let stays = |it: &Verdict| it.messages.contains(&post.id);
+        let mut later = self.sanctions().filter(|(id, _)| !post.body.after.contains(id)).peekable();
+        let is_allowed = match later.peek() {
+            Some(_) => later.all(|(_, it)| stays(it)),
+            None => !self.is_banned(),
+        };
+        let covers = |grant: &Grant| {
+            Some(grant.rank.role) >= needed
+                && grant.rank.role != Role::Link
+                && grant.ends.iter().all(|id| stays(&self.removals[id]))
+        };
+        is_allowed && (needed.is_none() || self.grants.iter().any(covers))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Roster {
+    pub people: BTreeMap<AccountId, Person>,
+    /// With its version and its record.
+    pub about: Option<(u64, RecordId, About)>,
+    /// The messages that moderators have deleted.
+    pub deleted: Ids,
+    /// The changes that count, of those that need a right.
+    pub valid: Ids,
+    /// The records that must outlive the retention.
+    pub lasting: Ids,
+    /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
+    pub epoch: MessageId,
+}
+
+impl Roster {
+    pub fn of<'a>(address: &Address, records: impl Iterator<Item = &'a Record>) -> Self {
+        let mut judge = Judge::default();
+        for record in records {
+            match &record.body.act {
+                Act::List(ids) => _ = judge.lists.insert(record.id, ids),
+                Act::Remove(removal) if removal.who == record.author => {
+                    judge.resignations.entry(record.author).or_default().push((record.id, removal));
+                }
+                Act::Presence(_) | Act::Key(_) | Act::Lack(_) | Act::OldKeys { .. } => {}
+                _ => {
+                    judge.under.entry((record.author, record.body.under)).or_default().push(record)
+                }
+            }
+        }
+        static NONE: Ids = Ids::new();
+        let (role, peer) = match address.kind {
+            Kind::Direct => (Role::Member, address.peer),
+            _ => (Role::Owner, None),
+        };
+        let first = peer.into_iter().chain([address.founder]);
+        judge.grants.extend(first.map(|holder| (Rank::of(role), None, holder, &NONE)));
+        judge.run()
+    }
+
+    pub fn person(&self, id: AccountId) -> &Person {
+        self.people.get(&id).unwrap_or(&STRANGER)
+    }
+
+    /// All who hold a grant, links too. In a private room these get its key.
+    pub fn holders(&self) -> impl Iterator<Item = (AccountId, Role)> {
+        self.people.iter().filter_map(|(id, person)| Some((*id, person.role()?)))
+    }
+
+    pub fn has_member(&self, id: AccountId) -> bool {
+        self.person(id).role().is_some_and(|role| role != Role::Link)
+    }
+}
+
+#[derive(Default)]
+struct Judge<'a> {
+    lists: BTreeMap<RecordId, &'a Ids>,
+    resignations: BTreeMap<AccountId, Vec<(RecordId, &'a Removal)>>,
+    under: BTreeMap<(AccountId, Option<RecordId>), Vec<&'a Record>>,
+    /// The valid grants that have yet to be judged, each with its holder and the removals that it names.
+    grants: BinaryHeap<(Rank, Option<RecordId>, AccountId, &'a Ids)>,
+    people: BTreeMap<AccountId, Person>,
+    descriptions: BTreeMap<(u64, Rank, RecordId), &'a About>,
+    lifted: Ids,
+    deleted: Ids,
+    valid: Ids,
+    lasting: Ids,
+    departures: Ids,
+}
+
+impl<'a> Judge<'a> {
+    fn run(mut self) -> Roster {
+        let mut standing = Vec::new();
+        while let Some((rank, id, holder, after)) = self.grants.pop() {
+            let ends = self.ends(holder, id, rank, after);
+            let person = self.people.entry(holder).or_default();
+            let stands =
+                |it: &&Record| ends.iter().all(|end| person.removals[end].changes.contains(&it.id));
+            standing.extend(self.under.remove(&(holder, id)).into_iter().flatten().filter(stands));
+            person.grants.push(Grant { id, rank, after: after.clone(), ends });
+            // Equals are all judged before any of them acts, since none can remove another.
+            if self.grants.peek().is_none_or(|next| next.0 < rank) {
+                standing.drain(..).for_each(|change| self.apply(change, rank));
+            }
+        }
+        for person in self.people.values_mut() {
+            person.bans.retain(|ban| !self.lifted.contains(ban));
+        }
+        let about =
+            self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
+        let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
+        let Self { people, deleted, valid, lasting, .. } = self;
+        Roster { people, about, deleted, valid, lasting, epoch }
+    }
+
+    /// The removals that end a grant: those from above, and its holder's own that all of those name.
+    fn ends(
+        &mut self,
+        holder: AccountId,
+        grant: Option<RecordId>,
+        rank: Rank,
+        after: &Ids,
+    ) -> Vec<RecordId> {
+        let ends = |id: &RecordId, it: &Verdict| it.takes(rank.role) && !after.contains(id);
+        // Whoever has a link could otherwise void all whom it has admitted.
+        let own = self.resignations.get(&holder).filter(|_| rank.role != Role::Link);
+        let own = own.into_iter().flatten();
+        let mut own: Vec<_> =
+            own.filter_map(|(id, it)| Some((*id, *it, self.verdict(it, None)?))).collect();
+        let person = self.people.entry(holder).or_default();
+        let above = person.removals.iter().filter(|(id, it)| it.by > Some(rank) && ends(id, it));
+        own.retain(|(id, _, it)| {
+            ends(id, it) && above.clone().all(|(_, it)| it.changes.contains(id))
+        });
+        let mut all: Vec<_> = above.map(|(id, _)| *id).collect();
+        for (id, removal, verdict) in own {
+            person.removals.insert(id, verdict);
+            self.valid.insert(id);
+            self.lasting.extend(removal.changes.iter().chain([&id]));
+            // A member's second resignation changes nothing, and must not make the room move again.
+            self.departures.insert(grant.filter(|_| rank.role == Role::Member).unwrap_or(id));
+            all.push(id);
+        }
+        all.sort();
+        all
+    }
+
+    /// `None` until all its lists of changes have come.
+    fn verdict(&self, removal: &Removal, by: Option<Rank>) -> Option<Verdict> {
+        let named = |lists: &[RecordId]| {
+            lists.iter().filter_map(|id| self.lists.get(id).copied()).flatten().copied().collect()
+        };
+        let is_whole = removal.changes.iter().all(|id| self.lists.contains_key(id));
+        let (changes, messages) = (named(&removal.changes), named(&removal.messages));
+        is_whole.then_some(Verdict { sanction: removal.sanction, by, changes, messages })
+    }
+
+    /// Carries out a change that no removal has voided, if its `rank` allows it.
+    fn apply(&mut self, change: &'a Record, rank: Rank) {
+        let id = change.id;
+        match &change.body.act {
+            Act::Grant { to, role, after } => {
+                let Some(granted) = rank.grants(*role) else { return };
+                self.grants.push((granted, Some(id), *to, after));
+            }
+            _ if rank.role < Role::Moderator => return,
+            Act::Describe { .. } if rank.role < Role::Owner => return,
+            Act::Describe { version, about } => {
+                self.descriptions.insert((*version, rank, id), about);
+            }
+            Act::Remove(removal) => {
+                let Some(verdict) = self.verdict(removal, Some(rank)) else { return };
+                let person = self.people.entry(removal.who).or_default();
+                // One who cannot take a person's role cannot take their messages either.
+                if person.grant().is_some_and(|it| it.rank >= rank && !it.after.contains(&id)) {
+                    return;
+                }
+                person.removals.insert(id, verdict);
+                person.bans.extend((removal.sanction == Sanction::Ban).then_some(id));
+                self.departures.extend((removal.sanction != Sanction::Purge).then_some(id));
+                self.lasting.extend(&removal.changes);
+            }
+            Act::Unban(bans) => self.lifted.extend(bans),
+            Act::Delete(messages) => self.deleted.extend(messages),
+            // A later release may give it a meaning, so it is named and renewed like any other.
+            _ => {}
+        }
+        self.valid.insert(id);
+        // A deletion is younger than its messages, and so outlives them.
+        if !matches!(change.body.act, Act::Delete(_)) {
+            self.lasting.insert(id);
+        }
+    }
+}

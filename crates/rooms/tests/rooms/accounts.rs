@@ -1,0 +1,81 @@
+//! Accounts: their names, their export, ignoring and retries.
+
+use rooms::record::Role;
+use rooms::*;
+
+use crate::world::*;
+
+#[test]
+fn an_exported_account_is_the_same_person_in_the_same_rooms_after_its_node_has_gone() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let rooms = [Kind::Public, Kind::Private].map(|kind| world.room(kind, &all));
+    for room in rooms {
+        world.say(ada, room, "old node");
+        world.act(ada, room, remove(mal));
+    }
+    world.nodes[ada.node].is_cut_off = true;
+    let ada = world.import(ada);
+    for room in rooms {
+        world.say(ada, room, "new node");
+        world.all_see(&[ada, bob], room, &["old node", "new node"]);
+        assert!(world.shown(bob.node, room).iter().all(|it| it.post.author == ada.id));
+        assert_eq!(world.role(ada, room), Some(Role::Owner));
+    }
+}
+
+#[test]
+fn an_export_that_is_cut_short_or_from_another_network_is_refused() {
+    let (world, [ada]) = World::of(["Ada"]);
+    let (text, mut other) = (world.account(ada).export(world.network()), world.network().clone());
+    other.charter.name.push('2');
+    assert!(Account::import(&text[..text.len() - 4], world.network()).is_err());
+    assert!(Account::import(&text, &other).is_err_and(|it| it.contains("another network")));
+}
+
+#[test]
+fn a_new_name_reaches_every_room_and_a_bad_one_is_refused() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &all);
+    let driver = &mut world.nodes[bob.node].driver;
+    for name in ["", " ", "two\nlines", &"ب".repeat(MAX_NAME + 1)] {
+        assert_eq!(driver.rename(bob.id, name.into()), Err(Error::Name));
+    }
+    driver.rename(bob.id, "بوب".into()).unwrap();
+    world.run(2 * SECOND);
+    assert_eq!(world.names(ada, room), ["Ada", "بوب"]);
+}
+
+#[test]
+fn requests_from_an_ignored_person_or_a_revoked_node_are_not_shown() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    world.enter(bob, Request::Direct(ada.id));
+    world.enter(cy, Request::Direct(ada.id));
+    world.run(SECOND);
+    world.nodes[ada.node].driver.ignore(ada.id, bob.id, true).unwrap();
+    world.restart(ada.node);
+    assert_eq!(world.invitations(ada).len(), 1);
+    world.revoke(cy.node);
+    assert_eq!(world.invitations(ada), []);
+}
+
+#[test]
+fn a_retry_with_the_same_key_is_one_message_across_a_restart_and_a_move() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    let once = Action::Send { text: "once".into(), key: Some(b"1".into()) };
+    let first = world.act(bob, room, once.clone());
+    world.act(ada, room, remove(mal));
+    world.restart(bob.node);
+    assert_eq!(world.act(bob, room, once), first);
+    world.all_see(&[ada, bob], room, &["once"]);
+}
+
+#[test]
+fn a_node_that_restarts_while_cut_off_knows_its_rooms_and_refuses_at_once() {
+    let (mut world, all @ [_, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &all);
+    world.nodes[bob.node].is_cut_off = true;
+    world.restart(bob.node);
+    assert_eq!(world.names(bob, room), ["Ada", "Bob"]);
+    assert_eq!(world.try_to(bob, room, send("hello")), Err(Error::Network("unavailable")));
+}

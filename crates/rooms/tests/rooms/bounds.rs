@@ -1,0 +1,62 @@
+//! Limits, and floods from those who know a topic.
+
+use rooms::crypto::{Rng, Secret};
+use rooms::packet::Item;
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+#[test]
+fn the_longest_message_under_the_longest_name_fits_and_a_longer_one_is_refused() {
+    let (mut world, [ada]) = World::of([&"😀".repeat(MAX_NAME)]);
+    let (room, text) = (world.room(Kind::Private, &[ada]), "x".repeat(MAX_TEXT + 1));
+    assert_eq!(world.try_to(ada, room, send(&text)), Err(Error::TooLong));
+    world.say(ada, room, &text[1..]);
+    world.all_see(&[ada], room, &[&text[1..]]);
+}
+
+#[test]
+fn a_ban_names_more_messages_than_fit_in_one_publish() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    let mut modified = Modified::of(&world, mal, room);
+    (0..5000).for_each(|_| _ = modified.post(&mut world, "old", [].into(), SECOND));
+    world.run(SECOND);
+    world.act(ada, room, ban(mal));
+    modified.post(&mut world, "new", [].into(), 60 * SECOND);
+    world.all_see(&[bob], room, &["old"; 5000]);
+}
+
+#[test]
+fn a_removed_member_who_floods_the_log_keeps_no_newcomer_from_any_record() {
+    let (mut world, [ada, bob, mal, di]) = World::of(["Ada", "Bob", "Mal", "Di"]);
+    let room = world.room(Kind::Private, &[ada, bob, mal]);
+    world.say(bob, room, "early");
+    world.act(ada, room, remove(mal));
+    let (modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+    for _ in 0..400 {
+        let junk = Item::Sealed(Secret(rng.bytes()).id(), vec![0; 40_000].into());
+        modified.publish_items(&mut world, &[junk]);
+        world.inject(
+            mal.node,
+            &modified.address.log(world.network()),
+            rng.bytes::<99>().to_vec().into(),
+            SECOND,
+        );
+    }
+    world.admit(ada, room, di);
+    world.all_see(&[di], room, &["early"]);
+    assert_eq!(world.names(di, room), ["Ada", "Bob", "Di"]);
+}
+
+#[test]
+fn a_flood_of_requests_from_one_node_pushes_no_other_out_of_an_inbox() {
+    let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    world.enter(bob, Request::Direct(ada.id));
+    (0..250).for_each(|_| _ = world.enter(mal, Request::Direct(ada.id)));
+    world.run(SECOND);
+    let senders: Vec<_> =
+        world.nodes[ada.node].driver.invitations(ada.id).map(|it| it.1.from).collect();
+    assert!(senders.len() == 200 && senders.contains(&bob.id));
+}

@@ -1,0 +1,147 @@
+//! Links, invitations, direct messages and leaving.
+
+use rooms::record::Role;
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+#[test]
+fn a_link_admits_people_to_each_kind_of_room_while_its_maker_is_away() {
+    for kind in [Kind::Public, Kind::Private, Kind::Announcements] {
+        let (mut world, [ada, bob]) = World::of(["Ada", "ボブ"]);
+        let room = world.room(kind, &[ada]);
+        world.say(ada, room, "before");
+        let link = world.link(ada, room);
+        world.nodes[ada.node].is_cut_off = true;
+        assert_eq!(world.enter(bob, Request::Join(link)), room);
+        world.all_see(&[bob], room, &["before"]);
+        assert_eq!(world.names(bob, room), ["Ada", "ボブ"]);
+        let refusal = (kind == Kind::Announcements).then_some(Error::Role);
+        assert_eq!(world.try_to(bob, room, send("hello")).err(), refusal);
+    }
+}
+
+#[test]
+fn a_link_with_a_slip_in_it_is_refused() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Public, &[ada]);
+    let mut link = world.link(ada, room).to_string();
+    assert!(link[..link.len() - 4].parse::<Link>().is_err());
+    link.replace_range(60..61, if &link[60..61] == "A" { "B" } else { "A" });
+    assert!(link.parse::<Link>().is_err());
+}
+
+#[test]
+fn an_invitation_waits_for_one_who_is_away_and_stays_declined() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &[ada]);
+    world.nodes[bob.node].is_cut_off = true;
+    world.act(ada, room, Action::Invite(bob.id));
+    world.run(RETENTION / 2);
+    world.nodes[bob.node].is_cut_off = false;
+    world.run(10 * SECOND);
+    let [invitation] = world.invitations(bob)[..] else { panic!("it has not come") };
+    assert_eq!(world.standing(bob, room), None);
+    world.nodes[bob.node].driver.decline(bob.id, invitation).unwrap();
+    let moved = world.import(bob);
+    world.run(5 * SECOND);
+    assert_eq!([world.invitations(bob), world.invitations(moved)], [[], []]);
+}
+
+#[test]
+fn a_strangers_direct_messages_are_not_fetched_until_the_request_is_accepted() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.enter(ada, Request::Direct(bob.id));
+    world.say(ada, room, "hello");
+    world.all_see(&[bob], room, &[]);
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+    world.say(bob, room, "hi");
+    world.all_see(&[ada, bob], room, &["hello", "hi"]);
+
+    let address = world.account(ada).rooms[&room].address;
+    assert_eq!(world.ask(cy, Request::Join(Link { address, key: None })), Err(Error::Closed));
+    for action in [Action::Invite(cy.id), Action::MakeLink, remove(bob)] {
+        assert_eq!(world.try_to(ada, room, action), Err(Error::Role));
+    }
+}
+
+#[test]
+fn two_requests_for_direct_messages_that_cross_lead_to_one_room() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let calls = [(ada, bob), (bob, ada)].map(|(who, to)| world.start(who, Request::Direct(to.id)));
+    assert_eq!(world.finish(calls[0]).unwrap(), world.finish(calls[1]).unwrap());
+    world.run(SECOND);
+    assert_eq!(world.invitations(bob), []);
+}
+
+#[test]
+fn a_removed_member_of_a_public_room_may_come_back_and_a_banned_one_only_when_unbanned() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &[ada, bob]);
+    let link = world.link(ada, room);
+    world.act(ada, room, remove(bob));
+    world.run(SECOND);
+    assert_eq!(world.standing(bob, room), Some(Standing::Removed));
+    assert_eq!(world.try_to(bob, room, send("out")), Err(Error::NotMember));
+    assert_eq!(world.names(ada, room), ["Ada"]);
+    world.enter(bob, Request::Join(link));
+    world.say(bob, room, "back");
+
+    world.act(ada, room, ban(bob));
+    assert_eq!(world.ask(bob, Request::Join(link)), Err(Error::Banned));
+    assert_eq!(world.try_to(ada, room, Action::Invite(bob.id)), Err(Error::Banned));
+    world.act(ada, room, Action::Unban(bob.id));
+    world.enter(bob, Request::Join(link));
+    world.say(bob, room, "again");
+    world.all_see(&[ada, bob], room, &["back", "again"]);
+}
+
+#[test]
+fn one_who_leaves_keeps_their_messages_there_and_nothing_on_their_node() {
+    for kind in [Kind::Public, Kind::Private] {
+        let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(kind, &[ada, bob]);
+        world.say(bob, room, "bye");
+        assert_eq!(world.try_to(ada, room, Action::Leave), Err(Error::LastOwner));
+        world.act(bob, room, Action::Leave);
+        world.all_see(&[ada], room, &["bye"]);
+        assert_eq!(world.members(ada, room).len(), 1);
+        // The account, and the cursor of its inbox.
+        assert_eq!((world.nodes[bob.node].disk.len(), world.nodes[bob.node].kept.len()), (2, 0));
+    }
+}
+
+#[test]
+fn a_closed_link_admits_nobody_and_its_holder_cannot_void_those_it_admitted() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let link = world.link(ada, room);
+    world.enter(bob, Request::Join(link));
+    let mut holder = Modified::new(&world, cy, link.address);
+    holder.learn_link(&link);
+    holder.keys.swap(0, 1);
+    holder.study(&world);
+    holder.ban(&mut world, AccountId::of(&holder.keys[0]));
+    holder.ban(&mut world, bob.id);
+
+    world.act(ada, room, Action::CloseLinks { undo: false });
+    assert_eq!(world.ask(cy, Request::Join(link)), Err(Error::Closed));
+    holder.fight_back(&mut world, 2, [].into());
+    world.run(SECOND);
+    let secret = world.say(ada, room, "secret");
+    assert!(!holder.can_read(&world).contains(&secret));
+    assert_eq!((world.role(bob, room), world.members(ada, room).len()), (Some(Role::Member), 2));
+}
+
+#[test]
+fn closing_a_leaked_link_with_undo_puts_out_all_whom_it_admitted() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &[ada, bob]);
+    let link = world.link(ada, room);
+    world.enter(cy, Request::Join(link));
+    world.say(cy, room, "spam");
+    world.act(ada, room, Action::CloseLinks { undo: true });
+    world.all_see(&[ada, bob], room, &[]);
+    assert_eq!(world.names(bob, room), ["Ada", "Bob"]);
+}

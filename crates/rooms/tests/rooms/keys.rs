@@ -1,0 +1,141 @@
+//! Moving a private room, and what a message costs.
+
+use rooms::record::Role;
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+#[test]
+fn a_sender_whose_stream_is_late_sends_nothing_that_a_removed_member_can_read() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    let link = world.link(ada, room);
+    world.nodes[bob.node].lag = 60 * SECOND;
+    let before = world.say(bob, room, "before");
+    world.act(ada, room, remove(mal));
+    world.run(FRESH);
+    world.say(bob, room, "after");
+    let mut modified = Modified::of(&world, mal, room);
+    modified.learn_link(&link);
+    assert_eq!(modified.can_read(&world), [before].into());
+    world.all_see(&[ada], room, &["before", "after"]);
+}
+
+#[test]
+fn a_sender_whose_machine_slept_reads_the_log_first() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Private, &[ada]);
+    world.say(ada, room, "before");
+    world.run(SECOND);
+    let Node { clock, reads, .. } = world.nodes[ada.node];
+    world.nodes[ada.node].clock = clock + 60 * SECOND;
+    world.say(ada, room, "after");
+    assert_eq!(world.nodes[ada.node].reads, reads + 1);
+}
+
+#[test]
+fn two_removals_at_once_move_the_room_a_third_time() {
+    let (mut world, all @ [ada, bob, cy, mal, ned]) = World::of(["Ada", "Bob", "Cy", "Mal", "Ned"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.at_once(room, [(ada, remove(mal)), (bob, remove(ned))]);
+    world.run(FRESH);
+    world.say(cy, room, "after");
+    for removed in [mal, ned] {
+        let mut modified = Modified::of(&world, removed, room);
+        assert_eq!(modified.secrets.len(), 2, "the other removal has told it a key");
+        assert_eq!(modified.can_read(&world), [].into());
+    }
+    world.all_see(&[ada, bob], room, &["after"]);
+}
+
+#[test]
+fn one_who_is_invited_during_a_move_gets_the_new_key() {
+    let (mut world, [ada, bob, mal, di]) = World::of(["Ada", "Bob", "Mal", "Di"]);
+    let room = world.room(Kind::Private, &[ada, bob, mal]);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.at_once(room, [(ada, remove(mal)), (bob, Action::Invite(di.id))]);
+    world.accept(di).unwrap();
+    world.run(FRESH);
+    world.say(di, room, "new here");
+    world.say(ada, room, "welcome");
+    world.all_see(&[ada, bob, di], room, &["new here", "welcome"]);
+    assert_eq!(Modified::of(&world, mal, room).can_read(&world), [].into());
+}
+
+#[test]
+fn a_member_cannot_shut_another_out_with_a_false_copy_of_a_key() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    let mut modified = Modified::of(&world, mal, room);
+    modified.split_key(&mut world, &[(ada.id, false), (bob.id, true), (mal.id, true)]);
+    world.run(FRESH);
+    world.say(bob, room, "for all");
+    assert!(world.topics.get(&modified.topics(&world)[2].id()).is_some_and(|it| it.len() == 1));
+    world.all_see(&[ada], room, &["for all"]);
+}
+
+#[test]
+fn a_removed_account_is_refused_the_room_that_its_node_still_reads_for_another() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let bob = world.add_account(ada.node, "Bob");
+    let room = world.room(Kind::Private, &[ada, bob]);
+    world.act(ada, room, remove(bob));
+    assert_eq!(world.nodes[bob.node].driver.room(bob.id, room).err(), Some(Error::NotMember));
+    assert_eq!(world.try_to(bob, room, Action::CatchUp), Err(Error::NotMember));
+}
+
+#[test]
+fn a_private_room_holds_1000_members_and_moves_in_two_publishes() {
+    let (mut world, [ada, bob, mal, late]) = World::of(["Ada", "Bob", "Mal", "Late"]);
+    let room = world.room(Kind::Private, &[ada, bob, mal]);
+    world.nodes[bob.node].is_cut_off = true;
+    world.nodes[mal.node].is_cut_off = true;
+    for guest in 3..MAX_MEMBERS {
+        world.act(
+            ada,
+            room,
+            Action::Invite(AccountId::of(&membership::mint::identity(1, "guest", guest))),
+        );
+    }
+    assert_eq!(world.try_to(ada, room, Action::Invite(late.id)), Err(Error::Full));
+    let before = world.traffic();
+    world.act(ada, room, remove(mal));
+    let after = world.traffic();
+    println!("{before:?} before the move, and {after:?} after");
+    assert!(after.0 - before.0 == 2 && after.1 - before.1 < 100_000);
+
+    world.nodes[bob.node].is_cut_off = false;
+    world.admit(ada, room, late);
+    world.say(bob, room, "after");
+    world.all_see(&[ada, bob, late], room, &["after"]);
+    assert_eq!(world.members(late, room).len(), MAX_MEMBERS);
+    assert_eq!(Modified::of(&world, mal, room).can_read(&world), [].into());
+}
+
+#[test]
+fn a_message_is_one_publish_and_only_a_quiet_private_room_reads_first() {
+    for kind in [Kind::Public, Kind::Direct, Kind::Private] {
+        let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = match kind {
+            Kind::Direct => world.enter(ada, Request::Direct(bob.id)),
+            _ => world.room(kind, &[ada, bob]),
+        };
+        let mut cost = |is_typed: bool| {
+            world.run(60 * SECOND);
+            if is_typed {
+                world.act(ada, room, Action::Typing);
+            }
+            let ((publishes, bytes), reads) = (world.traffic(), world.nodes[ada.node].reads);
+            world.say(ada, room, "hello");
+            (
+                world.traffic().0 - publishes,
+                world.traffic().1 - bytes,
+                world.nodes[ada.node].reads - reads,
+            )
+        };
+        assert_eq!(cost(false), (1, 116, usize::from(kind == Kind::Private)));
+        assert_eq!(cost(true), (1, 116, 0));
+    }
+}

@@ -1,0 +1,11 @@
+//! Drivers on a model of the network's topics.
+
+mod accounts;
+mod bounds;
+mod joining;
+mod keys;
+mod moderation;
+mod modified;
+mod promises;
+mod retention;
+mod world;
