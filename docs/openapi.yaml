@@ -493,6 +493,12 @@ components:
         links: { $ref: "#/components/schemas/Count" }
         neighbours: { $ref: "#/components/schemas/Count", description: The links to members that carry work. }
         inbound_links: { $ref: "#/components/schemas/Count", description: The links that the peer dialed. }
+        versions:
+          type: object
+          properties:
+            own: { type: string }
+            peers: { type: object, description: How many linked peers run each release. }
+            abilities: { type: object, description: "How many stores have each ability, by its number." }
         clock_ahead_seconds: { type: [number, "null"], description: Against the median neighbour's clock. }
         stores: { $ref: "#/components/schemas/Count" }
         subscriptions: { $ref: "#/components/schemas/Count" }
@@ -524,6 +530,7 @@ components:
       properties:
         id: { $ref: "#/components/schemas/NodeId" }
         connected: { type: boolean }
+        version: { type: [string, "null"], description: "The release that it says it runs, while it is connected." }
         standing: { enum: [cut_off, throttled, in_credit, contributor, newcomer, indebted] }
         reason: { type: string, description: Why the peer has this standing. }
         remedy: { type: string }

@@ -53,14 +53,14 @@ Ke).indexOf(m),i=m=>Math.min(n(m),3)+(m.connected?0:4),a=s.toSorted((m,v)=>i(m)-
 x(v)])),d=s.filter(m=>m.connected).length,h=[...wt,"Refused"].map(m=>o("th",{scope:"col"},m));return k("Neighbours",o("span","muted",`Gave, took and owes count only signed work. ${u(d)} of ${u(s.length)}\
  connected`),s.length===0?o("p","muted","This node has no neighbours yet."):o("table","neighbours",o("thead",{},o("tr",{},h)),l.map(m=>this.rows(t,m,c))),this.list.more(s))}rows(t,s,n){let{gave:i,took:a}=B(
 t,s),[l,r]=Ke[s.standing],c=s.refuses_us&&(s.refuses_us==="cut_off"?"Cuts us off":"Throttles us"),d=this.opened.has(s.id),h=()=>{this.opened.delete(s.id)||this.opened.add(s.id),this.changed()},m=Y=>o(
-"td",{},q(y(x(Y)),Fe(Y,n))),v=o("tr",{class:"summary",onclick:h},o("th",{scope:"row"},o("button",{type:"button","aria-expanded":String(d)},D(s.id)),he(s.operator_name),!s.connected&&o("small","muted",
-"offline")),o("td",{},o("span",`pill ${r}`,l),c&&o("span","pill bad",c)),m(i),m(a),o("td",{},u(s.balance)),o("td",{},vt(s,r)),o("td",{},u(s.throttled_total+s.refused_total))),z=d&&o("tr","detail",o("t\
-d",{colspan:7},St(t,s)));return o("tbody",{"data-key":s.id},v,z)}},fe=({live:e,unsigned:t})=>Math.max(e.exposure,t+e.reserved);function vt(e,t){let s=e.hard_limit||1,n=[y(fe(e)),o("span","muted",` / ${y(
-e.hard_limit)}`)];return q(n,N([[t,fe(e)/s]],e.soft_limit/s))}function St(e,t){let{gave:s,took:n,forgave:i,wasForgiven:a}=B(e,t),l=(d,h,m)=>o("tr",{},o("th",{scope:"row"},d),[...S.map(v=>h[v]),m].map(
-v=>o("td",{},u(v)))),r=["Signed",...S.map(d=>F[d]),"Forgiven"],c=`Stands at ${u(fe(t))}, with ${u(t.unsigned)} unsigned. Slowed at ${u(t.soft_limit)}, cut off at ${u(t.hard_limit)}.`;return o("div","a\
-ccount",o("dl",{},[["Why",t.reason],["Remedy",t.remedy],["Limits",c],[t.member?"Member":"Stranger",o("code",{},t.id)]].map(([d,h])=>[o("dt",{},d),o("dd",{},h)])),o("div",{},o("table",{},o("tr",{},r.map(
-d=>o("th",{scope:"col"},d))),l("We gave",s,i),l("We took",n,a)),P("Export signed statement",()=>kt(e,t),{disabled:!t.checkpoint,title:"Check it anywhere with: ledgerpost statement verify FILE"})))}function kt(e,{
-id:t,checkpoint:s}){let n=new Blob([JSON.stringify(s,null,2),`
+"td",{},q(y(x(Y)),Fe(Y,n))),v=o("tr",{class:"summary",onclick:h},o("th",{scope:"row"},o("button",{type:"button","aria-expanded":String(d)},D(s.id)),he(s.operator_name),o("small","muted",s.connected?s.
+version:"offline")),o("td",{},o("span",`pill ${r}`,l),c&&o("span","pill bad",c)),m(i),m(a),o("td",{},u(s.balance)),o("td",{},vt(s,r)),o("td",{},u(s.throttled_total+s.refused_total))),z=d&&o("tr","deta\
+il",o("td",{colspan:7},St(t,s)));return o("tbody",{"data-key":s.id},v,z)}},fe=({live:e,unsigned:t})=>Math.max(e.exposure,t+e.reserved);function vt(e,t){let s=e.hard_limit||1,n=[y(fe(e)),o("span","mute\
+d",` / ${y(e.hard_limit)}`)];return q(n,N([[t,fe(e)/s]],e.soft_limit/s))}function St(e,t){let{gave:s,took:n,forgave:i,wasForgiven:a}=B(e,t),l=(d,h,m)=>o("tr",{},o("th",{scope:"row"},d),[...S.map(v=>h[v]),
+m].map(v=>o("td",{},u(v)))),r=["Signed",...S.map(d=>F[d]),"Forgiven"],c=`Stands at ${u(fe(t))}, with ${u(t.unsigned)} unsigned. Slowed at ${u(t.soft_limit)}, cut off at ${u(t.hard_limit)}.`;return o("\
+div","account",o("dl",{},[["Why",t.reason],["Remedy",t.remedy],["Limits",c],[t.member?"Member":"Stranger",o("code",{},t.id)]].map(([d,h])=>[o("dt",{},d),o("dd",{},h)])),o("div",{},o("table",{},o("tr",
+{},r.map(d=>o("th",{scope:"col"},d))),l("We gave",s,i),l("We took",n,a)),P("Export signed statement",()=>kt(e,t),{disabled:!t.checkpoint,title:"Check it anywhere with: ledgerpost statement verify FILE"})))}
+function kt(e,{id:t,checkpoint:s}){let n=new Blob([JSON.stringify(s,null,2),`
 `],{type:"application/json"}),i=URL.createObjectURL(n);o("a",{href:i,download:`statement-${$(e)}-${$(t)}.json`}).click(),URL.revokeObjectURL(i)}var Et=.85;function qe(e,t){let s=t.map(r=>B(e,r)),n=(r,c,d)=>o("div","card",o("h2",{},r),o("p",{class:"big",title:u(c)},y(c),o("small",{}," signed\xA0units")),o("p","muted",d)),i=(r,c)=>{let d=S.map(
 h=>o("span",{},`${F[h]} ${y(c[h])}`));return n(r,x(c),d)},a=r=>R(t.map(({balance:c})=>Math.max(r*c,0))),l=R(s.map(r=>r.wasForgiven));return o("div","totals",i("We gave",pe(s.map(r=>r.gave))),i("We too\
 k",pe(s.map(r=>r.took))),n("We forgave",R(s.map(r=>r.forgave)),`We were forgiven ${y(l)}`),n("Owed to us",a(1),`We owe ${y(a(-1))}`))}function Ve({counters:e,store:t}){let s=a=>u(e[a]??0),n=k("Refusal\
@@ -75,8 +75,8 @@ e=>setTimeout(e,Ot)),!document.hidden&&await Qe(Lt).then(e=>[L,_]=[e,void 0],e=>
 e.users()]);return{status:t,peers:s,series:n,operators:i,users:a,at:new Date}}function Nt(){let{standing:e,not_ready:t,warning:s,users_restored:n}=L.status,i=[];if(_!==void 0){let a=`These figures are\
  from ${L.at.toLocaleTimeString()}.`;i.push(["bad","No answer",`${U(_)} ${a}`])}if(e.state!=="ok"){let[a,l]=me[e.state];i.push([l,a,`${e.reason} ${e.remedy}`])}return t&&i.push(["warn","Not ready",U(t)]),
 s&&i.push(["warn","Warning",U(s)]),n&&i.push(["warn","Warning",Pt]),i}function V(){let{status:e,peers:t}=L,s=Nt(),[n,i]=s[0]??["good","Ready"],a=e.store?"Store":e.member?"Relay":"Uninvited relay";ce(Je,
-o("header","bar",o("h1",{},de("Ledgerpost console")),o("span","muted about",`${a} `,D(e.id),` \xB7 ${u(e.stores)} stores in the network`),o("span",`dot ${n}`,i),o("a",{href:"."},"Chat"),Ue()),o("div",
-{role:"status"},s.map(([l,,r])=>o("p",`notice ${l}`,r))),o("main",{},qe(e.id,t),_t(),ze.operators(L.operators),At.view(e.id,t),ze.users(L.users),Ve(e)))}function _t(){let e=L.series.map(({step_s:n,capacity:i},a)=>{
-let l=()=>{ge=a,V()};return P(Ye(n*i),l,{"aria-pressed":String(a===ge)})}),t=[S.map(n=>o("span",`key ${n}`,F[n])),o("span","key refusal","Refusals")],s=L.series[ge];return k("Work over time",[s&&o("sp\
-an","muted grow",`signed units in each ${Ye(s.step_s)}`),o("div","legend",t),o("div",{class:"choice",role:"group","aria-label":"Period"},e)],s&&Ge(s))}function Ye(e){return e<60?`${e} s`:e<3600?`${e/60}\
- min`:`${e/3600} h`}
+o("header","bar",o("h1",{},de("Ledgerpost console")),o("span","muted about",`${a} `,D(e.id),` \xB7 version ${e.versions.own} \xB7 ${u(e.stores)} stores in the network`),o("span",`dot ${n}`,i),o("a",{href:"\
+."},"Chat"),Ue()),o("div",{role:"status"},s.map(([l,,r])=>o("p",`notice ${l}`,r))),o("main",{},qe(e.id,t),_t(),ze.operators(L.operators),At.view(e.id,t),ze.users(L.users),Ve(e)))}function _t(){let e=L.
+series.map(({step_s:n,capacity:i},a)=>{let l=()=>{ge=a,V()};return P(Ye(n*i),l,{"aria-pressed":String(a===ge)})}),t=[S.map(n=>o("span",`key ${n}`,F[n])),o("span","key refusal","Refusals")],s=L.series[ge];
+return k("Work over time",[s&&o("span","muted grow",`signed units in each ${Ye(s.step_s)}`),o("div","legend",t),o("div",{class:"choice",role:"group","aria-label":"Period"},e)],s&&Ge(s))}function Ye(e){
+return e<60?`${e} s`:e<3600?`${e/60} min`:`${e/3600} h`}

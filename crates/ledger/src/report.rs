@@ -21,6 +21,8 @@ const LULL: Duration = Duration::from_secs(60);
 pub struct PeerReport {
     pub id: NodeId,
     pub connected: bool,
+    /// The release that it says it runs, while it is connected. The ledger leaves it to its caller.
+    pub version: Option<String>,
     pub standing: Standing,
     /// What the peer owes by the checkpoint. Negative if this node owes.
     pub balance: i64,
@@ -129,6 +131,7 @@ impl PeerReport {
         Self {
             id: account.peer,
             connected: account.connected,
+            version: None,
             standing,
             balance,
             unsigned: book.unsigned + book.stale,

@@ -112,6 +112,7 @@ struct Snapshot {
     revoked: Revoked,
     stakes: Arc<Stakes>,
     straits: OnceLock<Arc<Straits>>,
+    abilities: OnceLock<BTreeMap<u32, usize>>,
     groups: Vec<Group>,
     /// Where each group's span ends. Kept apart so that a search touches few cache lines.
     ends: Vec<u64>,
@@ -262,6 +263,17 @@ impl Directory {
         };
         let find = || Straits::new(self.0.stakes.usable_bytes(), self.groups().iter().map(disks));
         self.0.straits.get_or_init(|| Arc::new(find())).clone()
+    }
+
+    /// How many stores have each of the [abilities](crate::Abilities), by its bit.
+    pub fn stores_by_ability(&self) -> &BTreeMap<u32, usize> {
+        self.0.abilities.get_or_init(|| {
+            let mut counts = BTreeMap::new();
+            for bit in self.stores().flat_map(|it| self.abilities(&it.id).bits()) {
+                *counts.entry(bit).or_default() += 1;
+            }
+            counts
+        })
     }
 
     /// The places that are no longer live, in ring order.
@@ -423,6 +435,7 @@ impl Snapshot {
             revoked,
             stakes: Arc::new(Stakes::new(sized.clone().map(stake))),
             straits: OnceLock::new(),
+            abilities: OnceLock::new(),
             scale: Scale::new(sized.map(|(it, places)| (it.bytes, places.into()))),
             places,
             stores,

@@ -5,6 +5,7 @@
 //! in signed [`Record`]s, which [`Gossip`] spreads. A [`Directory`] is a pure function of a set
 //! of records, and says which [`Group`] of stores keeps each position of the ring.
 
+mod abilities;
 mod charter;
 mod credential;
 mod directory;
@@ -25,6 +26,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+pub use abilities::Abilities;
 pub use charter::{Charter, Namespace, Topics};
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};

@@ -114,6 +114,27 @@ pub(crate) struct Farewell {
     pub will: Will,
 }
 
+/// Anything else that a store says of itself. Every release can check, rank and keep it, whether or
+/// not it knows the `kind`. So a new sort of record is a new kind, and never a new [`Body`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Attribute {
+    pub id: NodeId,
+    pub credential: Credential,
+    pub kind: u8,
+    pub sequence: u32,
+    pub value: Vec<u8>,
+}
+
+impl Attribute {
+    pub const KINDS: u8 = 16;
+    /// It is then no longer than a full ballot.
+    pub const MAX_BYTES: usize = 1024;
+
+    pub fn is_within_bounds(&self) -> bool {
+        self.kind < Self::KINDS && self.value.len() <= Self::MAX_BYTES
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Listing(Listing, Signature),
@@ -129,6 +150,7 @@ pub(crate) enum Body {
     Witness(u8, Ballot, Signature),
     Exhibit(Box<Exhibit>, Signature),
     Farewell(Farewell, Signature),
+    Attribute(Attribute, Signature),
 }
 
 /// A place in the set, which holds one record.
@@ -146,6 +168,7 @@ pub(crate) enum Key {
     Witness(Seat, u8),
     Exhibit(Seat, u8),
     Farewell(Seat),
+    Attribute(Seat, u8),
 }
 
 impl Key {
@@ -179,6 +202,7 @@ impl Record {
             Body::Complaint(complaint, _) => Key::Complaint(complaint.credential.seat()),
             Body::Founding(founding, _) => Key::Founding(founding.credential.seat()),
             Body::Farewell(farewell, _) => Key::Farewell(farewell.credential.seat()),
+            Body::Attribute(it, _) => Key::Attribute(it.credential.seat(), it.kind),
             Body::SerialsRevoked(revocation) => Key::SerialsRevoked(revocation.seat()),
             Body::Revocations(seat, _) => Key::Revocations(*seat),
             Body::Witness(page, ballot, _) => Key::Witness(ballot.credential.seat(), *page),
@@ -227,6 +251,11 @@ impl Record {
     pub(crate) fn farewell(network: &NetworkId, key: &Identity, farewell: Farewell) -> Self {
         let signature = sign(key, network, Purpose::Farewell, &farewell);
         Self::new(Body::Farewell(farewell, signature))
+    }
+
+    pub(crate) fn attribute(network: &NetworkId, key: &Identity, attribute: Attribute) -> Self {
+        let signature = sign(key, network, Purpose::Attribute, &attribute);
+        Self::new(Body::Attribute(attribute, signature))
     }
 
     pub(crate) fn id(&self) -> RecordId {
@@ -278,6 +307,7 @@ impl Record {
             Body::Founding(founding, _) => &founding.credential,
             Body::Exhibit(exhibit, _) => &exhibit.credential,
             Body::Farewell(farewell, _) => &farewell.credential,
+            Body::Attribute(attribute, _) => &attribute.credential,
             Body::SerialsRevoked(_) | Body::Revocations(..) => return None,
         })
     }
@@ -305,6 +335,7 @@ impl Record {
             Body::Complaint(complaint, _) => (complaint.sequence, false, self.id()),
             Body::Exhibit(exhibit, _) => (exhibit.sequence, false, self.id()),
             Body::Farewell(farewell, _) => (farewell.incarnation, false, self.id()),
+            Body::Attribute(attribute, _) => (attribute.sequence, false, self.id()),
             Body::SerialsRevoked(_) | Body::Revocations(..) | Body::Founding(..) => {
                 (0, false, self.id())
             }
@@ -366,6 +397,11 @@ impl Record {
             Body::Farewell(farewell, signature) => {
                 farewell.credential.check(verifier, &farewell.id)?;
                 verifier.check(farewell.id.0, Purpose::Farewell, farewell, signature)
+            }
+            Body::Attribute(it, _) if !it.is_within_bounds() => Err(Error::Malformed),
+            Body::Attribute(attribute, signature) => {
+                attribute.credential.check(verifier, &attribute.id)?;
+                verifier.check(attribute.id.0, Purpose::Attribute, attribute, signature)
             }
             Body::SerialsRevoked(revocation) => revocation.check(verifier, Purpose::RevokeSerials),
             Body::Revocations(seat, all) if !revoked::is_union(*seat, all) => Err(Error::Malformed),

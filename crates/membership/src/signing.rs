@@ -30,6 +30,7 @@ pub enum Purpose {
     Witness,
     Exhibit,
     Farewell,
+    Attribute,
 }
 
 pub fn sign(

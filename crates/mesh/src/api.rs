@@ -1,5 +1,6 @@
 //! What a node's own users ask of the core.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use std::sync::Arc;
@@ -216,6 +217,7 @@ pub struct Status {
     pub neighbours: usize,
     /// The links that the peer dialed.
     pub inbound_links: usize,
+    pub versions: Versions,
     /// How far this node's clock is ahead of the median neighbour's. Members count if there are any.
     pub clock_ahead_seconds: Option<f64>,
     /// Stores in the directory.
@@ -231,6 +233,16 @@ pub struct Status {
     pub straits: Arc<base::Straits>,
     pub budgets: ledger::Budgets,
     pub counters: Counters,
+}
+
+/// Who runs what.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Versions {
+    pub own: String,
+    /// How many linked peers run each release.
+    pub peers: BTreeMap<String, usize>,
+    /// How many stores of the directory have each ability, by its number.
+    pub abilities: BTreeMap<u32, usize>,
 }
 
 #[derive(Clone, Debug, Serialize)]

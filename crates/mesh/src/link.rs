@@ -8,7 +8,7 @@ use ledger::AccountId;
 use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 use crate::wire::grid::Cell;
-use crate::wire::meeting::Contact;
+use crate::wire::meeting::{Contact, Software};
 
 /// Stands for this node itself, where it feeds its own subscriptions. Nothing on it is billed.
 pub const LOCAL: LinkId = LinkId(0);
@@ -50,6 +50,7 @@ pub struct Link {
     pub since: Instant,
     /// What the peer's clock read then, by its hello.
     pub clock: Stamp,
+    pub software: Software,
     pub last_heard: Instant,
     /// What the peer is to us.
     pub role: Role,
@@ -84,6 +85,7 @@ impl Link {
             dialed: false,
             since: now.instant,
             clock: now.wall,
+            software: Software::default(),
             last_heard: now.instant,
             role: Role::Visitor,
             seat: Cell::default(),

@@ -59,6 +59,7 @@ pub(crate) enum Body {
     Ask {
         id: u64,
         epoch: Epoch,
+        #[serde(with = "base::codec::extensible")]
         question: Question,
     },
     /// `losses` counts the times that the source has found damage. Replies that differ in it do
@@ -66,6 +67,7 @@ pub(crate) enum Body {
     Reply {
         id: u64,
         losses: u64,
+        #[serde(with = "base::codec::extensible")]
         reply: Reply,
     },
 }
@@ -90,6 +92,7 @@ pub(crate) struct Beat {
     pub asks: bool,
     /// The fellows that it has just lost its link to.
     pub lost: Vec<NodeId>,
+    #[serde(with = "base::codec::extensible")]
     pub news: News,
 }
 

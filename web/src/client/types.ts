@@ -81,6 +81,8 @@ export interface Checkpoint {
 export interface Peer {
   id: string;
   connected: boolean;
+  /** The release that it says it runs, while it is connected. */
+  version: string | null;
   member: boolean;
   /** What it calls its operator. Nobody has checked that. */
   operator_name: string | null;
@@ -147,6 +149,8 @@ export interface Status {
   users_restored?: boolean;
   member: boolean;
   links: number;
+  /** This release, peers counted by release, and stores counted by ability. */
+  versions: { own: string; peers: Record<string, number>; abilities: Record<string, number> };
   stores: number;
   store: StoreStatus | null;
   counters: Record<string, number>;

@@ -89,7 +89,7 @@ function draw(): void {
         "muted about",
         `${role} `,
         nodeId(status.id),
-        ` · ${count(status.stores)} stores in the network`,
+        ` · version ${status.versions.own} · ${count(status.stores)} stores in the network`,
       ),
       h("span", `dot ${tone}`, state),
       h("a", { href: "." }, "Chat"),

@@ -75,7 +75,7 @@ export class Neighbours {
         // Its clicks reach the row.
         h("button", { type: "button", "aria-expanded": String(open) }, nodeId(peer.id)),
         operatorName(peer.operator_name),
-        !peer.connected && h("small", "muted", "offline"),
+        h("small", "muted", peer.connected ? peer.version : "offline"),
       ),
       h(
         "td",

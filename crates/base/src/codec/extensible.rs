@@ -84,6 +84,10 @@ pub struct Rest(Box<[u8]>);
 impl Rest {
     /// A struct with more unknown bytes does not decode.
     pub const MAX_BYTES: usize = 256;
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl Serialize for Rest {

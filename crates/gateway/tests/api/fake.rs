@@ -184,6 +184,7 @@ impl Core {
             }
             Command::Status => Reply::Status(Box::new(Status {
                 twin: None,
+                versions: <_>::default(),
                 id: IDENTITY.id(),
                 not_ready: self.refusal.map(|refusal| refusal.to_string()),
                 warning: None,

@@ -76,6 +76,7 @@ fn list(mut peers: Vec<Peer>) -> Result<()> {
         "GAVE",
         "REFUSES US",
         "OPERATOR",
+        "VERSION",
     ];
     let rows = peers.iter().map(|peer| {
         [
@@ -90,8 +91,9 @@ fn list(mut peers: Vec<Peer>) -> Result<()> {
             peer.refused_total.to_string(),
             units(peer, "took"),
             units(peer, "gave"),
-            peer.other.get("refuses_us").and_then(|it| it.as_str()).unwrap_or("-").to_owned(),
+            text(peer, "refuses_us"),
             operator(peer),
+            text(peer, "version"),
         ]
     });
     print::table([head.map(String::from)].into_iter().chain(rows))
@@ -126,6 +128,10 @@ fn operator(peer: &Peer) -> String {
     text("operator").map_or("-".into(), |id| named(text("operator_name"), &id))
 }
 
+fn text(peer: &Peer, field: &str) -> String {
+    peer.other.get(field).and_then(|it| it.as_str()).unwrap_or("-").to_owned()
+}
+
 fn units(peer: &Peer, field: &str) -> String {
     peer.other.get(field).map_or("-".into(), ToString::to_string)
 }
@@ -133,15 +139,15 @@ fn units(peer: &Peer, field: &str) -> String {
 fn explain(peer: &Peer) -> Result<()> {
     let Peer { balance, unsigned, soft_limit, hard_limit, throttled_total, refused_total, .. } =
         peer;
-    let text = |field| peer.other.get(field).and_then(|it| it.as_str()).unwrap_or("-").to_owned();
     let debt = if *balance < 0 { "we owe it" } else { "it owes us" };
     let mut rows = vec![
         ("peer", peer.id.to_string()),
         ("operator", operator(peer)),
         ("link", link(peer)),
+        ("version", text(peer, "version")),
         ("standing", peer.standing.clone()),
-        ("why", text("reason")),
-        ("remedy", text("remedy")),
+        ("why", text(peer, "reason")),
+        ("remedy", text(peer, "remedy")),
         ("signed balance", format!("{debt} {} units", balance.unsigned_abs())),
         ("unsigned", format!("{unsigned} units of our work")),
         ("limits", format!("slowed past {soft_limit}, refused past {hard_limit}")),

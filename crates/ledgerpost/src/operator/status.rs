@@ -81,6 +81,20 @@ impl Store {
     }
 }
 
+/// The node's release, its peers', and how many stores have each ability.
+fn versions(status: &Status) -> Option<String> {
+    let all = status.other.get("versions")?;
+    let peers = all["peers"]
+        .as_object()?
+        .iter()
+        .map(|(it, count)| format!("; {count} of its peers run {it}"));
+    let able = all["abilities"]
+        .as_object()?
+        .iter()
+        .map(|(it, count)| format!("; {count} of {} stores have ability {it}", status.stores));
+    Some(all["own"].as_str()?.to_owned() + &peers.chain(able).collect::<String>())
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let status = args.target.endpoint()?.status().await?;
     if args.format.json {
@@ -109,6 +123,7 @@ pub async fn run(args: Args) -> Result<()> {
             },
         ),
         ("role", role.to_owned()),
+        ("version", versions(&status).unwrap_or_else(|| "before 0.3.0".into())),
         ("network", format!("{stores} stores; this node is in cell {cell} of {cells}")),
         ("links", format!("{links}, of which {inbound_links} inbound")),
         ("subscriptions", subscriptions.to_string()),

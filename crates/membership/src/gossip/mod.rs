@@ -4,6 +4,7 @@
 //! never held pulls from one such neighbour at a time (see `pull`), so a record reaches each node
 //! once, however many links it has. `own` holds what a node signs itself.
 
+mod attributes;
 mod farewell;
 mod note;
 mod own;

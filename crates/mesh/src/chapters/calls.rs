@@ -91,7 +91,15 @@ impl Calls {
         let (origin, topic, question) = asking;
         let keys = if let Question::Locate(keys) = &question { keys.len() } else { 0 };
         let max_bytes = Read::room_for_keys(keys) as u32;
-        let read = Read { origin, topic, question, max_bytes, only: None, have: Vec::new() };
+        let read = Read {
+            origin,
+            topic,
+            question,
+            max_bytes,
+            only: None,
+            have: Vec::new(),
+            rest: <_>::default(),
+        };
         let (call, work) = (self.begin(Call::NOBODY, purpose), Work::Read(Box::new(read)));
         self.actions.push_back(Action::Consult { call, work, all });
     }

@@ -387,7 +387,15 @@ impl Client {
         let Work::Store(bundle) = &publish.task.work else { unreachable!("a publish stores") };
         let (topic, question) = (bundle[0].topic(), Question::Fetch(vec![bundle[0].key()]));
         let (max_bytes, have) = (MAX_RECORD as u32, Vec::new());
-        let read = Read { origin: cx.id, topic, question, max_bytes, only: None, have };
+        let read = Read {
+            origin: cx.id,
+            topic,
+            question,
+            max_bytes,
+            only: None,
+            have,
+            rest: <_>::default(),
+        };
         let whom = Whom::Exactly(cx.net.directory.group(topic.prefix()).keepers.to_vec());
         let task = self.task(cx, Work::Read(Box::new(read)), whom, publish.task.deadline, None);
         self.errands.start(cx, Purpose::Voiding(calls, Box::new(publish)), task);

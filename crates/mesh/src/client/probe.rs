@@ -59,8 +59,15 @@ pub fn plan(
         let keeper =
             keepers.filter(|it| ![cx.id, link.peer].contains(it)).min_by_key(|it| cx.doubts(it))?;
         let question = Question::Locate(Vec::new());
-        let read =
-            Read { origin: cx.id, topic, question, max_bytes: 0, only: None, have: Vec::new() };
+        let read = Read {
+            origin: cx.id,
+            topic,
+            question,
+            max_bytes: 0,
+            only: None,
+            have: Vec::new(),
+            rest: <_>::default(),
+        };
         return Some((Work::Read(Box::new(read)), Whom::Exactly(vec![*keeper]), Duration::ZERO));
     }
     let mut noise = vec![0; rng.usize(DECOY_BYTES)];

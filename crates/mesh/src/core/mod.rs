@@ -292,7 +292,7 @@ impl Core {
             | Command::Listen { .. }
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
-            Command::Peers => self.reply(call, Reply::Peers(self.ledger.reports())),
+            Command::Peers => self.reply(call, Reply::Peers(self.peers())),
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Leave => self.leave(),
             Command::GiveUp(store) => self.give_up(call, store),
@@ -327,6 +327,9 @@ impl Core {
             self.transfer_tick();
             self.client_tick();
             self.ledger_tick();
+            if !self.twin.stands_by() {
+                self.gossip.declare(self.now.instant, membership::Abilities::OURS);
+            }
             self.gossip.tick(self.now.instant);
             self.auditor(Auditor::tick);
             self.saves_tick();

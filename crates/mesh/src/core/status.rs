@@ -4,9 +4,10 @@ use base::{Refusal, Set};
 use replica::Access;
 
 use super::Core;
-use crate::api::Status;
+use crate::api::{Status, Versions};
 use crate::health::Health;
 use crate::wire::frame::{Frame, Halt};
+use crate::wire::meeting::Software;
 
 impl Core {
     pub(super) fn standstill_tick(&mut self) {
@@ -20,6 +21,23 @@ impl Core {
         for (link, word) in self.standstill.tick(self.now.instant, halts, &self.links) {
             self.send(link, Frame::Standstill(word.into()));
         }
+    }
+
+    fn versions(&self) -> Versions {
+        let mut versions = Versions { own: Software::ours().version(), ..Versions::default() };
+        for link in self.links.all() {
+            *versions.peers.entry(link.software.version()).or_default() += 1;
+        }
+        versions.abilities.clone_from(self.directory().stores_by_ability());
+        versions
+    }
+
+    pub(super) fn peers(&self) -> Vec<ledger::PeerReport> {
+        let mut peers = self.ledger.reports();
+        for peer in &mut peers {
+            peer.version = self.links.to(&peer.id).map(|(_, link)| link.software.version());
+        }
+        peers
     }
 
     pub(super) fn status(&self) -> Status {
@@ -61,6 +79,7 @@ impl Core {
             links: self.links.len(),
             neighbours: self.links.all().filter(|it| it.is_ready() && it.member).count(),
             inbound_links: self.links.all().filter(|link| !link.dialed).count(),
+            versions: self.versions(),
             clock_ahead_seconds: self
                 .clocks
                 .ahead_ms(self.now, &self.links)

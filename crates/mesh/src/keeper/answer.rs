@@ -112,6 +112,7 @@ impl Answering {
                 late.as_ref().map(|late| late.through),
                 *direction == Direction::Newer,
             ),
+            Question::Unknown(_) => return Err(Refusal::Invalid),
             Question::Locate(_) => (at.mark, Some(Key::MAX), false),
             Question::Fetch(_) | Question::Load => (at.mark, None, false),
         };

@@ -92,6 +92,7 @@ impl Auditor {
                     max_bytes: MAX_RECORD as u32,
                     only: None,
                     have: Vec::new(),
+                    rest: <_>::default(),
                 });
                 let (keeper, until) = (audit.asked(), cx.now + PATIENCE);
                 self.actions.push_back(Action::Inquire { ticket, keeper, read, until });

@@ -202,6 +202,7 @@ impl Rig {
             max_bytes: 1 << 16,
             only: None,
             have: Vec::new(),
+            rest: <_>::default(),
         };
         self.ask(Work::Read(Box::new(read)), KEY);
         self.served.pop().unwrap().unwrap().unwrap()

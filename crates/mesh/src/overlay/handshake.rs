@@ -12,7 +12,7 @@ use super::{Action, Context, Overlay, joining, silence};
 use crate::link::{Link, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
-use crate::wire::meeting::{Contacts, Hello, Note, Place, Seeks, Welcome};
+use crate::wire::meeting::{Contacts, Hello, Note, Place, Seeks, Software, Welcome};
 
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
@@ -51,6 +51,7 @@ impl Overlay {
             clock: cx.now.wall,
             checkpoint: cx.ledger.last_checkpoint(&peer),
             seeks,
+            software: Software::ours(),
         };
         let frame = Frame::Hello(Box::new(hello));
         self.actions.push_back(Action::Output(Output::Send { link: id, frame }));
@@ -146,6 +147,7 @@ impl Overlay {
             dialed: greeting.dialed,
             since: greeting.since,
             clock: hello.clock,
+            software: hello.software,
             role,
             seat,
             ..Link::new(cx.now, peer, account, greeting.reached_at)

@@ -84,6 +84,7 @@ impl Rig {
 
     fn hello(&self, node: usize) -> Hello {
         Hello {
+            software: <_>::default(),
             credential: Some(self.nodes[node].1.clone()),
             introduction: <_>::default(),
             address: Some(address(node)),

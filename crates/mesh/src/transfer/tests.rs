@@ -369,7 +369,15 @@ fn a_creditors_read_passes_those_that_wait_for_the_disk() {
         for (id, link) in (0..500).map(|id| (id, ORIGIN)).chain([(0, creditor)]) {
             let (origin, topic, question) =
                 (net.links[link].peer, TopicId([0; 16]), Question::Load);
-            let read = Read { origin, topic, question, max_bytes: 0, only: None, have: Vec::new() };
+            let read = Read {
+                origin,
+                topic,
+                question,
+                max_bytes: 0,
+                only: None,
+                have: Vec::new(),
+                rest: <_>::default(),
+            };
             let request = Request {
                 id,
                 attempt: Attempt { view: View(0), nonce: [0; 8] },

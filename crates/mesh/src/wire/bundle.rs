@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
+use base::codec::extensible::Rest;
 use base::{NodeId, Record};
 use bytes::Bytes;
 use serde::de::Error;
@@ -19,6 +20,7 @@ const MAX_BLOCKS: usize = 32;
 pub struct Bundle {
     records: Arc<[Record]>,
     carrier: Option<Arc<NodeId>>,
+    pub(crate) rest: Rest,
 }
 
 impl Bundle {
@@ -55,24 +57,31 @@ impl Deref for Bundle {
 
 impl From<Record> for Bundle {
     fn from(record: Record) -> Self {
-        Self { records: [record].into(), carrier: None }
+        Self { records: [record].into(), carrier: None, rest: Rest::default() }
     }
 }
 
 impl<'de> Deserialize<'de> for Bundle {
     /// The records share one allocation.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (parts, carrier) =
-            <(ArrayVec<&[u8], MAX_BLOCKS>, Option<NodeId>)>::deserialize(deserializer)?;
-        let mut rest = Bytes::from(parts.concat());
-        let records = parts.iter().map(|part| Record::parse(rest.split_to(part.len())));
+        #[derive(Deserialize)]
+        struct Fields<'a> {
+            #[serde(borrow)]
+            parts: ArrayVec<&'a [u8], MAX_BLOCKS>,
+            carrier: Option<NodeId>,
+            #[serde(default)]
+            rest: Rest,
+        }
+        let Fields { parts, carrier, rest } = Fields::deserialize(deserializer)?;
+        let mut all = Bytes::from(parts.concat());
+        let records = parts.iter().map(|part| Record::parse(all.split_to(part.len())));
         let mut records: ArrayVec<_, MAX_BLOCKS> =
             records.collect::<Result<_, _>>().map_err(D::Error::custom)?;
         let origin = records.first().ok_or_else(|| D::Error::custom("a bundle is empty"))?.origin();
         if records.iter().any(|record| record.origin() != origin) {
             return Err(D::Error::custom("a bundle has several origins"));
         }
-        Ok(Self { records: records.drain(..).collect(), carrier: carrier.map(Arc::new) })
+        Ok(Self { records: records.drain(..).collect(), carrier: carrier.map(Arc::new), rest })
     }
 }
 
@@ -103,7 +112,7 @@ impl Filling {
     }
 
     pub fn finish(self) -> Bundle {
-        Bundle { records: self.records.into(), carrier: None }
+        Bundle { records: self.records.into(), carrier: None, rest: Rest::default() }
     }
 }
 

@@ -46,6 +46,7 @@ pub enum Frame {
     Refused {
         id: u64,
         slots: u8,
+        #[serde(deserialize_with = "any_refusal")]
         reason: Refusal,
     },
     /// Asks for a topic's new messages. A higher `stream` replaces a lower one.
@@ -87,6 +88,7 @@ pub enum Frame {
     Ended {
         topic: TopicId,
         stream: u64,
+        #[serde(deserialize_with = "any_refusal")]
         reason: Refusal,
     },
     Unsubscribe {
@@ -126,6 +128,11 @@ pub enum Frame {
 }
 
 base::extensible_enum!(Frame);
+
+/// A cause that only a later release knows is still a refusal, after which another way is tried.
+fn any_refusal<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Refusal, D::Error> {
+    Ok(Refusal::deserialize(from).unwrap_or(Refusal::RelayBusy))
+}
 
 /// All that the sender, a store, has long refused. Frames may overtake each other, so the highest number counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -385,9 +392,10 @@ pub struct Target {
     pub lock: Lock,
 }
 
+/// The part of a request that reaches the keepers unchanged, with whatever a relay does not know of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
-    Store(Bundle),
+    Store(#[serde(with = "extensible")] Bundle),
     Read(#[serde(with = "extensible")] Box<Read>),
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use base::{NodeId, Stamp};
-use membership::Credential;
+use membership::{Abilities, Credential};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::grid::Cell;
@@ -20,6 +20,35 @@ pub struct Hello {
     pub clock: Stamp,
     pub checkpoint: Option<ledger::Checkpoint>,
     pub seeks: Option<Seeks>,
+    pub software: Software,
+}
+
+/// What a node runs, by its own word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Software {
+    /// Major, minor and patch. It is only shown to operators.
+    pub release: [u16; 3],
+    pub abilities: Abilities,
+}
+
+impl Software {
+    pub fn ours() -> Self {
+        let parts = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        Self { release: parts.map(|it| it.parse().unwrap_or(u16::MAX)), abilities: Abilities::OURS }
+    }
+
+    /// Whether a link to such a node may use `needed`, since both ends have it.
+    pub fn shares(&self, needed: Abilities) -> bool {
+        self.abilities.contains(needed) && Abilities::OURS.contains(needed)
+    }
+
+    pub fn version(&self) -> String {
+        self.release.map(|it| it.to_string()).join(".")
+    }
 }
 
 /// What a node has dialed a store of another cell for.

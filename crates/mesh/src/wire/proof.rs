@@ -53,6 +53,13 @@ impl Subject {
             }
             Work::Read(read) => (1, short_hash(&codec::encode(read))),
         };
+        // No relay may drop or change a field that it does not know.
+        let hash = match work {
+            Work::Store(bundle) if !bundle.rest.bytes().is_empty() => {
+                short_hash(&[&hash, bundle.rest.bytes()].concat())
+            }
+            _ => hash,
+        };
         let mut bytes = [kind; 17];
         bytes[1..].copy_from_slice(&hash);
         Self(bytes)

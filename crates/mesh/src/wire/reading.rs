@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use base::codec::extensible::{Rest, Unknown};
 use base::{Key, NodeId, Record, Signature, Stamp, TopicId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub struct Read {
     pub only: Option<ShortId>,
     /// Messages whose keys will do.
     pub have: Vec<Print>,
+    /// New fields go before this one.
+    #[serde(default)]
+    pub rest: Rest,
 }
 
 impl Read {
@@ -43,7 +47,10 @@ impl Read {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a read is boxed as a whole")]
+#[serde(remote = "Self")]
 pub enum Question {
+    /// Of a later release. A relay passes it on, and a keeper refuses it.
+    Unknown(Unknown),
     /// A page beyond `from`.
     Scan {
         from: Key,
@@ -65,6 +72,8 @@ pub enum Question {
     /// What the topic weighs on the keeper.
     Load,
 }
+
+base::extensible_enum!(Question);
 
 /// A keeper's answer to a read, as relays see it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

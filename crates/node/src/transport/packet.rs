@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 /// The version of everything that crosses a link: `LP`, and its number.
-pub const VERSION: u32 = 0x4c50_0003;
+pub const VERSION: u32 = 0x4c50_0004;
 /// The UDP payload that every path carries, and the largest in a packet of 1,500 bytes.
 pub const SAFE_SIZE: usize = 1232;
 pub const ETHERNET_SIZE: usize = 1452;

@@ -246,6 +246,7 @@ impl History {
             max_bytes: paging.budget as u32,
             only,
             have,
+            rest: <_>::default(),
         };
         let deadline = deadline.min(paging.deadline);
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });

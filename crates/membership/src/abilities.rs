@@ -1,0 +1,46 @@
+//! What a node can do that release 0.3.0 cannot.
+
+use base::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Body, Key};
+use crate::{Directory, Group};
+
+/// A set of abilities, with a bit for each. No bit is ever given a second meaning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abilities(pub u64);
+
+impl Abilities {
+    /// Those of this build.
+    pub const OURS: Self = Self(0);
+    /// The kind of [attribute](Directory::attribute) in which a store lists them.
+    pub(crate) const ATTRIBUTE: u8 = 0;
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn bits(self) -> impl Iterator<Item = u32> {
+        (0..u64::BITS).filter(move |bit| self.0 >> bit & 1 == 1)
+    }
+}
+
+impl Directory {
+    /// What a live store says of itself under `kind`. Empty if it says nothing.
+    pub fn attribute(&self, id: &NodeId, kind: u8) -> &[u8] {
+        let key = self.live_store(id).map(|store| Key::Attribute(store.seat(), kind));
+        match key.and_then(|key| Some(self.table().get(&key)?.body())) {
+            Some(Body::Attribute(it, _)) if it.id == *id => &it.value,
+            _ => &[],
+        }
+    }
+
+    pub fn abilities(&self, store: &NodeId) -> Abilities {
+        codec::extensible::decode(self.attribute(store, Abilities::ATTRIBUTE)).unwrap_or_default()
+    }
+
+    /// Whether `group` may use `needed`. That ends again if a keeper goes back, or an older store joins.
+    pub fn all_can(&self, group: &Group, needed: Abilities) -> bool {
+        group.keepers.iter().all(|keeper| self.abilities(keeper).contains(needed))
+    }
+}

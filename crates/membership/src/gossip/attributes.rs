@@ -1,0 +1,36 @@
+//! This store's attributes.
+
+use base::{Instant, codec};
+
+use super::Gossip;
+use crate::record::{Attribute, Body, Key, Listing};
+use crate::{Abilities, Record};
+
+impl Gossip {
+    /// Lists what this store can do, if the directory says otherwise. None takes no record.
+    pub fn declare(&mut self, now: Instant, abilities: Abilities) {
+        let value = (abilities != Abilities::default()).then(|| codec::encode(&abilities));
+        self.set_attribute(now, Abilities::ATTRIBUTE, &value.unwrap_or_default());
+    }
+
+    /// Does nothing unless this is a live store, and the value is new and within the bounds.
+    pub fn set_attribute(&mut self, now: Instant, kind: u8, value: &[u8]) {
+        let Some(Listing { id, credential, live: true, .. }) = self.own_listing() else { return };
+        let last = self.table.get(&Key::Attribute(credential.seat(), kind)).map(Record::body);
+        let (said, sequence) = match last {
+            Some(Body::Attribute(it, _)) => {
+                (if it.id == *id { &it.value[..] } else { &[] }, it.sequence.checked_add(1))
+            }
+            _ => (&[][..], Some(0)),
+        };
+        let Some(sequence) = sequence.filter(|_| said != value) else { return };
+        let (id, credential, value) = (*id, credential.clone(), value.to_vec());
+        let attribute = Attribute { id, credential, kind, sequence, value };
+        if attribute.is_within_bounds() {
+            self.originate(
+                now,
+                Record::attribute(&self.charter.network(), &self.identity, attribute),
+            );
+        }
+    }
+}

@@ -1,0 +1,55 @@
+use std::time::Duration;
+
+use super::World;
+use super::network::Network;
+use crate::record::Attribute;
+use crate::{Abilities, Directory, Record};
+
+const SPREAD: Duration = Duration::from_secs(5);
+
+/// Five stores in a row, so that each record is passed on.
+fn row() -> Network {
+    let world = World::new(5, 3);
+    let directory = world.directory(5);
+    let mut network = Network::new(world, 5, &directory, 1);
+    (1..5).for_each(|n| network.link(n - 1, n));
+    network
+}
+
+#[test]
+fn an_attribute_of_an_unknown_kind_is_passed_on_digested_and_saved() {
+    let mut network = row();
+    let before = network.directory(4).version();
+    network.act(0, |gossip, now| gossip.set_attribute(now, 9, b"new"));
+    network.run(SPREAD);
+    network.restart(4);
+    assert_eq!(network.directory(4).attribute(&network.world.id(0), 9), b"new");
+    assert_eq!(network.directory(4).version(), network.directory(0).version());
+    assert_ne!(network.directory(4).version(), before);
+}
+
+#[test]
+fn a_group_can_do_something_only_while_all_its_keepers_can() {
+    let (mut network, new) = (row(), Abilities(4));
+    let mut can_after = |store, abilities| {
+        network.act(store, |gossip, now| gossip.declare(now, abilities));
+        network.run(SPREAD);
+        network.directory(0).all_can(network.directory(0).group(0), new)
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(|n| can_after(n, new)), [false, false, false, false, true]);
+    assert!(!can_after(3, Abilities::default()));
+}
+
+#[test]
+fn an_attribute_past_its_bounds_or_signed_by_another_is_refused() {
+    let world = World::new(2, 1);
+    let is_taken = |signer: usize, kind, bytes| {
+        let (id, credential) = (world.id(0), world.credentials[0].clone());
+        let attribute = Attribute { id, credential, kind, sequence: 0, value: vec![0; bytes] };
+        let record = Record::attribute(&world.charter().network(), &world.keys[signer], attribute);
+        Directory::verified(world.charter(), [record]).is_ok()
+    };
+    assert!(is_taken(0, Attribute::KINDS - 1, Attribute::MAX_BYTES));
+    assert!(!is_taken(0, Attribute::KINDS, 1) && !is_taken(0, 1, Attribute::MAX_BYTES + 1));
+    assert!(!is_taken(1, 1, 1));
+}
