@@ -39,6 +39,11 @@ pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(17);
 /// the date of a later copy from one of them.
 pub(crate) const MAX_LAG: Duration = Duration::from_secs(3);
 
+impl crate::Replica {
+    /// No keeper dates a publish further beyond a time that three have been heard to reach.
+    pub const HORIZON: Duration = HORIZON;
+}
+
 /// The shared clock and our wall clock, at one moment when the first was in use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Anchor {

@@ -19,6 +19,7 @@ use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Key, MessageId, NodeId, Stamp, TopicId, codec};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use replica::Replica;
 use serde::{Deserialize, Serialize};
 use store::{Expired, Had};
 
@@ -230,7 +231,7 @@ impl Cursor {
     pub(crate) fn doubted(mut self, before: &Self) -> Self {
         let lap = self.lap.iter_mut().map(|lap| &mut lap.marks);
         lap.chain([&mut self.marks]).for_each(|marks| match before.marks.covered() {
-            Stamp::MAX if marks.len() == 1 => marks.doubt_if_lone(),
+            Stamp::MAX if (1..COPIES).contains(&marks.len()) => marks.doubt_if_few(),
             covered => marks.hold_at(covered),
         });
         let has_passed = !before.at_end && self.through > before.through;
@@ -499,6 +500,15 @@ impl Marks {
     pub(crate) fn doubt_if_lone(&mut self) {
         if matches!(self.each[..], [only] if only.name != Name::default()) {
             self.hold_at(Stamp(0));
+        }
+    }
+
+    /// The same for those of an incomplete page. Two keepers' clocks may have run on while the machines of
+    /// the other three stood still, and those can acknowledge a message before they hear of that.
+    pub(crate) fn doubt_if_few(&mut self) {
+        self.doubt_if_lone();
+        if self.len() == COPIES - 1 {
+            self.hold_at(self.oldest() - Replica::HORIZON);
         }
     }
 

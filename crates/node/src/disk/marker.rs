@@ -14,11 +14,11 @@ use std::time::Duration;
 use base::{Stamp, codec, short_hash};
 use replica::Intact;
 use rustix::fs::{FsWord, statfs};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
 use super::state::Version;
+use crate::clock::uptime;
 
 const FILE: &str = "stopped";
 const MEMORY: &str = "/dev/shm";
@@ -162,10 +162,6 @@ fn take(path: &Path, owner: u32) -> Option<Note> {
     let bytes = fs::read(path).ok()?;
     fs::remove_file(path).ok()?;
     codec::decode_prefix(&bytes).ok().map(|(note, _)| note)
-}
-
-fn uptime() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod laps;
 mod losses;
 mod marks;
 mod restarts;
+mod sleep;
 mod splits;
 mod steps;
 mod twins;
@@ -19,6 +20,7 @@ use ledger::Standing;
 use mesh::{Command, Reply, Start};
 use sim::{Disk, Node, Settings, World};
 
+pub use self::sleep::sleeper;
 use crate::{SECOND, account, ids, lossy, offer, outcomes, topic};
 
 #[test]

@@ -397,7 +397,11 @@ impl Paging {
     pub(super) fn into_page(self, more: bool) -> Page {
         let cursor = self.cursor();
         let Self { mut messages, cursors, mut at, complete, expired, signs, .. } = self;
-        at.marks.doubt_if_lone();
+        if complete {
+            at.marks.doubt_if_lone()
+        } else {
+            at.marks.doubt_if_few()
+        }
         let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
         let (older, mut newer) = match self.direction {
             Direction::Older => {

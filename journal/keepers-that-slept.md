@@ -1,0 +1,26 @@
+# Three keepers slept, and dated publishes behind a cursor
+
+**Found by** a script on five real stores. Three were suspended for 30 s, and a reader took a partial page from the other two. The three woke before their network, and acknowledged five messages
+by a clock that had stood still. The reader's cursor and a stream from it skipped all five.
+
+**Cause.** A keeper takes a fellow's clock to have run on since its last beat. Linux's monotonic clock does not count a suspend, and a paused virtual machine may have no clock that counts.
+
+Only one kind of cursor rests on that. Three marks cover no more than the oldest, and any three keepers that acknowledge include one that gave a mark, whatever their clocks do.
+An incomplete page covers no more than the cursor before it. That leaves a *first* cursor from one or two keepers. In the simulator, a stream from before the sleep missed nothing.
+
+| option | verdict |
+|---|---|
+| a keeper dates a write only after recent word from two fellows | The first guess. Reasoned: three that wake together give each other fresh word of one stale clock, and without a clock that counts, old word looks recent. It would also need more beats, and late ones would stop writes. |
+| take a step of the wall clock for a sleep | Reasoned: a virtual machine's is set seconds after it wakes, or never. |
+| a first cursor from two keepers covers nothing | Reasoned: exact, but its reader gets the whole history again. |
+| each answer says how far three keepers were heard to have come | Reasoned: exact, for a field more in each answer. Beats are rare, so that is minutes back too, and nothing after a restart. Not built. |
+| **a first cursor from two keepers covers only up to five minutes before their marks** | Chosen. A keeper dates a publish only before three keepers' horizons, which lie five minutes beyond times that those really reached. |
+| **and the node counts time by `CLOCK_BOOTTIME`** | Chosen too. A suspend is then a pause, which every timer and lease already handles. |
+
+Neither sends a packet or refuses anything.
+
+**Test.** `scenarios/sleep.rs` stops the sleepers' clocks altogether, so it tries the cursor's rule alone. Four of its six cases failed before.
+
+**Cost.** After a first partial page from two keepers, messages of the five minutes before it may come as late ones.
+
+**What is left.** A copy that counts as new is dated with no regard to horizons. If the two make one after the three have been paused for five minutes, a mark can lie too far ahead. That is known only from reading, and the exact options would close it.
