@@ -53,6 +53,8 @@ pub struct Pools {
     pub subscriptions: Arc<Pool>,
     /// Bytes of requests that wait for the core, and of pages until they are written.
     pub in_flight: Arc<Pool>,
+    /// Bytes of the pages of resumed streams, apart so that a crowd of those holds up no request.
+    pub backlogs: Arc<Pool>,
     /// Bytes by which large messages have swollen connections' buffers, and those that resumed
     /// streams remember.
     pub buffers: Arc<Pool>,
@@ -66,6 +68,7 @@ impl Pools {
             connections: Pool::new(connections),
             subscriptions: Pool::new(config.max_subscriptions.get()),
             in_flight: Pool::new(bytes(config.max_in_flight)),
+            backlogs: Pool::new(bytes(config.max_in_flight).div_ceil(2)),
             buffers: Pool::new(bytes(config.max_buffers)),
             unread: Pool::new(bytes(config.max_backlog).saturating_mul(2)),
         }
@@ -94,6 +97,11 @@ impl Share {
     /// Whether the user holds less than a quarter of what they could.
     pub fn is_ample(&self) -> bool {
         self.used.load(Relaxed) < self.limit() / 4
+    }
+
+    /// Whether half of the pool is free.
+    pub fn has_ample_pool(&self) -> bool {
+        self.pool.used() < self.pool.capacity / 2
     }
 
     fn limit(&self) -> usize {

@@ -105,6 +105,10 @@ pub enum Item {
     /// With the memory that it takes, in its reader's share.
     Page(Box<mesh::Page>, Lease),
     Bundle(Arc<Bundle>),
+    /// What the core has told the feed that a subscription listens to.
+    Shared(Reply),
+    /// The feed that a subscription has waited for has read its backlog, or has failed.
+    Called(Result<(), Refusal>),
     /// Ends a call that the core has not answered.
     Refusal(Refusal),
 }
@@ -179,8 +183,12 @@ impl Mailbox {
         Arc::new(Self { max_backlog, client, state: Mutex::default(), bell: Notify::new() })
     }
 
-    pub fn reply(&self, number: u64, reply: Reply) {
-        self.post([(number, Item::Reply(reply))]);
+    pub fn pass_on(&self, number: u64, reply: Reply) {
+        self.post([(number, Item::Shared(reply))]);
+    }
+
+    pub fn call_back(&self, number: u64, outcome: Result<(), Refusal>) {
+        self.post([(number, Item::Called(outcome))]);
     }
 
     pub fn refuse(&self, number: u64, refusal: Refusal) {
@@ -197,7 +205,7 @@ impl Mailbox {
 
     /// Live messages are charged as they are queued. A refusal takes their place, and ends their stream.
     /// Those of a blocked origin will not be sent.
-    fn charge<'a>(
+    pub(super) fn charge<'a>(
         &self,
         messages: impl IntoIterator<Item = &'a Message>,
         listeners: usize,

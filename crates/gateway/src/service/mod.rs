@@ -231,7 +231,7 @@ impl Service {
             connections: self.pools.connections.used(),
             sessions: self.switch.sessions(),
             subscriptions: self.pools.subscriptions.used(),
-            in_flight_bytes: self.pools.in_flight.used(),
+            in_flight_bytes: self.pools.in_flight.used() + self.pools.backlogs.used(),
             buffer_bytes: self.pools.buffers.used(),
             unread_bytes: self.pools.unread.used(),
             idempotency_keys: self.keys.count(),

@@ -1,7 +1,10 @@
-//! Counts against its user what the core remembers for a stream that is theirs alone.
+//! What is remembered so that a resumed subscription repeats nothing. It counts against the user.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use base::{Key, MessageId};
+use foldhash::HashSet;
 
 use super::limits::{Lease, Share};
 
@@ -22,6 +25,48 @@ struct Kind {
     bytes: usize,
 }
 
+/// What a subscription has given, which the stream that it changes to knows nothing of.
+pub struct Had {
+    ids: HashSet<MessageId>,
+    greatest: Key,
+    /// `None` for the admin.
+    memory: Option<(Arc<Share>, Lease)>,
+    is_full: bool,
+}
+
+impl Had {
+    const MOST: usize = 1 << 16;
+    const BYTES: usize = 2 * size_of::<MessageId>();
+
+    pub fn new(share: Option<Arc<Share>>) -> Self {
+        let memory = share.map(|share| (share.clone(), share.lease()));
+        Self { ids: HashSet::default(), greatest: Key::MIN, memory, is_full: false }
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        key <= self.greatest && self.ids.contains(&key.id)
+    }
+
+    pub fn add(&mut self, key: Key) {
+        self.greatest = self.greatest.max(key);
+        self.ids.insert(key.id);
+        self.is_full |= self.ids.len() >= Self::MOST;
+        if let Some((share, lease)) = &mut self.memory
+            && self.ids.len().is_multiple_of(STEP)
+        {
+            lease.settle(self.ids.len() * Self::BYTES);
+            self.is_full |= !share.is_ample() || !share.has_ample_pool();
+        }
+    }
+
+    /// It is kept for as long as the subscription, so it must leave room for others. One that has
+    /// had more keeps a stream of its own.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+}
+
+/// What the core remembers for a stream that is one user's alone.
 pub struct Remembered {
     given: Generations,
     recent: Generations,

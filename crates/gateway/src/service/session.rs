@@ -92,7 +92,7 @@ pub(super) enum Wait {
         tag: Tag,
         topic: Topic,
     },
-    /// The next step of the subscription with the same number.
+    /// The start of the fresh subscription with the same number.
     Subscription,
 }
 
@@ -350,12 +350,17 @@ impl Session {
         let first = self.ready.len();
         for Letter { number, item, .. } in mail.letters {
             match item {
-                Item::Reply(reply) => self.on_reply(number, reply),
+                // It comes from the stream that the subscription had before it joined a feed.
+                Item::Reply(Reply::Subscribed(_) | Reply::Event(_) | Reply::Notice(_))
+                    if self.subscriptions.is_shared(number) => {}
+                Item::Reply(reply) | Item::Shared(reply) => self.on_reply(number, reply),
+                Item::Called(outcome) => self.on_called(number, outcome),
                 Item::Page(page, memory) => self.on_page(number, page, memory),
                 Item::Bundle(bundle) => self.on_bundle(number, &bundle),
                 Item::Refusal(refusal) => self.fail_publish(number, refusal),
             }
         }
+        self.share_streams();
         self.screen(first);
         Ok(())
     }
@@ -404,12 +409,11 @@ impl Session {
             Some(Wait::History { tag, topic }) => {
                 self.ready.push_back((tag, Outcome::Page(topic, page, memory)));
             }
-            Some(Wait::Subscription) => {
+            None => {
                 self.unwritten.push(memory);
                 self.on_backlog(number, *page);
             }
-            Some(Wait::Publish { .. }) => unreachable!("the core answered a publish with a page"),
-            None => {}
+            Some(_) => unreachable!("the core answered another command with a page"),
         }
     }
 

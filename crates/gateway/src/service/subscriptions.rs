@@ -1,10 +1,12 @@
 //! A session's subscriptions.
 //!
-//! A fresh one listens to the [hub](super::hub). One that resumes has its own in the core, which
-//! gives its backlog a page at a time. Each is asked for only once the client has taken the last.
+//! A fresh one listens to a feed of the [hub](super::hub). One that resumes does so as soon as it can.
+//! What no feed has of its backlog, it reads through a stream of its own in the core. Either way it
+//! takes more only once the client has taken the last.
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 use std::time::Instant;
 
 use base::{Message, Topic};
@@ -13,16 +15,16 @@ use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
 
-use super::hub::Listener;
+use super::hub::{Found, Listener, Seeker};
 use super::limits::Lease;
-use super::mailbox::{Bundle, Delivery, MESSAGE_OVERHEAD};
-use super::remembered::Remembered;
+use super::mailbox::{BITE, Bundle, Delivery, MESSAGE_OVERHEAD, size};
+use super::remembered::{Had, Remembered};
 use super::session::{Outcome, Session, Wait, cursor};
 use super::{invalid, refused};
 
-const BACKLOG_PAGE: usize = 200;
+pub const BACKLOG_PAGE: usize = 200;
 /// A client that has taken this many pages of a backlog gets wide ones.
-const NARROW_PAGES: u32 = 3;
+pub const NARROW_PAGES: u32 = 3;
 /// Backlogs of one session that are read at once. The others wait their turn.
 const MAX_READING: usize = 64;
 
@@ -35,6 +37,8 @@ pub struct Subscriptions {
     reading: usize,
     /// The one backlog that is being read a wide page at a time, having proved long.
     wide: Option<u64>,
+    /// Those whose own streams have just moved, perhaps to where a feed is.
+    moved: Vec<u64>,
     lease: Lease,
     listener: Listener,
     /// The client takes a later cursor that comes with no message.
@@ -44,18 +48,48 @@ pub struct Subscriptions {
 struct Subscription {
     tag: Tag,
     topic: Topic,
+    way: Way,
+    is_announced: bool,
+    /// What it gave before it listened to a feed.
+    had: Option<Box<Had>>,
+}
+
+enum Way {
+    /// It listens to the feed with this number.
+    Shared(u64),
+    Resuming(Box<Resuming>),
+}
+
+struct Resuming {
+    seeker: Seeker,
     stage: Stage,
     /// The pages of its backlog that have been asked for.
     pages: u32,
-    is_announced: bool,
-    remembered: Option<Box<Remembered>>,
+    /// It has a stream of its own in the core.
+    has_stream: bool,
+    /// That has moved since it went live. Until then a feed would save nothing.
+    has_moved: bool,
+    is_interrupted: bool,
+    remembered: Option<Remembered>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    Shared,
+    /// For its turn in this session.
     Waiting,
+    /// For a feed to read.
+    Expecting,
     Reading,
-    Own,
+    Live,
+}
+
+impl Resuming {
+    fn new(cursor: Cursor) -> Self {
+        let seeker = Seeker { cursor, is_level: false, may_start: true, waits_at: None };
+        let (pages, has_stream, has_moved, is_interrupted, remembered) = Default::default();
+        let stage = Stage::Waiting;
+        Self { seeker, stage, pages, has_stream, has_moved, is_interrupted, remembered }
+    }
 }
 
 impl Subscriptions {
@@ -63,15 +97,35 @@ impl Subscriptions {
         self.all.get(&number).map(|it| &it.topic)
     }
 
-    pub fn new(lease: Lease) -> Self {
-        let (all, numbers, waiting) = Default::default();
-        let listener = Listener::WithCursor;
-        Self { all, numbers, waiting, reading: 0, wide: None, lease, listener, renews: false }
+    pub(super) fn is_shared(&self, number: u64) -> bool {
+        self.all.get(&number).is_some_and(|it| matches!(it.way, Way::Shared(_)))
     }
 
-    fn end_read(&mut self, number: u64) {
-        self.reading -= 1;
-        self.wide.take_if(|wide| *wide == number);
+    pub fn new(lease: Lease) -> Self {
+        let (all, numbers, waiting, reading, wide, moved) = Default::default();
+        let listener = Listener::WithCursor;
+        Self { all, numbers, waiting, reading, wide, moved, lease, listener, renews: false }
+    }
+
+    fn resuming(&mut self, number: u64) -> Option<&mut Resuming> {
+        match &mut self.all.get_mut(&number)?.way {
+            Way::Resuming(resuming) => Some(resuming),
+            Way::Shared(_) => None,
+        }
+    }
+
+    /// Moves one that resumes to another stage, and keeps the queue and the count of reads right.
+    fn enter(&mut self, number: u64, stage: Stage) {
+        let Some(resuming) = self.resuming(number) else { return };
+        if matches!(mem::replace(&mut resuming.stage, stage), Stage::Expecting | Stage::Reading) {
+            self.reading -= 1;
+            self.wide.take_if(|wide| *wide == number);
+        }
+        match stage {
+            Stage::Waiting => self.waiting.push_back(number),
+            Stage::Expecting | Stage::Reading => self.reading += 1,
+            Stage::Live => {}
+        }
     }
 }
 
@@ -107,27 +161,18 @@ impl Session {
         }
         self.user.usage.add_request(MESSAGE_OVERHEAD);
         let call = self.new_call();
-        let stage = match after {
-            Some(after) => {
-                self.outbox.push((call, Command::Resume { topic: topic.clone(), after }));
+        let way = match after {
+            Some(cursor) => {
                 self.subscriptions.waiting.push_back(call.number);
-                Stage::Waiting
+                Way::Resuming(Resuming::new(cursor).into())
             }
             None => {
                 self.expect(call.number, now, 0, Wait::Subscription)?;
-                self.service.hub.join(
-                    &topic,
-                    self.subscriptions.listener,
-                    call,
-                    &self.line.mailbox,
-                );
-                Stage::Shared
+                let kind = self.subscriptions.listener;
+                Way::Shared(self.service.hub.join(&topic, kind, call, &self.line.mailbox))
             }
         };
-        let share = self.user.streams.as_ref().filter(|_| !matches!(stage, Stage::Shared));
-        let remembered = share.map(|share| Box::new(Remembered::new(now, share)));
-        let subscription =
-            Subscription { tag, topic, stage, pages: 0, is_announced: false, remembered };
+        let subscription = Subscription { tag, topic, way, is_announced: false, had: None };
         self.subscriptions.all.insert(call.number, subscription);
         self.subscriptions.numbers.insert(tag, call.number);
         Ok(())
@@ -143,21 +188,23 @@ impl Session {
     /// Returns the subscription's tag, unless it had ended already.
     pub(super) fn end_subscription(&mut self, number: u64) -> Option<Tag> {
         let subscriptions = &mut self.subscriptions;
-        let Subscription { tag, topic, stage, .. } = subscriptions.all.remove(&number)?;
+        subscriptions.enter(number, Stage::Live);
+        let Subscription { tag, way, .. } = subscriptions.all.remove(&number)?;
         subscriptions.numbers.remove(&tag);
         subscriptions.lease.give_back(1);
-        let call = self.line.call(number);
-        self.outbox
-            .extend((!matches!(stage, Stage::Shared)).then_some((call, Command::Unsubscribe)));
-        match stage {
-            Stage::Shared => self.service.hub.leave(&topic, subscriptions.listener, call),
-            Stage::Reading => subscriptions.end_read(number),
-            // Ended ones are skipped in their turn, and cleared out before they can pile up.
-            Stage::Waiting if subscriptions.waiting.len() > 2 * subscriptions.all.len() => {
-                subscriptions.waiting.retain(|number| subscriptions.all.contains_key(number));
-            }
-            Stage::Waiting | Stage::Own => {}
+        // Ended ones are skipped in their turn, and cleared out before they can pile up.
+        if subscriptions.waiting.len() > 2 * subscriptions.all.len() {
+            subscriptions.waiting.retain(|number| subscriptions.all.contains_key(number));
         }
+        let call = self.line.call(number);
+        let feed = match way {
+            Way::Shared(feed) => Some(feed),
+            Way::Resuming(resuming) => {
+                self.outbox.extend(resuming.has_stream.then_some((call, Command::Unsubscribe)));
+                resuming.seeker.waits_at
+            }
+        };
+        feed.into_iter().for_each(|feed| self.service.hub.leave(feed, call));
         Some(tag)
     }
 
@@ -167,69 +214,188 @@ impl Session {
         }
     }
 
-    /// Asks for the next page of the backlogs whose turn it is. Returns whether there were any.
+    /// Goes on with the backlogs whose turn it is. Returns whether there were any.
     pub(super) fn read_backlogs(&mut self) -> bool {
-        let mut any = false;
+        let (first, mut any, mut taken) = (self.ready.len(), false, 0);
         while self.subscriptions.reading < MAX_READING
+            && taken < BITE
             && let Some(number) = self.subscriptions.waiting.pop_front()
         {
-            let Some(subscription) = self.subscriptions.all.get_mut(&number) else { continue };
             any = true;
-            subscription.stage = Stage::Reading;
-            self.subscriptions.reading += 1;
-            let wide = subscription.pages >= NARROW_PAGES && self.subscriptions.wide.is_none();
-            if wide {
-                self.subscriptions.wide = Some(number);
+            match self.take_from_feed(number) {
+                Some((stage, bytes)) => {
+                    taken += bytes;
+                    self.subscriptions.enter(number, stage);
+                }
+                None => self.read_alone(number),
             }
-            let limit = if wide { MAX_WIDE_PAGE } else { BACKLOG_PAGE };
-            subscription.pages += 1;
-            let command = Command::More { limit, max_bytes: usize::MAX };
-            match self.expect(number, Instant::now(), 0, Wait::Subscription) {
-                Ok(()) => self.outbox.push((self.line.call(number), command)),
-                Err(refusal) => self.fail(number, refusal),
-            }
+        }
+        if any {
+            self.screen(first);
         }
         any
     }
 
+    /// Moves the live streams that have got level with a feed over to that.
+    pub(super) fn share_streams(&mut self) {
+        let mut moved = mem::take(&mut self.subscriptions.moved);
+        moved.sort_unstable();
+        moved.dedup();
+        let mut taken = 0;
+        while taken < BITE
+            && let Some(number) = moved.pop()
+        {
+            taken += self.take_from_feed(number).map_or(0, |(_, bytes)| bytes);
+        }
+    }
+
+    /// Gives what a feed has for one that resumes, and has it listen there if that is all.
+    /// Returns its next stage otherwise, and the bytes given. `None` if no feed is of use to it.
+    fn take_from_feed(&mut self, number: u64) -> Option<(Stage, usize)> {
+        let Subscription { topic, way, had, is_announced, .. } =
+            self.subscriptions.all.get_mut(&number)?;
+        let Way::Resuming(resuming) = way else { return None };
+        let call = self.line.call(number);
+        if resuming.is_interrupted || had.as_ref().is_some_and(|it| it.is_full()) {
+            resuming.seeker.waits_at.take().inspect(|&feed| self.service.hub.leave(feed, call));
+            return None;
+        }
+        let who = (call, &self.user, &self.line.mailbox);
+        let (replay, joined, sharers, pages) =
+            match self.service.hub.resume(topic, &mut resuming.seeker, who) {
+                Found::Nothing => return None,
+                Found::Soon => return Some((Stage::Expecting, 0)),
+                // Its own stream brings the same.
+                Found::Tail { joined: None, .. } if resuming.seeker.is_level => return None,
+                Found::Tail { replay, joined, sharers, pages } => (replay, joined, sharers, pages),
+            };
+        if mem::take(&mut resuming.has_stream) {
+            self.outbox.push((call, Command::Unsubscribe));
+        }
+        (resuming.seeker.cursor, resuming.pages) = (replay.to, resuming.pages.max(pages));
+        joined.into_iter().for_each(|feed| *way = Way::Shared(feed));
+        if !*is_announced {
+            self.announce(number, &replay.from);
+        }
+        let messages = || replay.deliveries.iter().map(|it| &it.message);
+        let bytes = messages().map(size).sum();
+        match sharers.map_or(Ok(()), |sharers| self.line.mailbox.charge(messages(), sharers)) {
+            Ok(()) => replay.deliveries.into_iter().for_each(|it| self.give(number, it)),
+            Err(refusal) => self.fail(number, refusal),
+        }
+        Some((Stage::Waiting, bytes))
+    }
+
+    /// Asks the core for the next page of a backlog.
+    fn read_alone(&mut self, number: u64) {
+        let Some(Subscription { topic, way: Way::Resuming(resuming), .. }) =
+            self.subscriptions.all.get_mut(&number)
+        else {
+            return;
+        };
+        let call = self.line.call(number);
+        if !mem::replace(&mut resuming.has_stream, true) {
+            let (topic, after) = (topic.clone(), resuming.seeker.cursor.clone());
+            self.outbox.push((call, Command::Resume { topic, after }));
+            let share = self.user.streams.as_ref();
+            resuming.remembered = share.map(|share| Remembered::new(Instant::now(), share));
+        }
+        let wide = resuming.pages >= NARROW_PAGES && self.subscriptions.wide.is_none();
+        resuming.pages += 1;
+        if wide {
+            self.subscriptions.wide = Some(number);
+        }
+        let limit = if wide { MAX_WIDE_PAGE } else { BACKLOG_PAGE };
+        self.outbox.push((call, Command::More { limit, max_bytes: usize::MAX }));
+        self.subscriptions.enter(number, Stage::Reading);
+    }
+
+    pub(super) fn on_called(&mut self, number: u64, outcome: Result<(), Refusal>) {
+        match (self.subscriptions.resuming(number).map(|it| it.stage), outcome) {
+            (Some(Stage::Expecting), Ok(())) => self.subscriptions.enter(number, Stage::Waiting),
+            (Some(Stage::Expecting), Err(refusal)) => self.fail(number, refusal),
+            (Some(Stage::Live), _) => self.subscriptions.moved.push(number),
+            _ => {}
+        }
+    }
+
     pub(super) fn on_backlog(&mut self, number: u64, page: Page) {
-        let subscription = self.subscriptions.all.get_mut(&number).expect("it was pending");
-        subscription.stage = if page.more { Stage::Waiting } else { Stage::Own };
-        self.subscriptions.end_read(number);
-        self.subscriptions.waiting.extend(page.more.then_some(number));
+        let Some(Resuming { seeker, .. }) = self.subscriptions.resuming(number) else { return };
+        (seeker.cursor, seeker.is_level, seeker.may_start) = (page.newer, !page.more, false);
+        self.subscriptions.enter(number, if page.more { Stage::Waiting } else { Stage::Live });
+        self.subscriptions.moved.extend((!page.more).then_some(number));
         for (message, cursor) in page.messages.into_iter().zip(&page.cursors) {
-            self.give(number, message, cursor, false);
+            self.give_own(number, message, cursor, false);
         }
     }
 
     pub(super) fn on_subscribed(&mut self, number: u64, cursor: &Cursor) {
-        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
-        let is_quiet = mem::replace(&mut subscription.is_announced, true);
-        subscription.remembered.iter_mut().for_each(|it| it.clear());
-        if !is_quiet || self.subscriptions.renews {
-            self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
+        if let Some(resuming) = self.subscriptions.resuming(number) {
+            resuming.remembered.iter_mut().for_each(|it| it.clear());
         }
-        // One that resumes waits on, for its first page.
-        if matches!(subscription.stage, Stage::Shared) {
-            self.finish(number);
+        self.note_move(number, cursor);
+        self.announce(number, cursor);
+        self.finish(number);
+    }
+
+    fn announce(&mut self, number: u64, cursor: &Cursor) {
+        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
+        let is_first = !mem::replace(&mut subscription.is_announced, true);
+        let is_behind = matches!(&subscription.way, Way::Resuming(it) if it.stage != Stage::Live);
+        if is_first || self.subscriptions.renews && !is_behind {
+            self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));
         }
     }
 
     pub(super) fn on_event(&mut self, number: u64, message: Message, cursor: &Cursor) {
-        self.give(number, message, cursor, true);
+        self.note_move(number, cursor);
+        self.give_own(number, message, cursor, true);
     }
 
-    fn give(&mut self, number: u64, message: Message, cursor: &Cursor, is_live: bool) {
-        let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
-        let Subscription { tag, topic, remembered, .. } = subscription;
-        if remembered.as_mut().is_some_and(|it| !it.add(Instant::now(), is_live)) {
+    fn note_move(&mut self, number: u64, cursor: &Cursor) {
+        if let Some(it) = self.subscriptions.resuming(number).filter(|it| it.stage == Stage::Live) {
+            it.seeker.cursor.clone_from(cursor);
+            it.seeker.may_start |= !mem::replace(&mut it.has_moved, true);
+            self.subscriptions.moved.push(number);
+        }
+    }
+
+    /// Gives a message of a subscription's own stream.
+    fn give_own(&mut self, number: u64, message: Message, cursor: &Cursor, is_live: bool) {
+        let Some(Subscription { topic, way: Way::Resuming(resuming), .. }) =
+            self.subscriptions.all.get_mut(&number)
+        else {
+            return;
+        };
+        if resuming.remembered.as_mut().is_some_and(|it| !it.add(Instant::now(), is_live)) {
             let message = "this user's resumed streams hold too much memory; resume fewer at once";
             return self.fail(number, self.service.shed(Code::Overloaded, message));
         }
-        self.ready.push_back((*tag, Outcome::Event(Delivery::new(topic, message, cursor))));
+        let delivery = Delivery::new(topic, message, cursor);
+        self.give(number, delivery);
+    }
+
+    /// Gives a message, unless the subscription has had it from an earlier source.
+    fn give(&mut self, number: u64, delivery: Arc<Delivery>) {
+        let Some(it) = self.subscriptions.all.get_mut(&number) else { return };
+        if it.had.as_ref().is_some_and(|had| had.has(delivery.message.key)) {
+            return;
+        }
+        if let Way::Resuming(resuming) = &it.way {
+            let had = it.had.get_or_insert_with(|| Had::new(self.user.streams.clone()).into());
+            // Once that is full its own stream is its last source, and repeats nothing.
+            if !had.is_full() || !resuming.has_stream {
+                had.add(delivery.message.key);
+            }
+        }
+        self.ready.push_back((it.tag, Outcome::Event(delivery)));
     }
 
     pub(super) fn on_notice(&mut self, number: u64, notice: Notice) {
+        if let Some(it) = self.subscriptions.resuming(number).filter(|_| notice != Notice::Expired)
+        {
+            it.is_interrupted = notice != Notice::Live;
+        }
         let Some(subscription) = self.subscriptions.all.get(&number) else { return };
         let notice = match notice {
             Notice::Interrupted(reason) if self.subscriptions.listener.is_ended_by(reason) => {
@@ -243,9 +409,10 @@ impl Session {
     }
 
     pub(super) fn on_bundle(&mut self, number: u64, bundle: &Bundle) {
-        if let Some(subscription) = self.subscriptions.all.get(&number) {
-            let events = bundle.deliveries.iter().cloned().map(Outcome::Event);
-            self.ready.extend(events.map(|event| (subscription.tag, event)));
+        if let Some(Subscription { tag, had, .. }) = self.subscriptions.all.get(&number) {
+            let is_new = |it: &&Arc<Delivery>| !had.as_ref().is_some_and(|h| h.has(it.message.key));
+            let events = bundle.deliveries.iter().filter(is_new).cloned().map(Outcome::Event);
+            self.ready.extend(events.map(|event| (*tag, event)));
         }
     }
 }

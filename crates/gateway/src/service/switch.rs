@@ -14,6 +14,7 @@ use client::Refusal;
 use foldhash::HashMap;
 use mesh::{Call, Command, Reply};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use super::focus::Place;
 use super::limits::Pool;
@@ -36,6 +37,8 @@ pub struct Switch {
     mailboxes: RwLock<HashMap<u64, Arc<Mailbox>>>,
     next_session: AtomicU64,
     reads: Mutex<Reads>,
+    /// Rings when backlogs begin to wait, which they may do for memory.
+    queue_bell: Notify,
     max_backlog: usize,
     unread: Arc<Pool>,
     blocked: Arc<ArcSwap<Blocked>>,
@@ -56,6 +59,7 @@ impl Switch {
             mailboxes: RwLock::default(),
             next_session: AtomicU64::new(1),
             reads: Mutex::default(),
+            queue_bell: Notify::new(),
             max_backlog,
             unread,
             blocked,
@@ -88,10 +92,16 @@ impl Switch {
         self.mailboxes.read().keys().filter(|&session| session >> USER_SHIFT != 0).count()
     }
 
-    /// Submits a [`Command::History`] when it has its turn.
+    /// Submits a read when it has its turn.
     pub(super) fn read(&self, user: &Arc<User>, call: Call, read: (Place, Command)) {
         let mut turns = Turns::default();
-        self.reads.lock().ask(user, call, read, &mut turns);
+        let mut reads = self.reads.lock();
+        let had_queue = reads.has_waiting_backlogs();
+        reads.ask(user, call, read, &mut turns);
+        if !had_queue && reads.has_waiting_backlogs() {
+            self.queue_bell.notify_one();
+        }
+        drop(reads);
         self.take_turns(turns);
     }
 
@@ -101,7 +111,7 @@ impl Switch {
             let mut turns = Turns::default();
             let next = self.reads.lock().expire(Instant::now(), &mut turns);
             self.take_turns(turns);
-            tokio::time::sleep_until(next.into()).await;
+            _ = tokio::time::timeout_at(next.into(), self.queue_bell.notified()).await;
         }
     }
 
@@ -203,14 +213,13 @@ impl Switch {
     }
 
     fn wrap(&self, call: Call, reply: Reply, turns: &mut Turns) -> Item {
-        let result = match reply {
-            Reply::Page(result) if call.user() != 0 => result,
-            reply => return Item::Reply(reply),
-        };
+        let Reply::Page(result) = reply else { return Item::Reply(reply) };
         let memory = self.reads.lock().finish(call, result.as_deref().ok(), turns);
-        match result {
-            Ok(page) => memory.map_or(Item::Refusal(too_late()), |it| Item::Page(page, it)),
-            Err(refusal) => Item::Reply(Reply::Page(Err(refusal))),
+        match (result, memory) {
+            (Ok(page), Some(memory)) => Item::Page(page, memory),
+            // Only the node itself may read without a turn.
+            (Ok(_), None) if call.user() != 0 => Item::Refusal(too_late()),
+            (result, _) => Item::Reply(Reply::Page(result)),
         }
     }
 }

@@ -24,6 +24,7 @@ pub struct User {
     pub(super) usage: Arc<Usage>,
     pub(super) subscriptions: Arc<Share>,
     pub(super) in_flight: Arc<Share>,
+    pub(super) backlogs: Arc<Share>,
     /// `None` for the admin.
     pub(super) buffers: Option<Arc<Share>>,
     /// For what resumed streams remember. `None` for the admin.
@@ -57,6 +58,7 @@ impl User {
             usage,
             subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
             in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
+            backlogs: share(&pools.backlogs, pools.in_flight.quarter()),
             buffers: buffers(),
             streams: buffers(),
             recent_page: AtomicUsize::new(0),

@@ -173,7 +173,7 @@ impl Core {
                     true => _ = self.backlogs.insert(call, (topic, page.newer.clone(), false)),
                     false => self.enrol(call, topic),
                 }
-                Reply::Page(Ok(page.into()))
+                Reply::Page(Ok(Page { complete: !self.is_thin, ..page }.into()))
             }
             Command::Unsubscribe => {
                 self.backlogs.remove(&call);

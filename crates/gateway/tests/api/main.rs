@@ -9,6 +9,7 @@ mod memory;
 mod notices;
 mod order;
 mod quotas;
+mod resuming;
 mod revocation;
 mod rust_client;
 mod signatures;

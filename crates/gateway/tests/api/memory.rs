@@ -23,6 +23,13 @@ async fn newer(node: &Node, topic: &str) -> Value {
     send(node.get(&format!("/v1/topics/{topic}/messages"))).await.1["newer"].take()
 }
 
+/// A cursor from which each stream goes on alone, since no backlog can be read whole from now on.
+async fn unshared(node: &Node, topic: &str) -> Value {
+    let cursor = newer(node, topic).await;
+    node.core().is_thin = true;
+    cursor
+}
+
 async fn publish(node: &Node, topic: &str, text: String) {
     assert_eq!(send(node.post(&format!("/v1/topics/{topic}/messages"), text)).await.0, 201);
 }
@@ -77,7 +84,7 @@ async fn each_place_in_a_queue_counts_though_its_message_is_shared() {
 async fn what_resumed_streams_remember_is_counted_and_limited() {
     let node = Node::with(|config, _| config.max_buffers = ByteSize::kib(800));
     let ada = node.user("ada", 100_000).await;
-    let mut socket = subscribed(&node, &ada, &["a"; 100], Some(&newer(&node, "a").await)).await;
+    let mut socket = subscribed(&node, &ada, &["a"; 100], Some(&unshared(&node, "a").await)).await;
     let mut open = 100;
     for _ in 0..200 {
         publish(&node, "a", "hi".into()).await;
@@ -101,7 +108,7 @@ async fn what_resumed_streams_remember_is_counted_and_limited() {
 async fn a_resumed_stream_that_has_long_been_quiet_is_charged_nothing() {
     let node = Node::start();
     let ada = node.user("ada", 100_000).await;
-    let mut socket = subscribed(&node, &ada, &["a"], Some(&newer(&node, "a").await)).await;
+    let mut socket = subscribed(&node, &ada, &["a"], Some(&unshared(&node, "a").await)).await;
     for _ in 0..200 {
         publish(&node, "a", "hi".into()).await;
         socket.next().await;
@@ -118,7 +125,7 @@ async fn a_dropped_reader_that_is_still_connected_keeps_no_stream_in_the_core() 
         (config.max_backlog, config.write_timeout) = (ByteSize::kib(100), Duration::from_secs(600))
     });
     let ada = node.user("ada", 100_000).await;
-    let _socket = stalled(&node, &ada, &["a"; 20], Some(&newer(&node, "a").await)).await;
+    let _socket = stalled(&node, &ada, &["a"; 20], Some(&unshared(&node, "a").await)).await;
     eventually(async || {
         publish(&node, "a", "x".repeat(1000)).await;
         node.core().subscriptions() == 0

@@ -18,7 +18,7 @@ async fn pages_that_the_core_never_answers_cost_their_user_nothing_for_good() {
     let cursor = page("void").await.1["newer"].take();
     node.core().black_hole = Some(Topic::new("void").unwrap().id());
     let mut socket = Socket::of(&node, &ada).await;
-    for tag in 1..=20 {
+    for tag in 1..=40 {
         socket
             .send(json!({"type": "subscribe", "tag": tag, "topic": "void", "after": cursor}))
             .await;

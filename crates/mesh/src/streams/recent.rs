@@ -87,6 +87,7 @@ impl Recent {
                 let stays = covered - arrived <= SPREAD;
                 if !stays && keeper.is_some() {
                     self.lone.remove(print);
+                    self.lone.has_lapsed = true;
                 }
                 stays
             });

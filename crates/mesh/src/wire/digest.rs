@@ -8,11 +8,13 @@ use super::stream::Print;
 pub struct Digest {
     salt: u32,
     sum: u32,
+    /// Its stream has dropped a message from it that no second keeper ever listed. This is in no text.
+    pub has_lapsed: bool,
 }
 
 impl Digest {
     pub fn empty(salt: u32) -> Self {
-        Self { salt, sum: 0 }
+        Self { salt, ..Self::default() }
     }
 
     pub fn emptied(self) -> Self {
@@ -56,7 +58,7 @@ impl Digest {
 impl From<[u8; 8]> for Digest {
     fn from(bytes: [u8; 8]) -> Self {
         let both = u64::from_le_bytes(bytes);
-        Self { salt: (both >> 32) as u32, sum: both as u32 }
+        Self { sum: both as u32, ..Self::empty((both >> 32) as u32) }
     }
 }
 

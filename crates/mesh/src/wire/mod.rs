@@ -11,4 +11,5 @@ pub mod keeping;
 pub mod meeting;
 pub mod proof;
 pub mod reading;
+mod sharing;
 pub mod stream;

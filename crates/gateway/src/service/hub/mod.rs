@@ -1,0 +1,296 @@
+//! Lets the subscribers of a topic share one subscription in the core: a *feed*.
+//!
+//! A fresh subscriber starts where the feed is. One with a cursor [joins](resuming) through the feed's
+//! [tail]. A feed that began at a user's cursor serves nobody without one, as it may be made up.
+
+mod resuming;
+mod tail;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::{Map, Topic, TopicId};
+use client::Refusal;
+use foldhash::HashMap;
+use mesh::{Call, Command, Notice, Reply};
+use parking_lot::Mutex;
+
+use self::resuming::Backlog;
+pub use self::resuming::{Found, Seeker};
+use self::tail::{Cause, Tail};
+use super::limits::Pool;
+use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};
+use super::refused;
+use super::switch::{Line, Switch};
+
+/// If the hub itself falls this far behind, its subscribers are told to resume.
+const MAX_BACKLOG: usize = 128 << 20;
+/// The memory of all tails.
+const MAX_TAILS: usize = 32 << 20;
+
+pub struct Hub {
+    switch: Arc<Switch>,
+    line: Line,
+    tails: Arc<Pool>,
+    state: Mutex<State>,
+}
+
+/// Whether a client can resume a stream that ends.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Listener {
+    WithCursor,
+    /// Its stream never ends by itself.
+    WithoutCursor,
+}
+
+impl Listener {
+    /// The hard limit is a refusal, which every client that can resume must hear as one.
+    pub fn is_ended_by(self, reason: base::Refusal) -> bool {
+        self == Self::WithCursor && reason.is_over_quota()
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// By the number of the call that subscribed, which is never reused.
+    feeds: HashMap<u64, Feed>,
+    topics: HashMap<TopicId, Feeds>,
+    next_number: u64,
+}
+
+/// Those of one topic.
+#[derive(Default)]
+struct Feeds {
+    /// Oldest first.
+    feeds: Vec<u64>,
+    /// The cursors that have fitted none.
+    misses: usize,
+}
+
+type Subscribers = Map<Call, Arc<Mailbox>>;
+
+struct Feed {
+    topic: Topic,
+    source: Source,
+    /// A fresh feed's is empty until the subscription is live.
+    tail: Tail,
+    backlog: Option<Box<Backlog>>,
+    /// Why its messages are held up, if they are.
+    interruption: Option<base::Refusal>,
+    listeners: Subscribers,
+    /// Those that resume, and have yet to get level with it.
+    waiting: Subscribers,
+    /// Gathered from one batch of replies, so that each listener's mailbox is locked once.
+    unsent: Vec<Arc<Delivery>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Fresh(Listener),
+    /// It began at a cursor, and reads its backlog.
+    Reading,
+    /// It has read that, and is live.
+    Resumed,
+    /// It has given that up, and only its tail is left.
+    Stopped,
+}
+
+impl Hub {
+    pub fn new(switch: Arc<Switch>) -> Self {
+        let (line, tails) = (switch.connect(MAX_BACKLOG), Pool::new(MAX_TAILS));
+        Self { line, switch, tails, state: Mutex::default() }
+    }
+
+    /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed.
+    pub fn join(
+        &self,
+        topic: &Topic,
+        kind: Listener,
+        listener: Call,
+        mailbox: &Arc<Mailbox>,
+    ) -> u64 {
+        let (state, source) = (&mut *self.state.lock(), Source::Fresh(kind));
+        let mut known = state.topics.get(&topic.id()).into_iter().flat_map(|it| &it.feeds);
+        let (number, feed) = match known.find(|it| state.feeds[it].source == source) {
+            Some(number) => (*number, state.feeds.get_mut(number).expect("it was just found")),
+            None => {
+                let (number, feed) = state.add(topic, source, &self.tails);
+                let topic = topic.clone();
+                let subscribe = match kind {
+                    Listener::WithCursor => Command::Subscribe { topic, after: None },
+                    Listener::WithoutCursor => {
+                        // It may repeat a message.
+                        feed.tail.spoil();
+                        Command::Listen { topic }
+                    }
+                };
+                self.switch.submit([(self.line.call(number), subscribe)]);
+                (number, feed)
+            }
+        };
+        if let Some(reason) = feed.interruption.filter(|&reason| kind.is_ended_by(reason)) {
+            mailbox.refuse(listener.number, refused(reason));
+            return number;
+        }
+        let live = feed.tail.end().into_iter().map(|(cursor, quiet)| {
+            let quiet = if feed.interruption.is_none() { quiet } else { Duration::ZERO };
+            Reply::Subscribed(Ok(cursor.clone().after_silence(quiet).into()))
+        });
+        let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
+        live.chain(held_up).for_each(|reply| mailbox.pass_on(listener.number, reply));
+        feed.listeners.insert(listener, mailbox.clone());
+        number
+    }
+
+    /// For one that listens to the feed `number`, or waits for it.
+    pub fn leave(&self, number: u64, subscriber: Call) {
+        let state = &mut *self.state.lock();
+        self.release(state, number, subscriber, |feed| &mut feed.listeners);
+        self.release(state, number, subscriber, |feed| &mut feed.waiting);
+    }
+
+    /// Takes a subscriber out from `among` some of a feed's, and frees what only it has kept.
+    fn release(
+        &self,
+        state: &mut State,
+        number: u64,
+        subscriber: Call,
+        among: fn(&mut Feed) -> &mut Subscribers,
+    ) {
+        let Some(feed) = state.feeds.get_mut(&number) else { return };
+        among(feed).swap_remove(&subscriber);
+        if !feed.waiting.is_empty() {
+            return;
+        }
+        (feed.waiting, feed.backlog) = Default::default();
+        feed.tail.trim(Instant::now());
+        if feed.listeners.is_empty() {
+            state.remove(number);
+            self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
+        }
+    }
+
+    pub async fn run(&self) {
+        tokio::join!(self.take_mail(), self.trim_tails());
+    }
+
+    async fn take_mail(&self) {
+        loop {
+            match self.line.mailbox.take().await {
+                Ok(mail) => self.spread(mail),
+                Err(reason) => self.end_all(&reason),
+            }
+            // This thread's connections must get to write what they were just given.
+            tokio::task::yield_now().await;
+            self.switch.trim();
+        }
+    }
+
+    async fn trim_tails(&self) {
+        loop {
+            tokio::time::sleep(tail::LIFE).await;
+            let (now, mut state) = (Instant::now(), self.state.lock());
+            for feed in state.feeds.values_mut().filter(|it| it.source != Source::Reading) {
+                feed.tail.trim(now);
+                feed.backlog.take_if(|_| !feed.tail.has_messages());
+            }
+        }
+    }
+
+    fn end_all(&self, reason: &Refusal) {
+        let mut state = self.state.lock();
+        for number in state.feeds.keys().copied().collect::<Vec<_>>() {
+            self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
+            state.remove(number).end(reason);
+        }
+    }
+
+    fn spread(&self, mail: Mail) {
+        let (now, state, mut touched) = (Instant::now(), &mut *self.state.lock(), Vec::new());
+        for Letter { number, item, .. } in mail.letters {
+            let feed = state.feeds.get_mut(&number).filter(|it| it.source != Source::Stopped);
+            let Some(feed) = feed else { continue };
+            match item {
+                Item::Reply(Reply::Event(event)) => {
+                    touched.extend(feed.unsent.is_empty().then_some(number));
+                    let delivery = Delivery::new(&feed.topic, event.message, &event.cursor);
+                    feed.unsent.push(delivery.clone());
+                    feed.tail.push(now, Cause::Message(delivery), event.cursor);
+                }
+                Item::Reply(Reply::Subscribed(Ok(cursor))) if feed.source == Source::Reading => {
+                    feed.tail.push(now, Cause::Brought, *cursor);
+                }
+                Item::Reply(Reply::Subscribed(Ok(cursor))) => {
+                    feed.tell(|| Reply::Subscribed(Ok(cursor.clone())));
+                    feed.tail.push(now, Cause::Announced, *cursor);
+                    touched.push(number);
+                }
+                Item::Reply(Reply::Notice(notice)) => {
+                    match notice {
+                        Notice::Interrupted(reason) => feed.interruption = Some(reason),
+                        Notice::Live => feed.interruption = None,
+                        Notice::Expired => feed.tail.spoil(),
+                    }
+                    feed.tell(|| Reply::Notice(notice));
+                }
+                Item::Reply(Reply::Subscribed(Err(refusal)) | Reply::Page(Err(refusal))) => {
+                    state.remove(number).end(&refused(refusal));
+                }
+                Item::Page(page, memory) => self.on_page(number, feed, *page, memory),
+                Item::Refusal(refusal) => self.on_refusal(state, number, &refusal),
+                // Its turn ran out, and the refusal for that is on its way.
+                Item::Reply(Reply::Page(Ok(_))) => {}
+                _ => unreachable!("the core answered a subscription with something else"),
+            }
+        }
+        for number in touched {
+            if let Some(feed) = state.feeds.get_mut(&number) {
+                feed.send();
+                feed.tail.trim(now);
+            }
+        }
+    }
+}
+
+impl State {
+    fn add(&mut self, topic: &Topic, source: Source, tails: &Arc<Pool>) -> (u64, &mut Feed) {
+        self.next_number += 1;
+        self.topics.entry(topic.id()).or_default().feeds.push(self.next_number);
+        let (topic, tail) = (topic.clone(), Tail::new(tails.clone()));
+        let (backlog, interruption, listeners, waiting, unsent) = Default::default();
+        let feed = Feed { topic, source, tail, backlog, interruption, listeners, waiting, unsent };
+        (self.next_number, self.feeds.entry(self.next_number).or_insert(feed))
+    }
+
+    fn remove(&mut self, number: u64) -> Feed {
+        let feed = self.feeds.remove(&number).expect("the caller has just seen it");
+        let known = self.topics.get_mut(&feed.topic.id()).expect("each feed is listed");
+        known.feeds.retain(|it| *it != number);
+        if known.feeds.is_empty() {
+            self.topics.remove(&feed.topic.id());
+        }
+        feed
+    }
+}
+
+impl Feed {
+    fn send(&mut self) {
+        let bundles = Bundle::split(std::mem::take(&mut self.unsent));
+        for (listener, mailbox) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
+            mailbox.deliver(listener.number, &bundles, self.listeners.len());
+        }
+    }
+
+    fn tell(&mut self, reply: impl Fn() -> Reply) {
+        self.send();
+        self.listeners.iter().for_each(|(it, mailbox)| mailbox.pass_on(it.number, reply()));
+    }
+
+    fn end(mut self, reason: &Refusal) {
+        self.send();
+        self.listeners.iter().for_each(|(it, mailbox)| mailbox.refuse(it.number, reason.clone()));
+        for (it, mailbox) in &self.waiting {
+            mailbox.call_back(it.number, Err(reason.clone()));
+        }
+    }
+}

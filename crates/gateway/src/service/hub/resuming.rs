@@ -1,0 +1,218 @@
+//! Finds a shared stream for a subscriber who brings a cursor, or starts one from there.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use base::Topic;
+use client::{Code, Refusal};
+use mesh::{Call, Command, Cursor, Page};
+
+use super::tail::{Cause, Replay};
+use super::{Feed, Hub, Source, State};
+use crate::service::User;
+use crate::service::limits::Lease;
+use crate::service::mailbox::{Delivery, Mailbox};
+use crate::service::subscriptions::{BACKLOG_PAGE, NARROW_PAGES};
+
+/// Of so many cursors that fit none of a topic's feeds, one starts another. That is most likely one
+/// that many share, and a few users never get a feed each.
+const MISSES_A_FEED: usize = 16;
+const MAX_FEEDS: usize = 16;
+
+/// A resumed subscription that listens to no feed yet.
+pub struct Seeker {
+    /// Its user has had all that lies behind this.
+    pub cursor: Cursor,
+    /// It has a live stream of its own, so it wants no backlog.
+    pub is_level: bool,
+    /// Whether a feed may be started for it.
+    pub may_start: bool,
+    /// The feed that is kept for it.
+    pub waits_at: Option<u64>,
+}
+
+pub enum Found {
+    /// It must read for itself.
+    Nothing,
+    /// Its backlog is being read, and its mailbox will be told when to ask again.
+    Soon,
+    Tail {
+        replay: Box<Replay>,
+        /// The feed that it now listens to, if the replay brings it level with that.
+        joined: Option<u64>,
+        /// How many share the cost of these messages. `None` for the user who has paid for reading them.
+        sharers: Option<usize>,
+        /// The pages that the feed has read.
+        pages: u32,
+    },
+}
+
+/// What a feed that began at a cursor has, until all who waited for it have had their turn.
+pub struct Backlog {
+    /// The subscription that started it, in whose user's name it reads.
+    starter: (Call, Arc<User>),
+    pages: u32,
+    memory: Vec<Lease>,
+}
+
+impl Hub {
+    /// Serves the subscription `call` from a feed, as far as one can.
+    pub fn resume(
+        &self,
+        topic: &Topic,
+        seeker: &mut Seeker,
+        (call, user, mailbox): (Call, &Arc<User>, &Arc<Mailbox>),
+    ) -> Found {
+        let (now, after) = (Instant::now(), seeker.cursor.clone().common());
+        let state = &mut *self.state.lock();
+        let place = state.find(topic, seeker, &after).or_else(|| {
+            let may_start = std::mem::take(&mut seeker.may_start) && state.wants_feed(topic);
+            may_start.then(|| (self.start(state, now, topic, after, (call, user.clone())), 0))
+        });
+        let waited_at = seeker.waits_at;
+        let found = match place {
+            Some((number, at)) => {
+                let feed = state.feeds.get_mut(&number).expect("it was just found");
+                feed.serve((number, at), seeker, call, mailbox)
+            }
+            None => {
+                // Its own stream will soon be where that one is.
+                let is_near = |it: &Feed| seeker.is_level && it.can_be_joined();
+                seeker.waits_at.take_if(|it| !state.feeds.get(it).is_some_and(is_near));
+                Found::Nothing
+            }
+        };
+        if let Some(number) = waited_at.filter(|_| waited_at != seeker.waits_at) {
+            self.release(state, number, call, |feed| &mut feed.waiting);
+        }
+        found
+    }
+
+    fn start(
+        &self,
+        state: &mut State,
+        now: Instant,
+        topic: &Topic,
+        after: Cursor,
+        starter: (Call, Arc<User>),
+    ) -> u64 {
+        let (number, feed) = state.add(topic, Source::Reading, &self.tails);
+        feed.tail.push(now, Cause::Brought, after.clone());
+        feed.backlog = Some(Box::new(Backlog { starter, pages: 0, memory: Vec::new() }));
+        let resume = Command::Resume { topic: topic.clone(), after };
+        self.switch.submit([(self.line.call(number), resume)]);
+        self.read_on(number, feed);
+        number
+    }
+
+    fn read_on(&self, number: u64, feed: &mut Feed) {
+        let backlog = feed.backlog.as_mut().expect("it is reading");
+        backlog.pages += 1;
+        let more = Command::More { limit: BACKLOG_PAGE, max_bytes: usize::MAX };
+        self.switch.read(
+            &backlog.starter.1,
+            self.line.call(number),
+            (feed.topic.id().into(), more),
+        );
+    }
+
+    pub(super) fn on_page(&self, number: u64, feed: &mut Feed, page: Page, memory: Lease) {
+        let now = Instant::now();
+        let Some(backlog) = &mut feed.backlog else { return };
+        // Each reader must hear for itself that its cursor has expired, or that it is held up.
+        let is_sound = page.complete && feed.interruption.is_none() && !feed.tail.is_spoiled();
+        if is_sound {
+            backlog.memory.push(memory);
+            for (message, cursor) in page.messages.into_iter().zip(page.cursors) {
+                let delivery = Delivery::new(&feed.topic, message, &cursor);
+                feed.tail.push(now, Cause::Message(delivery), cursor);
+            }
+            // One that has read nothing gives back the cursor that was brought.
+            let is_read = !page.more || feed.tail.has_messages();
+            feed.tail.push(now, if is_read { Cause::Passed } else { Cause::Brought }, page.newer);
+        } else {
+            feed.tail.spoil();
+        }
+        // A lone reader is better off with wide pages of its own.
+        let is_worth_it = backlog.pages < NARROW_PAGES || feed.waiting.len() > 1;
+        if is_sound && page.more && is_worth_it && !feed.tail.is_full() {
+            return self.read_on(number, feed);
+        }
+        match is_sound && !page.more {
+            true => feed.source = Source::Resumed,
+            false => self.stop(number, feed),
+        }
+        feed.call_waiting();
+    }
+
+    /// The gateway has refused a feed's read. Unless the core is stuck, that is its starter's matter alone.
+    pub(super) fn on_refusal(&self, state: &mut State, number: u64, refusal: &Refusal) {
+        let Some(feed) = state.feeds.get_mut(&number) else { return };
+        self.stop(number, feed);
+        if refusal.code == Code::Unavailable {
+            return state.remove(number).end(refusal);
+        }
+        feed.call_waiting();
+    }
+
+    fn stop(&self, number: u64, feed: &mut Feed) {
+        feed.source = Source::Stopped;
+        self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
+    }
+}
+
+impl State {
+    /// The oldest feed that is of use to `seeker`, and its place in that one's tail.
+    fn find(&self, topic: &Topic, seeker: &Seeker, after: &Cursor) -> Option<(u64, usize)> {
+        self.topics.get(&topic.id())?.feeds.iter().find_map(|number| {
+            let feed = &self.feeds[number];
+            let at = feed.tail.find(after)?;
+            let is_of_use = match feed.source {
+                Source::Stopped => !seeker.is_level && feed.tail.has_messages_after(at),
+                _ => feed.can_be_joined() && feed.interruption.is_none(),
+            };
+            is_of_use.then_some((*number, at))
+        })
+    }
+
+    /// Counts a cursor that fits no feed of `topic`. Returns whether to start one from there.
+    fn wants_feed(&mut self, topic: &Topic) -> bool {
+        let Some(known) = self.topics.get_mut(&topic.id()) else { return true };
+        known.misses += 1;
+        let has_one = known.feeds.iter().any(|it| self.feeds[it].can_be_joined());
+        known.feeds.len() < MAX_FEEDS && (!has_one || known.misses.is_multiple_of(MISSES_A_FEED))
+    }
+}
+
+impl Feed {
+    /// Whether a subscriber with a cursor can listen to it, now or later.
+    fn can_be_joined(&self) -> bool {
+        self.source != Source::Stopped && !self.tail.is_spoiled()
+    }
+
+    fn serve(
+        &mut self,
+        (number, at): (u64, usize),
+        seeker: &mut Seeker,
+        call: Call,
+        mailbox: &Arc<Mailbox>,
+    ) -> Found {
+        let is_live = self.source != Source::Stopped;
+        let replay = (self.source != Source::Reading).then(|| self.tail.replay(at, is_live));
+        let joins = is_live && replay.as_ref().is_some_and(|it| it.is_last);
+        if joins { &mut self.listeners } else { &mut self.waiting }.insert(call, mailbox.clone());
+        seeker.waits_at = (!joins).then_some(number);
+        let Some(replay) = replay else { return Found::Soon };
+        let has_paid = self.backlog.as_ref().is_some_and(|it| it.starter.0 == call);
+        Found::Tail {
+            replay: replay.into(),
+            joined: joins.then_some(number),
+            sharers: (!has_paid).then(|| self.listeners.len().max(self.waiting.len())),
+            pages: self.backlog.as_ref().map_or(0, |it| it.pages),
+        }
+    }
+
+    fn call_waiting(&self) {
+        self.waiting.iter().for_each(|(it, mailbox)| mailbox.call_back(it.number, Ok(())));
+    }
+}

@@ -1,0 +1,143 @@
+//! Subscriptions that resume share their reads, and then a stream.
+
+use std::ops::Range;
+
+use bytesize::ByteSize;
+use serde_json::json;
+
+use crate::fake::{IDENTITY, Node};
+use crate::support::{Events, Socket, eventually};
+
+async fn publish(node: &Node, numbers: Range<usize>) {
+    let client = node.client().await;
+    for n in numbers {
+        client.publish("a", n.to_string()).await.unwrap();
+    }
+}
+
+async fn newest(node: &Node, topic: &str) -> String {
+    node.client().await.history(topic, client::Start::Latest, 1).await.unwrap().newer
+}
+
+async fn resumed(node: &Node, cursor: &str) -> Events {
+    Events::open(node.get(&format!("/v1/topics/a/events?after={cursor}"))).await
+}
+
+async fn expect(events: &mut Events, numbers: Range<usize>) {
+    for n in numbers {
+        assert_eq!(events.next().await.unwrap()["text"], n.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_with_one_cursor_makes_one_read_and_shares_one_stream() {
+    let node = Node::start();
+    let cursor = newest(&node, "a").await;
+    publish(&node, 0..150).await;
+    node.core().pages = 0;
+    let mut crowd = futures_util::future::join_all((0..40).map(|_| resumed(&node, &cursor))).await;
+    publish(&node, 150..160).await;
+    for events in &mut crowd {
+        expect(events, 0..160).await;
+    }
+    assert_eq!(node.core().pages, 1);
+    assert_eq!(node.core().subscriptions(), 1);
+    drop(crowd);
+    eventually(async || node.core().subscriptions() == 0).await;
+}
+
+#[tokio::test]
+async fn a_client_that_returns_to_a_shared_stream_is_served_from_its_tail() {
+    let node = Node::start();
+    let mut staying = Events::open(node.get("/v1/topics/a/events")).await;
+    publish(&node, 0..300).await;
+    expect(&mut staying, 0..7).await;
+    let cursor = staying.cursor.clone();
+    expect(&mut staying, 7..300).await;
+    let mut returned = resumed(&node, &cursor).await;
+    publish(&node, 300..310).await;
+    expect(&mut returned, 7..310).await;
+    assert_eq!(node.core().pages, 0);
+    assert_eq!(node.core().subscriptions(), 1);
+}
+
+#[tokio::test]
+async fn a_stream_from_before_the_tail_reads_alone_and_then_joins_the_shared_one() {
+    let node = Node::start();
+    let cursor = newest(&node, "a").await;
+    publish(&node, 0..450).await;
+    let _fresh = Events::open(node.get("/v1/topics/a/events")).await;
+    let read = async {
+        let mut events = resumed(&node, &cursor).await;
+        expect(&mut events, 0..900).await;
+        events
+    };
+    let ((), mut events) = tokio::join!(publish(&node, 450..900), read);
+    eventually(async || node.core().subscriptions() == 1).await;
+    publish(&node, 900..901).await;
+    expect(&mut events, 900..901).await;
+}
+
+#[tokio::test]
+async fn a_shared_stream_does_not_repeat_what_a_subscriber_read_before_it_joined() {
+    let node = Node::start();
+    let cursor = newest(&node, "a").await;
+    node.core().plant(&IDENTITY, "a", 0, "0");
+    let mut fresh = Events::open(node.get("/v1/topics/a/events")).await;
+    let mut events = resumed(&node, &cursor).await;
+    eventually(async || node.core().subscriptions() == 1).await;
+    // A retry arrives anew, and is news to the shared stream.
+    node.core().forgetful = true;
+    node.core().plant(&IDENTITY, "a", 0, "0");
+    publish(&node, 1..2).await;
+    expect(&mut fresh, 0..2).await;
+    expect(&mut events, 0..2).await;
+}
+
+#[tokio::test]
+async fn a_fresh_subscriber_never_listens_to_a_stream_from_a_users_cursor() {
+    let node = Node::start();
+    let _resumed = resumed(&node, &newest(&node, "a").await).await;
+    let _fresh = Events::open(node.get("/v1/topics/a/events")).await;
+    assert_eq!(node.core().subscriptions(), 2);
+}
+
+#[tokio::test]
+async fn a_tail_that_has_met_expiry_serves_no_cursor() {
+    let node = Node::start();
+    let mut staying = Events::open(node.get("/v1/topics/a/events")).await;
+    let cursor = staying.cursor.clone();
+    node.core().notice = Some(mesh::Notice::Expired);
+    publish(&node, 0..2).await;
+    expect(&mut staying, 0..2).await;
+    expect(&mut resumed(&node, &cursor).await, 0..2).await;
+    assert_eq!(node.core().pages, 1, "only the keepers can say whether it has lost anything");
+}
+
+#[tokio::test]
+async fn a_storm_of_resumes_waits_its_turn_and_leaves_publishes_their_memory() {
+    let node = Node::with(|config, _| config.max_in_flight = ByteSize::mib(4));
+    let mut crowd = Vec::new();
+    for user in 0..30 {
+        let mut requests = Vec::new();
+        for tag in 1..=20 {
+            let topic = format!("{user}-{tag}");
+            let after = newest(&node, &topic).await;
+            requests.push(json!({"type": "subscribe", "tag": tag, "topic": topic, "after": after}));
+        }
+        requests.push(json!({"type": "publish", "tag": 21, "topic": "b", "text": "hello"}));
+        let token = node.user(&format!("u{user}"), 1000).await;
+        crowd.push((Socket::of(&node, &token).await, requests));
+    }
+    for (socket, requests) in &mut crowd {
+        for request in requests {
+            socket.send(request).await;
+        }
+    }
+    for (socket, requests) in &mut crowd {
+        for _ in requests {
+            let answer = socket.next().await;
+            assert_ne!(answer["type"], "error", "{answer}");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# A node could not restart without locking its users out
+
+**How it showed.** 10,000 users with 20 topics each took 103 s to resume, and 86% of a bystander's publishes were refused. In a room of 3,000 resumed streams, 1,145 were ended at 10 messages a second.
+
+**Cause.** Each resumed subscription had its own stream in the core for life, made its own read, and reserved 4 MiB of the memory that publishes need. A read that had waited 2 s got the next ones refused, and those came back as retries.
+
+## Options
+
+| option | why not |
+|---|---|
+| Start a fresh shared stream, read the backlog once, and join when the read ends. | A message that only the root had when the stream began is passed over by the stream, and a read of the other four lacks it. Only a second read 11 s later closes that. |
+| Run each user's own stream beside the shared one for 13 s, and join if both gave the same. | It needs no knowledge of cursors, but the storm costs as much as before. |
+| Let fresh subscribers share a stream that began at a user's cursor. | A cursor has no secret in it. One that is made up would hide messages from everybody. |
+| Push the tail into each mailbox. | It is not paced: a slow client with many topics would be dropped for what it had left unread. |
+| **Join only where the user's cursor covers one of the stream's.** | Chosen. |
+
+These were weighed on paper. *Covers* means the same last key, and that a read from it starts no earlier at any keeper, in every chapter. A cursor that a user brought is matched only by the same cursor, unless it has nothing but marks.
+
+A cursor does not tell all that a stream holds back as a repeat. So a tail serves nobody once its stream has given a message without moving a mark, has forgotten one that no second keeper listed, or has said `expired`.
+Whoever changes streams keeps the ids of what came before, because a retry of any of those is news to the next stream.
+
+Shared streams are never merged, since their listeners would need each other's memory of repeats. A topic gets one from a cursor if it has none, and another for each 16 cursors that fit none, up to 16.
+
+**Wrong guess.** That a stream should move to a shared one as soon as its backlog ends. For a lone reader that is one more read and saves nothing, so it starts one only at its first live message.
+
+## What is left
+
+A shared stream may have given a failed publish that one keeper had, and then have read history, which clears its note of that. One who joins with a cursor that never read that keeper does not get the message if a retry then succeeds. A fresh subscriber of a shared stream has always had that gap.
+
+Users of a quiet topic who each hold the cursor of their own page share a read only if theirs is no older than the first to come.
