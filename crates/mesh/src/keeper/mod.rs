@@ -226,7 +226,7 @@ impl Keeper {
         for duty in self.writes.take_overdue(now.instant) {
             self.refuse(duty.owner, duty.leg, Refusal::Overloaded);
         }
-        let asked = self.retention.tick(now, self.replica.wanted());
+        self.reckon(now);
         self.retention.note_groups(now.instant, self.replica.groups());
         self.writes.tick(now, &self.retention);
         self.unsaved.tick(self.save_fault.is_some());
@@ -234,7 +234,6 @@ impl Keeper {
             self.look_up(Lookup::Retry(since), query);
         }
         self.replica.set_failed(self.has_failed());
-        self.actions.push_back(Action::Expire(self.retention.expiry()));
         if !self.spans_given
             && let Some(spans) = self.replica.spans()
         {
@@ -243,8 +242,6 @@ impl Keeper {
         }
         self.weights.expire(now.instant, self.retention.expiry());
         self.actions.extend(self.retention.take_save(now.instant).map(Action::SaveCount));
-        let ask = |peer| Action::Send(peer, KeeperNote::AskTime(now.instant));
-        self.actions.extend(asked.into_iter().map(ask));
         self.inspections.tick(now.instant, self.retention.owed(now), &self.replica);
         self.follow_clock(now.instant);
         let (clock, durable) = (self.writes.clock(now.instant), self.writes.durable());
@@ -255,6 +252,14 @@ impl Keeper {
             self.floors.limit(present);
         }
         self.replica.tick(now, replica::Arrival { clock, durable });
+    }
+
+    /// Works out what has expired, among the fellows that it has now.
+    fn reckon(&mut self, now: Now) {
+        let asked = self.retention.tick(now, self.replica.wanted());
+        self.actions.push_back(Action::Expire(self.retention.expiry()));
+        let ask = |peer| Action::Send(peer, KeeperNote::AskTime(now.instant));
+        self.actions.extend(asked.into_iter().map(ask));
     }
 
     /// For the inputs that only the replica takes.
@@ -509,6 +514,8 @@ impl Keeper {
             other => {
                 if matches!(other, replica::Action::Changed) {
                     self.changed = now.instant;
+                    // A new fellow may lengthen the retention, and its copies can come before the next tick.
+                    self.reckon(now);
                     self.follow_clock(now.instant);
                     if std::mem::take(&mut self.spans_given) {
                         self.actions.push_back(Action::Spans(None));

@@ -212,7 +212,6 @@ fn nor_does_it_to_those_that_get_new_disks() {
     });
 }
 
-/// Too few keepers are left who could say that their span was spared.
 #[test]
 fn nor_to_many_that_join_at_once() {
     mix_retentions(|world| {
@@ -224,9 +223,7 @@ fn nor_to_many_that_join_at_once() {
     });
 }
 
-/// What a keeper has let go elsewhere counts for the spans that it takes over.
 #[test]
-#[should_panic(expected = "it says expired, after the change: true")]
 fn nor_to_the_spans_that_stores_with_a_short_one_take_over() {
     mix_retentions(|world| {
         let directory = world.setup(Node(0)).directory.clone();
@@ -240,6 +237,26 @@ fn nor_to_the_spans_that_stores_with_a_short_one_take_over() {
             world.run_for(20 * SECOND);
         }
     });
+}
+
+/// Its copies come before it has asked its new fellows for their settings.
+#[test]
+fn a_store_with_a_short_retention_drops_no_copy_of_a_span_that_it_takes_over() {
+    for seed in 0..6 {
+        let mut world = with_one_long_retention(seed);
+        let (relay, directory) = (world.relays()[0], world.setup(Node(0)).directory.clone());
+        let keepers = |it: &Topic| directory.group(it.id().prefix()).keepers.clone();
+        let long = (0..).map(topic).find(|it| keepers(it)[0] == world.id(Node(0))).unwrap();
+        let cursor = world.page(relay, &long, Start::Latest, 1).unwrap().newer;
+        world.publish(relay, &long, b"m").unwrap();
+        world.run_for(60 * SECOND);
+        for id in &keepers(&long)[1..] {
+            world.command(world.node(*id).unwrap(), mesh::Command::Leave);
+        }
+        world.run_for(60 * SECOND);
+        let page = world.page(relay, &long, Start::After(cursor), 9).unwrap();
+        assert_eq!((page.messages.len(), page.expired), (1, false), "seed {seed}");
+    }
 }
 
 /// By then no setting shows which spans had the short retention.
