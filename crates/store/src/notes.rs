@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{salvage, unless_gone};
 use crate::index::Blocks;
-use crate::row::{Period, Selection};
+use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
 use crate::{Config, Disk, Entry, Expired, FileName, Outline, Store, envelope};
 
@@ -50,6 +50,10 @@ pub type Note = (u64, Expired);
 pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Note {
     let whole_chapter = || Expired::up_to(arrived + (stored_at - key.sent_at), stored_at);
     (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired { arrived, key } })
+}
+
+fn note_of_row(row: &Row) -> Note {
+    note_of(row.entry(), row.arrived(), row.stored_at())
 }
 
 fn part((place, expired): Note) -> (Span, Expired) {
@@ -109,11 +113,19 @@ impl Notes {
 impl Store {
     /// What has been deleted in `span`, or has been hidden at any time since the log was opened.
     pub(crate) fn expired(&self, segments: &[Arc<Segment>], span: Span) -> Result<Outline, Fault> {
-        let hidden = Period::of(&(Stamp(0)..self.state.read().furthest_horizon));
+        let horizons = {
+            let state = self.state.read();
+            [&state.retreats[..], &[(state.expiry.horizon(), (u64::MAX, 0))]].concat()
+        };
+        let furthest = horizons.iter().fold(Stamp(0), |all, it| all.max(it.0));
         let mut found = BTreeMap::<u64, Expired>::new();
         for segment in segments {
-            self.each_note(segment, span, hidden, |(place, expired)| {
-                found.entry(place).and_modify(|it| *it = it.and(expired)).or_insert(expired);
+            self.each_row(segment, span, Period::of(&(Stamp(0)..furthest)), |row| {
+                let at = (segment.facts.number, row.offset());
+                if horizons.iter().any(|&(horizon, end)| row.stored_at() < horizon && at < end) {
+                    let (place, expired) = note_of_row(row);
+                    found.entry(place).and_modify(|it| *it = it.and(expired)).or_insert(expired);
+                }
             })?;
         }
         // Read after `segments` was, so they have whatever has gone from there.
@@ -121,24 +133,21 @@ impl Store {
         Ok(Outline::new(span, notes.within(span).chain(found.into_iter().map(part))))
     }
 
-    fn each_note(
+    fn each_row(
         &self,
         segment: &Segment,
         span: Span,
         stored: Period,
-        mut take: impl FnMut(Note),
+        mut take: impl FnMut(&Row),
     ) -> Result<(), Fault> {
-        Selection::span(span, Period::ALL, stored).try_for_each(|part| {
-            segment.sweep(&mut Blocks::new(&*self.disk), &part, |row| {
-                take(note_of(row.entry(), row.arrived(), row.stored_at()))
-            })
-        })
+        Selection::span(span, Period::ALL, stored)
+            .try_for_each(|part| segment.sweep(&mut Blocks::new(&*self.disk), &part, &mut take))
     }
 
     /// A segment that cannot be read must still go, and raises the floor.
     pub(crate) fn note_segment(&self, segment: &Segment) {
-        let add = |note| self.notes.write().add(note, &self.config);
-        if self.each_note(segment, Span::ALL, Period::ALL, add).is_err() {
+        let add = |row: &Row| self.notes.write().add(note_of_row(row), &self.config);
+        if self.each_row(segment, Span::ALL, Period::ALL, add).is_err() {
             let (facts, mut notes) = (&segment.facts, self.notes.write());
             let key = Key::first_at(facts.sent.first);
             let pointers = segment.contents().into_iter().map(|topic| {

@@ -63,8 +63,9 @@ pub(crate) struct State {
     pub active: Option<(u64, Stamp)>,
     pub history: History,
     pub expiry: Expiry,
-    /// The horizon goes back when the retention grows.
-    pub furthest_horizon: Stamp,
+    /// The horizons that it has gone back from, as when the retention grows. Each is with the segment
+    /// and offset at which the log then ended.
+    pub retreats: Vec<(Stamp, (u64, u32))>,
     pub fault: Option<DiskFault>,
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
@@ -86,7 +87,7 @@ impl Store {
             active,
             history: History { noted: notes.noted(), ..found.history },
             expiry,
-            furthest_horizon: Stamp(0),
+            retreats: Vec::new(),
             fault: disk.settle().err().as_ref().map(DiskFault::of),
             doomed: BTreeSet::new(),
             duty: None,
@@ -110,8 +111,12 @@ impl Store {
     /// Hides what has expired, which upkeep then deletes. It never waits for the disk.
     pub fn set_expiry(&self, expiry: Expiry) {
         let mut state = self.state.write();
-        state.expiry = expiry;
-        state.furthest_horizon = state.furthest_horizon.max(expiry.horizon());
+        let old = std::mem::replace(&mut state.expiry, expiry).horizon();
+        let end = state.segments.last().map(|it| (it.facts.number, it.facts.len));
+        if let Some(end) = end.filter(|_| expiry.horizon() < old) {
+            state.retreats.retain(|it| it.0 > old);
+            state.retreats.push((old, end));
+        }
     }
 
     pub(crate) fn horizon(&self) -> Stamp {

@@ -71,10 +71,11 @@ fn a_power_cut_at_any_step_of_a_deletion_leaves_each_message_or_its_note() {
 }
 
 #[test]
-fn a_message_that_was_hidden_stays_noted_when_the_retention_grows() {
+fn a_message_that_was_hidden_stays_noted_when_the_retention_grows_and_a_later_copy_is_not() {
     let (_, store, appends) = filled(small_segments(), 10);
     let now = START + seconds(30);
     at(&store, now).set_expiry(Expiry { now, retention: seconds(99) });
+    store.append(&[Append { copy: true, ..publish(&topic(9999), START) }]).unwrap();
     assert_exact(&store, &appends);
 }
 

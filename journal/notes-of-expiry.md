@@ -1,0 +1,47 @@
+# A note of what has expired
+
+**The problem.** `expired` was a guess from a cursor's age. [Seventeen fixes](expired-in-vain.md) had made the guess finer, and ten tests of a vain or early warning still failed.
+Each came with the same argument: keepers hold the same bytes whether or not a message has come and gone. So they now hold more.
+
+**The rule.** For each topic a log saves the latest arrival and the greatest key that have expired. The test by age stays, and notes only cancel it: all keepers but one
+must answer, and no note may be later than 13 s before what the cursor covers, or beyond its key unless it is at the end. A false note is then no worse than none.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| When is a note made? | At deletion. Until then a query finds the hidden rows. | At each tick: a sweep of an index twice a second, for a question that is seldom asked. |
+| How does a reader get it? | It repeats the round with a flag, once its cursor proves old. | With every page: a second query for each. A round of its own: keepers hide a message at different moments, so another four may not have the note. |
+| How does a newcomer? | As the last step of its merge. | With the sources' standings: a message that expires during the merge is then in neither. After it is ready: stores that restart together would wait for each other's answers. |
+| Where are floors saved? | With the small values, which are saved in order. So they are on disk before the word that the store is ready. | In the log: that would need a new confirmation from the disk. |
+| How many notes? | 1% of the cap, and at most 65,536. | 1% alone: 200 MB in memory at the default cap, written whole for each 64 MB segment. A table on disk would lift this. |
+| Which time of a cursor counts? | What its marks cover. | `unread_since`: the gateway adds a stream's silence to it. An error of seconds was harmless beside a retention, and would hide a loss for good beside a note. |
+
+## What each step gained
+
+| step | tests of the ten that pass |
+|---|---|
+| notes, with one floor for a span | 9 |
+| a floor for each of 16 parts of a span | 9, and a cleared cursor outlasts the departure of every keeper |
+| hidden rows counted only as far as the log went when the horizon retreated | 10 |
+
+## What went wrong
+
+**One floor for a span was too coarse.** Probes leave decoys at random places, so something has expired in every span, and each catch-up made that count for all its topics.
+Sources now send an outline of up to 16 parts. That helps a small network. In a busy one a catch-up still raises the floor to about the horizon, so
+cursors that are older than the retention *by then* are warned. Later ones are judged exactly.
+
+**Wrong guess: that this was why `nor_to_the_spans…` failed.** Nor was it the next guess, below. The log counted every row before the furthest horizon that it had ever had, so
+that a read and its note agree if the retention grows between them. That took in live copies which came later.
+
+**The second wrong guess was a real bug.** A store worked its retention out only at a tick. One with a short retention that took a span over got the copies first, dropped them as expired, and counted as caught up.
+Repair hid that, and the notes showed it. It now reckons whenever its fellows change (`a_store_with_a_short_retention_drops_no_copy…`).
+
+**Chapters would have been skipped in silence.** The model has none. Once a chapter and its pointer have gone, the home has lost nothing of its own, and its note would clear the cursor.
+So notes go by place on the ring, which a topic shares with its contents, and a pointer's note reaches as far as its chapter can. Every reading of the contents brings that note,
+and a book adds the chapters that it has struck. A live stream's home is never cleared while there are chapters, since its warning stands for them all.
+
+## A cursor from a single keeper
+
+Its one mark may be false. A page used to refute it if the other keepers had not come near that time, which stopped working once the time had passed.
+Such a cursor now covers nothing, also as an earlier release wrote it, and the refutation is gone. The price is that its reader gets the history before it again.
