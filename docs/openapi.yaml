@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Ledgerpost node API
   version: "1"
-  description: The manual, with the WebSocket's frames, is api.md.
+  description: The manual, with the WebSocket's frames, is api.md. A query parameter that is not listed here gets 400.
   license: { name: MIT, identifier: MIT }
 servers:
   - url: http://127.0.0.1:7700
@@ -158,6 +158,7 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [ready], properties: { ready: { const: true }, warning: { type: string } } }
+        "400": { $ref: "#/components/responses/Error" }
         "503": { $ref: "#/components/responses/Retry" }
 
   /v1/status:

@@ -68,7 +68,7 @@ impl Client {
             }
             let mut sent = None;
             let attempt = async {
-                clock.approach(place.stamp()?).await;
+                clock.approach(topic, place.stamp()?).await;
                 // A new connection may show that the clock has jumped.
                 let (link, stamp) = (self.link().await?, place.stamp()?);
                 sent = Some(stamp);
@@ -132,7 +132,11 @@ impl Client {
         places: &[(&str, Option<&str>)],
         limit: u32,
     ) -> Result<Vec<Result<Page, Refusal>>, Error> {
-        self.retry(|| updates::ask(&self.shared.endpoint, places, limit)).await
+        let pages = self.retry(|| updates::ask(&self.shared.endpoint, places, limit)).await?;
+        for ((topic, _), page) in places.iter().zip(&pages) {
+            page.iter().for_each(|page| self.follow(topic, &page.messages));
+        }
+        Ok(pages)
     }
 
     /// Every message after the cursor `after`, or from now on.
@@ -149,9 +153,17 @@ impl Client {
             reply = exchange.next().await?;
         }
         match reply {
-            Reply::Page(page) => Ok(Page { expired, ..page }),
+            Reply::Page(page) => {
+                self.follow(topic, &page.messages);
+                Ok(Page { expired, ..page })
+            }
             _ => Err(Error::protocol("expected a page")),
         }
+    }
+
+    /// Whatever is published to `topic` from now on stands after these.
+    pub(crate) fn follow(&self, topic: &str, messages: &[crate::Message]) {
+        messages.iter().for_each(|it| self.shared.clock.follow(topic, it.sent_at));
     }
 
     pub(crate) async fn call(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {

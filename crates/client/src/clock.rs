@@ -4,8 +4,9 @@
 //! for also shows the latest. A message is stamped with the latest, and its publish ends once the earliest
 //! has passed that. So its time lies within the call, and it keeps its order with any other publish.
 
+use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use crate::wire::Stamp;
 
@@ -13,6 +14,8 @@ use crate::wire::Stamp;
 pub const STAMP_LIFE: Duration = Duration::from_secs(9 * 60);
 /// A node takes a stamp up to 2 s ahead of its clock.
 const LEAD: Micros = 1_000_000;
+/// Or as far ahead of a message that it has shown, if that is within 10 s of its clock.
+const FOLLOWED: Micros = 8_000_000;
 /// Two clocks part by at most one in this many.
 const DRIFT: Micros = 5000;
 /// A wait looks this often for what greetings have shown since.
@@ -34,6 +37,8 @@ struct State {
     /// When the bounds were last widened for drift.
     widened: Micros,
     last_stamp: Micros,
+    /// The times of the topics whose messages are further ahead than that may be.
+    ahead: HashMap<String, Micros>,
     jumps: u64,
 }
 
@@ -92,9 +97,38 @@ impl Clock {
         Stamp { sent_at: state.last_stamp as u64, salt: fastrand::u32(..) }
     }
 
+    /// Notes a message of `topic`. One from a fast clock moves the stamps of that topic alone.
+    pub fn follow(&self, topic: &str, sent_at: SystemTime) {
+        let time = sent_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let (time, (mut state, steady)) = (time.as_micros() as Micros, self.state());
+        let now = steady + state.latest;
+        if time > state.last_stamp && time <= now + FOLLOWED {
+            state.ahead.retain(|_, latest| *latest >= now - LEAD);
+            let latest = state.ahead.entry(topic.to_owned()).or_default();
+            *latest = time.max(*latest);
+        }
+    }
+
+    /// A [stamp](Self::stamp) that also follows the messages of `topic`.
+    pub fn stamp_for(&self, topic: &str) -> Stamp {
+        let mut stamp = self.stamp();
+        if let Some(latest) = self.state().0.ahead.get_mut(topic) {
+            *latest = Micros::from(stamp.sent_at).max(*latest + 1);
+            stamp.sent_at = *latest as u64;
+        }
+        stamp
+    }
+
     /// Waits until the node is sure not to find `stamp` too far ahead.
-    pub async fn approach(&self, stamp: Stamp) {
-        self.reach(Micros::from(stamp.sent_at) - LEAD).await;
+    pub async fn approach(&self, topic: &str, stamp: Stamp) {
+        let time = Micros::from(stamp.sent_at);
+        let is_followed = {
+            let (state, _) = self.state();
+            time > state.last_stamp && state.ahead.contains_key(topic)
+        };
+        if !is_followed {
+            self.reach(time - LEAD).await;
+        }
     }
 
     /// Waits until the node's clock is sure to have passed `stamp`.
@@ -127,7 +161,11 @@ impl Clock {
             state.last_stamp = 0;
         }
         let (now, life) = (steady + state.earliest, STAMP_LIFE.as_micros() as Micros);
-        !(now - life..=now + LEAD).contains(&stamp.sent_at.into())
+        let is_disowned = !(now - life..=now + LEAD).contains(&stamp.sent_at.into());
+        if is_disowned {
+            state.ahead.clear();
+        }
+        is_disowned
     }
 
     /// With the steady time.

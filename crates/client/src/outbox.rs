@@ -71,7 +71,7 @@ impl Outbox {
         let queue = queues.entry(topic.to_owned()).or_insert_with(|| Queue::new(&self.clock));
         queue.joined += 1;
         let number = queue.joined;
-        queue.loose_stamps.insert(number, self.clock.stamp());
+        queue.loose_stamps.insert(number, self.clock.stamp_for(topic));
         if queue.in_flight > 0 {
             queue.heed_jumps();
         }
@@ -116,14 +116,14 @@ impl Queue {
         receiver
     }
 
-    fn advance(&mut self) {
+    fn advance(&mut self, topic: &str) {
         let mut turn = Turn::Now;
         if self.window == 0 && self.in_flight == 0 {
             (self.window, turn) = (1, Turn::AfterPause);
             if mem::take(&mut self.needs_stamps) {
                 let from = mem::replace(&mut self.refused, u64::MAX).min(self.passed + 1);
                 let renewed = self.loose_stamps.range_mut(from..);
-                renewed.for_each(|(_, stamp)| *stamp = self.clock.stamp());
+                renewed.for_each(|(_, stamp)| *stamp = self.clock.stamp_for(topic));
             }
         }
         while self.in_flight < self.window
@@ -187,7 +187,7 @@ impl Place<'_> {
         self.turn = Some(self.with_queue(|queue| {
             (queue.in_flight, queue.window, queue.trouble) = (queue.in_flight - 1, 0, Some(error));
             let turn = queue.wait(self.number);
-            queue.advance();
+            queue.advance(self.topic);
             turn
         }));
     }
@@ -210,7 +210,7 @@ impl Drop for Place<'_> {
         if queue.waiting.remove(&self.number).is_none() {
             queue.in_flight -= 1;
         }
-        queue.advance();
+        queue.advance(self.topic);
         if queue.in_flight == 0 {
             queues.remove(self.topic);
         }

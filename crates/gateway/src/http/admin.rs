@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use base::NodeId;
 use client::{Code, Refusal};
 use serde_json::{Value, json};
@@ -14,7 +14,8 @@ use super::error::Result;
 use super::extract::{self, Admin};
 use crate::service::{Profile, Quota, Service, Users, invalid};
 
-pub async fn health(State(service): State<Arc<Service>>) -> Result<Json<Value>> {
+pub async fn health(State(service): State<Arc<Service>>, uri: Uri) -> Result<Json<Value>> {
+    extract::check_query(&Method::GET, &uri)?;
     let status = service.status().await?;
     match (status.not_ready, status.warning) {
         (None, None) => Ok(Json(json!({ "ready": true }))),

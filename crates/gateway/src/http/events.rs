@@ -17,6 +17,7 @@ use crate::json;
 use crate::service::{Outcome, Session};
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Options {
     after: Option<String>,
     /// Notices come as events, and not as comments.

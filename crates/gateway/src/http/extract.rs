@@ -7,7 +7,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, Method, Uri};
 use base::MAX_PAYLOAD;
 use client::{Code, Refusal};
 use http_body_util::{BodyExt, Limited};
@@ -30,6 +30,7 @@ impl FromRequestParts<Arc<Service>> for Session {
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
         let user = user(&parts.headers, service, Purpose::Any)?;
         seat(parts).claim(&user)?;
+        check_query(&parts.method, &parts.uri)?;
         Ok(Session::open(service.clone(), user)?)
     }
 }
@@ -65,6 +66,7 @@ impl FromRequestParts<Arc<Service>> for Admin {
         if !user.is_admin {
             return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
         }
+        check_query(&parts.method, &parts.uri)?;
         Ok(Self { service: service.clone(), user })
     }
 }
@@ -98,6 +100,15 @@ pub fn path_name(uri: &Uri) -> Result<String> {
     }
     let name = percent_encoding::percent_decode_str(raw).decode_utf8();
     Ok(name.map_err(|_| invalid("a name in a path must be percent-encoded UTF-8"))?.into_owned())
+}
+
+/// Refuses the parameters of a call that has none. The others read theirs with [`query`].
+pub fn check_query(method: &Method, uri: &Uri) -> Result<()> {
+    let is_read = uri.path().starts_with("/v1/topics/") || uri.path() == "/v1/ws";
+    match uri.query().filter(|it| !(it.is_empty() || is_read && method.is_safe())) {
+        Some(query) => Err(invalid(format!("this call takes no parameter; leave out ?{query}")))?,
+        None => Ok(()),
+    }
 }
 
 pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T> {

@@ -36,6 +36,7 @@ pub async fn publish(
 
 /// The parameters of a page, in a query or in a WebSocket's text frame.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct PageQuery {
     pub limit: Option<u32>,
     pub before: Option<String>,

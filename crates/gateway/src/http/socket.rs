@@ -31,6 +31,7 @@ const USUAL_FRAME: usize = 4 << 10;
 type Received = Option<Result<Message, Refusal>>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Options {
     /// The client knows what a notice is.
     #[serde(default)]
@@ -41,6 +42,7 @@ struct Options {
 }
 
 pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response> {
+    let Options { notices, cursors } = extract::query(request.uri())?;
     let response = match framing::handshake(&request, &[wire::PROTOCOL, text::PROTOCOL]) {
         Ok(response) => response,
         Err(problem) => {
@@ -48,7 +50,6 @@ pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response>
             return Ok(([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response());
         }
     };
-    let Options { notices, cursors } = extract::query(request.uri())?;
     if cursors {
         session.renew_cursors();
     }

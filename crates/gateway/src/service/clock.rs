@@ -88,10 +88,9 @@ impl Stamper {
     }
 }
 
-/// Checks a time that a client chose.
-pub fn check(sent_at: Stamp) -> Result<Stamp, Refusal> {
-    let now = wall_clock();
-    if (now - RETRY_WINDOW..=now + MAX_LEAD).contains(&sent_at) {
+/// Checks a time that a client chose, for a topic whose messages have reached `latest`.
+pub fn check(sent_at: Stamp, now: Stamp, latest: Stamp) -> Result<Stamp, Refusal> {
+    if (now - RETRY_WINDOW..=latest + MAX_LEAD).contains(&sent_at) {
         return Ok(sent_at);
     }
     Err(invalid("a stamp must lie within the last 10 minutes of the clock in the node's greeting"))

@@ -43,7 +43,7 @@ impl Session {
         payload: &[u8],
     ) -> Result<(), Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = self.new_stamp();
+        let (sent_at, salt) = self.new_stamp(&topic);
         let place = topic.id().into();
         let wait = Wait::Publish { tag, charge: Charge::at(place), message: Key::MIN, key: None };
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
@@ -100,8 +100,8 @@ impl Session {
     ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
         let (sent_at, salt) = match stamp {
-            Some(stamp) => (clock::check(Stamp(stamp.sent_at))?, stamp.salt),
-            None => self.new_stamp(),
+            Some(stamp) => (self.check_stamp(&topic, stamp)?, stamp.salt),
+            None => self.new_stamp(&topic),
         };
         let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
         let (message, place) = (record.key(), record.topic().into());
@@ -141,8 +141,8 @@ impl Session {
         let key = KeyId::new(&self.user.key, topic.id(), key);
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| match stamp {
-            Some(stamp) => clock::check(Stamp(stamp.sent_at)),
-            None => Ok(self.service.stamper.next(now)),
+            Some(stamp) => self.check_stamp(&topic, stamp),
+            None => Ok(self.next_time(now, &topic)),
         };
         let known = self.service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
@@ -180,8 +180,20 @@ impl Session {
         self.service.topics.named(name)
     }
 
-    fn new_stamp(&self) -> (Stamp, u32) {
-        let sent_at = self.service.stamper.next(clock::wall_clock());
+    /// A client's stamp is never changed, or a retry would be another message.
+    fn check_stamp(&self, topic: &Topic, stamp: wire::Stamp) -> Result<Stamp, Refusal> {
+        let (now, shown) = (clock::wall_clock(), &self.service.hub.shown);
+        let sent_at = clock::check(Stamp(stamp.sent_at), now, shown.time(now, topic.id()))?;
+        shown.note(now, topic.id(), sent_at);
+        Ok(sent_at)
+    }
+
+    fn next_time(&self, now: Stamp, topic: &Topic) -> Stamp {
+        self.service.hub.shown.stamp(self.service.stamper.next(now), topic.id())
+    }
+
+    fn new_stamp(&self, topic: &Topic) -> (Stamp, u32) {
+        let sent_at = self.next_time(clock::wall_clock(), topic);
         (sent_at, self.service.topics.salt(sent_at))
     }
 

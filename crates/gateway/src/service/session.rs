@@ -407,6 +407,8 @@ impl Session {
     fn on_page(&mut self, number: u64, page: Box<mesh::Page>, memory: Lease) {
         match self.finish(number) {
             Some(Wait::History { tag, topic }) => {
+                let (now, shown) = (clock::wall_clock(), &self.service.hub.shown);
+                page.messages.iter().for_each(|it| shown.note(now, topic.id(), it.key.sent_at));
                 self.ready.push_back((tag, Outcome::Page(topic, page, memory)));
             }
             None => {

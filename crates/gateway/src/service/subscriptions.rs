@@ -20,7 +20,7 @@ use super::limits::Lease;
 use super::mailbox::{BITE, Bundle, Delivery, MESSAGE_OVERHEAD, size};
 use super::remembered::{Had, Remembered};
 use super::session::{Outcome, Session, Wait, cursor};
-use super::{invalid, refused};
+use super::{clock, invalid, refused};
 
 pub const BACKLOG_PAGE: usize = 200;
 /// A client that has taken this many pages of a backlog gets wide ones.
@@ -388,6 +388,8 @@ impl Session {
                 had.add(delivery.message.key);
             }
         }
+        let sent_at = delivery.message.key.sent_at;
+        self.service.hub.shown.note(clock::wall_clock(), it.topic.id(), sent_at);
         self.ready.push_back((it.tag, Outcome::Event(delivery)));
     }
 

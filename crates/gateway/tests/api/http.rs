@@ -155,3 +155,21 @@ async fn status_and_metrics_join_the_counters_of_core_shell_and_gateway() {
     }
     assert!(metrics.contains("# TYPE ledgerpost_ready gauge\nledgerpost_ready 1\n"));
 }
+
+#[tokio::test]
+async fn every_route_refuses_a_parameter_that_it_does_not_know() {
+    let (node, mut path, mut routes) = (Node::start(), String::new(), 0);
+    for line in include_str!("../../../../docs/openapi.yaml").lines() {
+        if let Some(route) = line.strip_prefix("  /").and_then(|it| it.strip_suffix(':')) {
+            path = format!("/{}?afer=1", route.replace(['{', '}'], ""));
+        } else if let Some(verb @ ("get" | "post" | "put" | "delete")) =
+            line.strip_prefix("    ").and_then(|it| it.strip_suffix(':'))
+        {
+            let request = node.anonymous(verb.to_uppercase().parse().unwrap(), &path);
+            let (status, body) = send(request.bearer_auth(TOKEN)).await;
+            assert!(status == 400 && body.to_string().contains("afer"), "{verb} {path}: {body}");
+            routes += 1;
+        }
+    }
+    assert!(routes >= 20 && node.core().publishes == 0);
+}

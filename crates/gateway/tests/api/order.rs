@@ -1,9 +1,11 @@
 //! One connection's publishes reach the core in the order sent, and count once.
 
+use std::time::{Duration, SystemTime};
+
 use futures_util::SinkExt;
 use serde_json::{Value, json};
 
-use crate::fake::{Node, TOKEN};
+use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::{Socket, send, texts};
 
 #[tokio::test]
@@ -67,4 +69,53 @@ async fn a_retry_does_not_count_again_unless_it_goes_on_and_on() {
         socket.ask(&stamped).await;
     }
     assert!(published(&node).await > 10_000);
+}
+
+/// Stores a message from a clock that is so many seconds fast, and returns its time.
+fn from_ahead(node: &Node, topic: &str, seconds: u64) -> SystemTime {
+    let time = SystemTime::now() + Duration::from_secs(seconds);
+    let sent_at = base::Stamp(0) + time.duration_since(SystemTime::UNIX_EPOCH).unwrap();
+    let draft = base::Draft { origin: IDENTITY.id(), sent_at, salt: 0, sender: "x", payload: b"?" };
+    node.core().store(base::Topic::new(topic).unwrap().seal(draft, &IDENTITY).unwrap());
+    SystemTime::UNIX_EPOCH + Duration::from_micros(sent_at.0)
+}
+
+/// The times of a message that the client stamps, of one with a key, and of one with neither.
+async fn reply_times(node: &Node, client: &client::Client, topic: &str) -> Vec<SystemTime> {
+    let stamped = client.publish(topic, "stamped").await.unwrap().sent_at;
+    let mut times = vec![SystemTime::UNIX_EPOCH + Duration::from_micros(stamped)];
+    let post = || node.post(&format!("/v1/topics/{topic}/messages"), "!");
+    for request in [post().header("idempotency-key", fastrand::u64(..)), post()] {
+        let time = send(request).await.1["sent_at"].take();
+        times.push(humantime::parse_rfc3339(time.as_str().unwrap()).unwrap());
+    }
+    times
+}
+
+#[tokio::test]
+async fn a_reply_follows_a_question_from_a_clock_that_is_ahead_whether_heard_or_read() {
+    let node = Node::start();
+    let client = node.client().await;
+    let mut subscription = client.subscribe("heard", None).await.unwrap();
+    let asked = ["heard", "read"].map(|topic| (topic, from_ahead(&node, topic, 7)));
+    subscription.next().await.unwrap();
+    client.history("read", client::Start::Latest, 1).await.unwrap();
+    for (topic, asked) in asked {
+        let times = [vec![asked], reply_times(&node, &client, topic).await].concat();
+        assert!(times.is_sorted_by(|a, b| a < b), "{topic}: {times:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_fast_clock_moves_no_stamp_of_another_topic_and_a_wild_one_none() {
+    let node = Node::start();
+    let client = node.client().await;
+    for (topic, seconds) in [("fast", 7), ("wild", 600)] {
+        from_ahead(&node, topic, seconds);
+        client.history(topic, client::Start::Latest, 1).await.unwrap();
+    }
+    for topic in ["other", "wild"] {
+        let times = reply_times(&node, &client, topic).await;
+        assert!(times.iter().all(|it| *it <= SystemTime::now()), "{topic}");
+    }
 }

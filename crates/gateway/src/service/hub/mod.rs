@@ -4,6 +4,7 @@
 //! [tail]. A feed that began at a user's cursor serves nobody without one, as it may be made up.
 
 mod resuming;
+mod shown;
 mod tail;
 
 use std::sync::Arc;
@@ -17,11 +18,12 @@ use parking_lot::Mutex;
 
 use self::resuming::Backlog;
 pub use self::resuming::{Found, Seeker};
+use self::shown::Shown;
 use self::tail::{Cause, Tail};
 use super::limits::Pool;
 use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};
-use super::refused;
 use super::switch::{Line, Switch};
+use super::{clock, refused};
 
 /// If the hub itself falls this far behind, its subscribers are told to resume.
 const MAX_BACKLOG: usize = 128 << 20;
@@ -29,6 +31,7 @@ const MAX_BACKLOG: usize = 128 << 20;
 const MAX_TAILS: usize = 32 << 20;
 
 pub struct Hub {
+    pub shown: Shown,
     switch: Arc<Switch>,
     line: Line,
     tails: Arc<Pool>,
@@ -98,7 +101,7 @@ enum Source {
 impl Hub {
     pub fn new(switch: Arc<Switch>) -> Self {
         let (line, tails) = (switch.connect(MAX_BACKLOG), Pool::new(MAX_TAILS));
-        Self { line, switch, tails, state: Mutex::default() }
+        Self { shown: Shown::default(), line, switch, tails, state: Mutex::default() }
     }
 
     /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed.
@@ -207,12 +210,14 @@ impl Hub {
 
     fn spread(&self, mail: Mail) {
         let (now, state, mut touched) = (Instant::now(), &mut *self.state.lock(), Vec::new());
+        let wall = clock::wall_clock();
         for Letter { number, item, .. } in mail.letters {
             let feed = state.feeds.get_mut(&number).filter(|it| it.source != Source::Stopped);
             let Some(feed) = feed else { continue };
             match item {
                 Item::Reply(Reply::Event(event)) => {
                     touched.extend(feed.unsent.is_empty().then_some(number));
+                    self.shown.note(wall, feed.topic.id(), event.message.key.sent_at);
                     let delivery = Delivery::new(&feed.topic, event.message, &event.cursor);
                     feed.unsent.push(delivery.clone());
                     feed.tail.push(now, Cause::Message(delivery), event.cursor);
