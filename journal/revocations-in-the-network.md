@@ -19,6 +19,8 @@ A start is in doubt unless `/dev/shm` has a digest of the very revocations that 
 **What the test on real processes found.** It restarts three stores with a retention of 20 s, revokes, waits until that has expired, and restores. The token came back as far as the old guard.
 The node had read the retention in its first second, when the stores still agreed on 30 days, and then rested. Rests now begin at a second and double, up to six hours. A node with no revocations reads once.
 
+**Wrong at first: refusing at once.** Seven tests that connect a client just after a start failed, as any such program would after a reboot. An HTTP request or a WebSocket now waits up to 8 s for the read, and the tests are unchanged.
+
 **What is left.**
 - A replaced admin token from a backup can read the status, peers and metrics while the node is in doubt.
 - A node that is off for most of a retention finds the topic empty, so the old detection of restores stays. The same holds for up to six hours after the retention is cut sharply.

@@ -28,7 +28,7 @@ impl FromRequestParts<Arc<Service>> for Session {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        let user = user(&parts.headers, service, Purpose::Any)?;
+        let user = user(&parts.headers, service, Purpose::Any).await?;
         seat(parts).claim(&user)?;
         check_query(&parts.method, &parts.uri)?;
         Ok(Session::open(service.clone(), user)?)
@@ -60,7 +60,7 @@ impl FromRequestParts<Arc<Service>> for Admin {
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
         let only_looks = parts.method.is_safe() && !parts.uri.path().starts_with("/v1/users");
         let purpose = if only_looks { Purpose::Monitoring } else { Purpose::Any };
-        let user = user(&parts.headers, service, purpose)?;
+        let user = user(&parts.headers, service, purpose).await?;
         // A guest is served too, so the operator can always look.
         _ = seat(parts).claim(&user);
         if !user.is_admin {
@@ -75,7 +75,7 @@ fn seat(parts: &Parts) -> &Seat {
     parts.extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
-fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {
+async fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {
     let bearer = || {
         let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
@@ -87,7 +87,7 @@ fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<
     let token = bearer().or_else(subprotocol).ok_or_else(|| {
         Refusal::new(Code::Unauthorized, "send a token as 'Authorization: Bearer TOKEN'")
     })?;
-    Ok(service.users.find(token, purpose)?)
+    Ok(service.users.admit(token, purpose).await?)
 }
 
 /// The `x` of `/v1/collection/x`, decoded. Unlike axum's, it refuses a `%` that escapes nothing.

@@ -6,10 +6,10 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, io};
 
 use base::Identity;
+use tokio::sync::SetOnce;
 
 use crate::Token;
 
@@ -22,7 +22,7 @@ pub struct Continuity {
     note: PathBuf,
     pass_file: PathBuf,
     pass: String,
-    is_in_doubt: AtomicBool,
+    sure: SetOnce<()>,
 }
 
 /// Says that this key is new, so that its first start needs no network to admit a token. Returns the
@@ -51,7 +51,7 @@ impl Continuity {
             note.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
         let noted = if is_own { fs::read(&note).unwrap_or_default() } else { Vec::new() };
         let pass = format!("~{}", Token::generate().0);
-        let continuity = Self { note, pass_file, pass, is_in_doubt: true.into() };
+        let continuity = Self { note, pass_file, pass, sure: SetOnce::new() };
         if noted == digest || noted == UNUSED {
             continuity.settle(digest);
         } else if let Err(error) =
@@ -64,7 +64,12 @@ impl Continuity {
     }
 
     pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt.load(SeqCst)
+        !self.sure.initialized()
+    }
+
+    /// Returns once the doubt has ended, or a request's time is over.
+    pub async fn wait(&self) {
+        _ = tokio::time::timeout(mesh::DEADLINE, self.sure.wait()).await;
     }
 
     /// If `text` ends in a pass: the token in front, and whether the pass is this start's.
@@ -76,7 +81,7 @@ impl Continuity {
 
     /// Ends the doubt.
     pub fn settle(&self, digest: &[u8]) {
-        self.is_in_doubt.store(false, SeqCst);
+        _ = self.sure.set(());
         _ = fs::remove_file(&self.pass_file);
         self.note(digest);
     }

@@ -168,7 +168,7 @@ impl Users {
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
-    pub fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
+    pub(super) fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
         let users = self.by_token_hash.read();
         let find = |(token, has_pass)| Some((users.get(&hash(token))?, has_pass));
         let found = find((token, false)).or_else(|| find(self.continuity.split_pass(token)?));
@@ -183,6 +183,15 @@ impl Users {
             Some(reason) => Err(Refusal::new(Code::Unavailable, reason)),
             None => user.check().map(|()| user.clone()),
         }
+    }
+
+    /// The same, but a known token waits a while for a doubt to end, as most do within a second.
+    pub async fn admit(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
+        match self.find(token, purpose) {
+            Err(refusal) if refusal.message == IN_DOUBT => self.continuity.wait().await,
+            found => return found,
+        }
+        self.find(token, purpose)
     }
 
     /// Why no token is served yet, if so.

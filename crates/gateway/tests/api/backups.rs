@@ -312,8 +312,9 @@ async fn start_in_doubt(node: &mut Node) -> String {
     node.core().is_thin = true;
     for _ in 0..2 {
         node.launch();
-        assert_eq!([publish(node, &ada).await, publish(node, TOKEN).await], [503; 2]);
-        assert!(node.endpoint(TOKEN).confirm_users().await.is_err());
+        let admin = node.endpoint(TOKEN);
+        let found = tokio::join!(publish(node, &ada), publish(node, TOKEN), admin.confirm_users());
+        assert!(matches!(found, (503, 503, Err(_))), "{found:?}");
         assert!(node.endpoint(TOKEN).status().await.unwrap().not_ready.is_some());
     }
     ada
