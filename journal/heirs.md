@@ -22,4 +22,23 @@ Heirs count as an earlier group, and a later one that has been ready stands for 
 
 **The fix's own gap.** Its tester once got holes after a relay had been cut off while the network had only two stores. Such a group never has three keepers that forget. Its heirs are now followed if all that it has may have forgotten (`so_they_do_if_the_relay_has_known_only…`, which failed in one seed of eight). The real case showed in one run of four, so no rerun can confirm the fix.
 
-**What is left.** A store names only its last 64 groups of heirs, and none that it had under an earlier release. It takes three such keepers of one group to bring the fault back.
+## Heirs that were forgotten
+
+A store named only its last 64 groups of heirs, and a farewell only those that 64 stores make up. Three such keepers of one group brought the fault back.
+Joins in turn hand over few spans each. But when 110 join three stores at once, those hand over about a hundred.
+
+| option | verdict |
+|---|---|
+| remember all | Reasoned: a farewell goes to every node, so it needs some bound. |
+| a new field for the highest generation forgotten | Reasoned: it changes the saved state, a source's answer and a signed record, and needs a command of its own. |
+| **the forgotten count as one more group of heirs, with that generation, the whole ring, and one keeper that does not exist** | Chosen. No format changes. The wait, the health check and `give-up` work as for any store that is missing. |
+
+It takes three keepers of one group, so a liar adds no wait. A keeper does not count where it still remembers keeping the span, or names later heirs. Otherwise any old store would hold up
+a span that had merely been stable for long. The wait ends when a source has been ready since that group, as a true heir has.
+
+**Tests.** Without the rule, `newcomers_wait_for_heirs_that_were_too_many_to_remember` finds a read that misses a message. The first try at it ran 200 whole nodes in the simulator, and had not ended after eight minutes.
+The second started 60 newcomers and hoped, and passed without the fix. It now picks a forgotten span, and starts only its newcomers.
+
+**Cost.** Such newcomers also wait in a span whose heirs were not among the forgotten, since only a generation is kept.
+
+**What is left.** What a store forgot, or never noted, under an earlier release has left no trace.

@@ -16,6 +16,20 @@ pub struct Heirs {
     pub generation: u64,
 }
 
+impl Heirs {
+    /// It stands for the keepers of groups that are no longer known. Nobody has its key, so it never answers.
+    pub const FORGOTTEN: NodeId = NodeId([0xff; 32]);
+
+    /// What is left of any groups up to this `generation`.
+    pub fn forgotten(generation: u64) -> Self {
+        Self { span: Span::ALL, keepers: [Self::FORGOTTEN].into_iter().collect(), generation }
+    }
+
+    pub fn are_forgotten(&self) -> bool {
+        self.keepers[..] == [Self::FORGOTTEN]
+    }
+}
+
 /// Such groups, with each store named once, so that a farewell stays small.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Will {
@@ -24,22 +38,28 @@ pub(crate) struct Will {
 }
 
 impl Will {
-    /// Takes as many as fit, from the last.
+    /// Takes as many as fit, from the last, and one more that stands for the rest.
     pub fn new(heirs: &[Heirs]) -> Self {
-        let (mut stores, mut groups) = (Set::default(), Vec::new());
-        for Heirs { span, keepers, generation } in heirs.iter().rev().take(MAX_HEIRS) {
-            let further = keepers.iter().filter(|id| !stores.contains(*id)).count();
-            if stores.len() + further <= MAX_HEIRS {
-                let places = keepers.iter().map(|id| stores.insert_full(*id).0 as u8);
-                groups.push((*span, places.collect(), *generation));
+        let (mut stores, mut groups, mut forgotten) = (Set::default(), Vec::new(), None);
+        let mut add = |stores: &mut Set<NodeId>, Heirs { span, keepers, generation }: &Heirs| {
+            let places = keepers.iter().map(|id| stores.insert_full(*id).0 as u8);
+            groups.push((*span, places.collect(), *generation));
+        };
+        for (count, it) in heirs.iter().rev().enumerate() {
+            let further = it.keepers.iter().filter(|id| !stores.contains(*id)).count();
+            if count < MAX_HEIRS && stores.len() + further <= MAX_HEIRS {
+                add(&mut stores, it);
+            } else {
+                forgotten = forgotten.max(Some(it.generation));
             }
         }
+        forgotten.into_iter().for_each(|it| add(&mut stores, &Heirs::forgotten(it)));
         Self { stores: stores.into_iter().collect(), groups }
     }
 
     pub fn is_well_formed(&self) -> bool {
         let mut places = self.groups.iter().flat_map(|it| &it.1);
-        self.stores.len().max(self.groups.len()) <= MAX_HEIRS
+        self.stores.len().max(self.groups.len()) <= MAX_HEIRS + 1
             && places.all(|&at| usize::from(at) < self.stores.len())
     }
 

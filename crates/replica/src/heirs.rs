@@ -3,6 +3,9 @@
 //! A catch-up learns of a group that it never saw from the three keepers which that group fenced. But
 //! they forget the span once they have handed it over. So each remembers the group that took it, and
 //! tells whoever asks. One that departs leaves that in its farewell.
+//!
+//! Of the groups that it has no room to name, a store keeps the highest generation. They count as one
+//! group, whose only keeper is [`Heirs::FORGOTTEN`].
 
 use base::{NodeId, Span};
 use membership::{Heirs, MAX_HEIRS};
@@ -28,9 +31,14 @@ impl Past {
 pub(crate) fn add(all: &mut Vec<Heirs>, memory: &Memory) {
     let (span, keepers) = (memory.epoch.span, memory.keepers.iter().copied().collect());
     all.push(Heirs { span, keepers, generation: memory.generation.into() });
-    let known: Vec<_> = all.iter().map(|it| (it.span, it.generation.into())).collect();
+    let named = all.iter().filter(|it| !it.are_forgotten());
+    let known: Vec<_> = named.map(|it| (it.span, it.generation.into())).collect();
     all.retain(|it| !Past::of_heirs(it).is_superseded(it.span, &known));
-    all.drain(..all.len().saturating_sub(MAX_HEIRS));
+    if all.len() > MAX_HEIRS {
+        all.sort_by_key(|it| (!it.are_forgotten(), it.generation));
+        let highest = all.drain(..=all.len() - MAX_HEIRS).map(|it| it.generation).max();
+        all.splice(..0, highest.map(Heirs::forgotten));
+    }
 }
 
 /// Those that `id` names, in its `standing` or in its farewell.

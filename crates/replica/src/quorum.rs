@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use base::{COPIES, Map, NodeId, Set};
+use membership::Heirs;
 
 use crate::context::Context;
 use crate::generation::Generation;
@@ -84,21 +85,47 @@ impl<'a> Quorum<'a> {
         // Whether each store may have forgotten the span, and those of its heirs that are yet to be added.
         let mut told = Map::<NodeId, (bool, Vec<Past>)>::default();
         let ask = |id: &NodeId| {
-            let standing = self.sources.iter().find(|it| it.0 == *id).map(|it| it.1);
-            let heirs = heirs::told_by(self.cx, id, standing);
-            let heirs: Vec<_> = heirs.iter().map(Past::of_heirs).filter(&matter).collect();
+            let named = self.heirs_of(id).into_iter().filter(|it| !it.are_forgotten());
+            let heirs: Vec<_> = named.map(|it| Past::of_heirs(&it)).filter(&matter).collect();
             (!heirs.is_empty() || !self.counts(id), heirs)
         };
         let (mut next, most) = (0, groups.len() + MAX_HISTORY);
         while let Some(past) = groups.get(next).filter(|_| groups.len() < most) {
-            let mut forgetful = past.keepers.clone();
-            forgetful.retain(|id| told.entry(*id).or_insert_with(|| ask(id)).0);
-            if forgetful.len() >= COPIES.min(past.keepers.len()) {
+            let lost = |id: &NodeId| Some((*id, self.forgotten_by(id, past).filter(&matter)?));
+            let lost: Map<_, _> = past.keepers.iter().filter_map(lost).collect();
+            let (mut forgetful, enough) = (past.keepers.clone(), COPIES.min(past.keepers.len()));
+            forgetful
+                .retain(|id| told.entry(*id).or_insert_with(|| ask(id)).0 || lost.contains_key(id));
+            if lost.len() >= enough {
+                groups.extend(lost.into_values().next().map(Cow::Owned));
+            }
+            if forgetful.len() >= enough {
                 let heirs = forgetful.iter().flat_map(|id| std::mem::take(&mut told[id].1));
                 groups.extend(heirs.map(Cow::Owned));
             }
             next += 1;
         }
+    }
+
+    fn heirs_of(&self, id: &NodeId) -> Vec<Heirs> {
+        heirs::told_by(self.cx, id, self.sources.iter().find(|it| it.0 == *id).map(|it| it.1))
+    }
+
+    /// The heirs that `id` has forgotten, if they may have followed `past`. They have not where it still
+    /// remembers keeping the span, or names later ones.
+    fn forgotten_by(&self, id: &NodeId, past: &Past) -> Option<Past> {
+        let (span, heirs) = (self.memory.epoch.span, self.heirs_of(id));
+        let lost = heirs.iter().filter(|it| it.are_forgotten()).max_by_key(|it| it.generation)?;
+        let later =
+            heirs.iter().filter(|it| !it.are_forgotten() && it.generation >= lost.generation);
+        let mut known: Vec<_> = later.map(|it| it.span).collect();
+        if let Some(Account { settled, history, .. }) = self.accounts().find(|it| it.id == *id) {
+            let never = Generation::default();
+            let kept = history.iter().filter(|it| it.settled > never || it.keepers == past.keepers);
+            known.extend(kept.map(|it| it.span).chain((settled > never).then_some(span)));
+        }
+        let known: Vec<_> = known.into_iter().map(|it| (it, past.generation.next())).collect();
+        (!past.is_superseded(span, &known)).then(|| Past::of_heirs(lost))
     }
 
     /// Gives `merge` a [jury](Merge::with_jury) for today's group, and for each that a source has been

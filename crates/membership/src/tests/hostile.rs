@@ -114,7 +114,8 @@ fn the_largest_note_fits_a_frame() {
     };
     let all: Vec<_> = (0..=255).map(heirs).collect();
     let (id, credential, will) = (world.id(0), world.credentials[0].clone(), Will::new(&all));
-    assert!(will.is_well_formed() && will.heirs().eq(all.into_iter().rev().take(MAX_HEIRS)));
+    let named = all.into_iter().rev().take(MAX_HEIRS);
+    assert!(will.is_well_formed() && will.heirs().eq(named.chain([Heirs::forgotten(u64::MAX)])));
     let farewell = Farewell { id, credential, incarnation: u32::MAX, will };
     let largest = Record::farewell(&world.charter().network(), &world.keys[0], farewell);
     assert!(codec::encoded_len(&Note::Records { pull: 0, records: vec![largest; 64] }) < 370_000);

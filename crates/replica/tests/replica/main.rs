@@ -3,6 +3,7 @@
 mod catch_up;
 mod chaos;
 mod handoff;
+mod heirs;
 mod repair;
 mod wire;
 mod world;

@@ -1,5 +1,6 @@
 //! What can happen to stores.
 
+use membership::Directory;
 use replica::Intact;
 
 use super::World;
@@ -70,14 +71,26 @@ impl World {
 
     /// Starts a new store, which learns the directory of `sponsor` and then joins it.
     pub fn join(&mut self, sponsor: usize) -> usize {
-        let host = self.add_host();
-        let directory = self.hosts[sponsor].data.directory.clone();
-        self.hosts[host].side = self.hosts[sponsor].side;
+        let before = self.hosts[sponsor].data.directory.clone();
+        let (hosts, after) = self.list(&before, 1);
+        self.hosts[hosts[0]].side = self.hosts[sponsor].side;
+        self.start_new(hosts[0], [&before, &after]);
+        hosts[0]
+    }
+
+    /// New stores that are yet to be started, and `directory` with their listings.
+    pub fn list(&mut self, directory: &Directory, count: usize) -> (Vec<usize>, Directory) {
+        let hosts: Vec<_> = (0..count).map(|_| self.add_host()).collect();
+        let after = hosts.iter().fold(directory.clone(), |it, &host| self.relist(host, it, true));
+        (hosts, after)
+    }
+
+    /// Starts one of those, which learns a directory from `before` its listing, and one from `after`.
+    pub fn start_new(&mut self, host: usize, [before, after]: [&Directory; 2]) {
         self.start(host);
-        self.learn(host, &directory);
+        self.learn(host, before);
         self.call(host, |replica, _| replica.found_unlisted());
-        self.learn(host, &self.relist(host, directory, true));
-        host
+        self.learn(host, after);
     }
 
     /// Starts a store that has departed, on its old disk, and lists it again.
