@@ -80,6 +80,8 @@ which is why a revocation undoes no removal.
 
 - A moderator could not remove an equal, but his forged ban still hid the equal's messages. Equals are now all judged
   before any of them acts.
+- One seed in 1,500 showed a deleted message. Its node had been cut off for a whole retention, so the deletion had
+  expired, and a fast clock had dated the message later still. A node now drops messages 30 minutes before the retention.
 - Four failures of the random schedules were the schedules' own, and were mended before they were committed. The modified
   member, while still a member, gave a key to a removed one, and once published old keys in the clear; any member can
   tell anybody. A demoted announcer whose stream was late got an acknowledgement for a message that nobody shows, which

@@ -162,7 +162,11 @@ impl<E: Clone> Driver<E> {
     pub fn readers(&self, ticket: Ticket) -> Vec<AccountId> {
         match ticket.source {
             Source::Inbox(account) => vec![account],
-            Source::Log(room) | Source::Messages(room, _) => self.joined(room).collect(),
+            Source::Log(room) | Source::Messages(room, _) => {
+                let (members, removed): (Vec<_>, _) =
+                    self.joined(room).partition(|it| self.room(*it, room).is_ok());
+                if members.is_empty() { removed } else { members }
+            }
         }
     }
 

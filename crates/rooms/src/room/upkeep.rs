@@ -13,6 +13,8 @@ use crate::{Network, RecordId};
 
 /// A move carries so many of the latest removals, in case the publish of one had failed.
 const CARRIED_REMOVALS: usize = 4;
+/// Twice as far as stores let a clock be ahead.
+const MAX_SKEW: Duration = Duration::from_secs(30 * 60);
 
 impl Room {
     /// The records that must last, and have had no copy since `due`. Any member may publish them again.
@@ -79,6 +81,8 @@ impl Room {
             self.news.unsaved.insert(Part::Secret(id));
             self.news.keys = true;
         }
-        expired
+        // A node that was away may have missed a deletion that has expired since. The message must go
+        // too, though a fast clock has dated it later than that.
+        expired + MAX_SKEW.min(self.retention(network) / 10)
     }
 }

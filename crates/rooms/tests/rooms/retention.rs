@@ -86,3 +86,18 @@ fn an_idle_room_of_ten_nodes_takes_few_publishes_a_retention() {
     println!("{publishes} publishes and {bytes} bytes");
     assert!(publishes <= 40 && bytes <= 25_000);
 }
+
+#[test]
+fn a_node_that_has_missed_an_expired_deletion_drops_its_message_though_a_fast_clock_dated_it() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let Node { clock, .. } = world.nodes[bob.node];
+    world.nodes[bob.node].clock = clock + 300 * SECOND;
+    let message = world.say(bob, room, "gone");
+    (world.nodes[bob.node].clock, world.nodes[bob.node].is_cut_off) = (clock, true);
+    world.act(ada, room, Action::Delete(message));
+    world.run(RETENTION + SECOND);
+    world.nodes[bob.node].is_cut_off = false;
+    world.run(90 * SECOND);
+    world.all_see(&all, room, &[]);
+}
