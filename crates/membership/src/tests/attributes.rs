@@ -19,13 +19,15 @@ fn row() -> Network {
 #[test]
 fn an_attribute_of_an_unknown_kind_is_passed_on_digested_and_saved() {
     let mut network = row();
-    let before = network.directory(4).version();
+    let seed = network.directory(4).clone();
     network.act(0, |gossip, now| gossip.set_attribute(now, 9, b"new"));
     network.run(SPREAD);
     network.restart(4);
-    assert_eq!(network.directory(4).attribute(&network.world.id(0), 9), b"new");
-    assert_eq!(network.directory(4).version(), network.directory(0).version());
-    assert_ne!(network.directory(4).version(), before);
+    // The records that it was seeded with are not on its disk.
+    let saved = seed.and(network.directory(4));
+    assert_eq!(saved.attribute(&network.world.id(0), 9), b"new");
+    assert_eq!(saved.version(), network.directory(0).version());
+    assert_ne!(saved.version(), seed.version());
 }
 
 #[test]
