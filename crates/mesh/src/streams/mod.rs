@@ -211,13 +211,14 @@ impl Streams {
         cx.host.peer(link).into_iter().for_each(|store| self.channels.on_shortcut(cx, &store));
     }
 
-    /// The neighbour has been silent for much longer than it takes to answer.
+    /// The neighbour has been silent for much longer than it takes to answer. If the budget has no
+    /// room for that guess, its streams move when its link ends.
     pub fn handle_stall(&mut self, host: &mut dyn Host, link: LinkId) {
-        if !host.is_strained() {
-            self.handle_distrust(host, link);
-            let cx = &mut self.shared.cx(host);
+        let cx = &mut self.shared.cx(host);
+        if cx.may_move(link) {
             cx.host.peer(link).into_iter().for_each(|peer| self.lookout.on_dead(cx, peer));
             cx.out.alarm(cx.now);
+            self.handle_distrust(host, link);
         }
     }
 
@@ -304,13 +305,10 @@ impl Streams {
     /// Passes one thing from piece to piece. Returns whether there was any.
     fn step(&mut self, host: &mut dyn Host) -> bool {
         let cx = &mut self.shared.cx(host);
+        let mut started = None;
         if let Some(news) = self.channels.news().pop_front() {
             match news {
-                News::Started(start) => {
-                    let supply = self.channels.supply(cx, start.topic);
-                    self.tips.follow(cx, start.topic, supply);
-                    self.followers.on_start(cx, &start, supply, None)
-                }
+                News::Started(start) => started = Some((start, None)),
                 News::Passed(topic, reports, parcels) => {
                     self.followers.on_batch(cx, topic, reports, &parcels)
                 }
@@ -319,12 +317,7 @@ impl Streams {
         } else if let Some(wish) = self.followers.next_wish() {
             match wish {
                 Wish::Follow(topic, call) => match self.channels.follow(cx, topic) {
-                    Ok(Some(start)) => {
-                        let supply = self.channels.supply(cx, topic);
-                        self.tips.follow(cx, topic, supply);
-                        self.followers.on_start(cx, &start, supply, Some(call))
-                    }
-                    Ok(None) => {}
+                    Ok(start) => started = start.map(|start| (start, Some(call))),
                     Err(reason) => self.followers.end(cx, call, reason),
                 },
                 Wish::Unfollow(topic) => {
@@ -340,6 +333,11 @@ impl Streams {
                 || self.channels.step(cx)
                 || self.tips.step(cx)
                 || self.followers.step(cx, |topic| self.channels.keepers(topic));
+        }
+        if let Some((start, only)) = started {
+            let supply = self.channels.supply(cx, start.topic);
+            self.tips.follow(cx, start.topic, supply);
+            self.followers.on_start(cx, &start, supply.map_or(LOCAL, |it| it.source), only);
         }
         true
     }

@@ -19,6 +19,7 @@ const USUAL_SPREAD: Duration = Duration::from_secs(3);
 /// A newcomer to a topic that is busier than this reads history once.
 const MAX_PASSED: usize = 16 << 10;
 
+#[derive(Default)]
 pub struct Branch {
     sinks: Vec<Sink>,
     /// They start when the channel is live.
@@ -32,30 +33,9 @@ pub struct Branch {
     /// A reading of the arrival clock, and when that was heard.
     heard: (Stamp, Instant),
     pub recent: Recent,
-    through: Key,
+    through: Option<Key>,
     pub depth: u8,
     pub last_message: Option<Instant>,
-}
-
-impl Default for Branch {
-    fn default() -> Self {
-        let (sinks, waiting, sent_on, is_shedding, standing, recent, last_message) =
-            Default::default();
-        let (is_followed, through, depth) = (false, Key::MIN, 0);
-        Self {
-            sinks,
-            waiting,
-            is_followed,
-            sent_on,
-            is_shedding,
-            standing,
-            heard: Default::default(),
-            recent,
-            through,
-            depth,
-            last_message,
-        }
-    }
 }
 
 impl Branch {
@@ -158,7 +138,7 @@ impl Branch {
             let marks: Marks = reports.map(|report| (report.keeper, report.to)).collect();
             most = most.max(Key::first_at(marks.covered() + MAX_AHEAD));
         }
-        self.through = self.through.max(key.min(most));
+        self.through = self.through.max(Some(key.min(most)));
     }
 
     /// `later`: reports that have yet to go down.
@@ -171,7 +151,7 @@ impl Branch {
         let passed = self.recent.after(covered - USUAL_SPREAD, covered - ARRIVAL_SPREAD);
         let passed = passed.take(MAX_PASSED).collect();
         let clock = marks.newest().max(self.heard.0 + (now - self.heard.1));
-        let Self { through, depth, .. } = *self;
+        let (through, depth) = (self.through.unwrap_or(Key::MIN), self.depth);
         Start { topic, through, clock, depth, feeder: None, reports, passed }
     }
 

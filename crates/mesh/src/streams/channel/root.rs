@@ -280,10 +280,11 @@ impl Channel {
         let late = owed.filter(|it| cx.now - it.1 > PATIENCE + cx.host.slowness(it.0)).min();
         let is_owed = root.witnesses.values().any(|it| it.asked.is_some());
         let uncovered = self.branch.last_message.is_some_and(|at| at + UNSETTLED > root.polled);
-        if uncovered || root.unpolled > 0 {
+        let polls = uncovered || root.unpolled > 0;
+        if polls {
             self.poll(cx);
-            self.plan_poll(cx, agenda);
-        } else if is_owed {
+        }
+        if polls || is_owed {
             self.plan_poll(cx, agenda);
         }
         match late.filter(|it| cx.may_move(it.0)) {

@@ -17,6 +17,7 @@ use super::host::{Action, Cx};
 use super::sink::Sink;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
+use crate::timers::Timers;
 use crate::wire::frame::{Batch, Item, MAX_ARRIVALS, Print, Report};
 
 /// The most records in one batch, and the bytes beyond which it takes no more.
@@ -50,9 +51,7 @@ pub struct Feeds {
     dirty: VecDeque<TopicId>,
     lingering: VecDeque<(Instant, TopicId)>,
     /// When to look for arrivals that nobody has asked about.
-    reminders: VecDeque<(Instant, TopicId)>,
-    /// Those with arrivals that a root wants reported at the next tick.
-    prompt: Set<TopicId>,
+    reminders: Timers<TopicId>,
     /// By their tickets: at the disk, and waiting for it.
     asked: Map<u64, (TopicId, Purpose)>,
     waiting: VecDeque<(u64, TopicId, Purpose, Query)>,
@@ -68,7 +67,7 @@ struct Feed {
     roots: Vec<Root>,
     /// The records of the tail's last arrivals.
     unsent: Vec<(Stamp, Record)>,
-    has_reminder: bool,
+    reminder: Instant,
     /// When its messages so far would have been sent, at the free rate.
     due: Instant,
     /// When the last of them came.
@@ -99,7 +98,22 @@ enum Purpose {
     Wanted(LinkId, u64),
 }
 
+impl Root {
+    /// When to tell it more, unasked.
+    fn due(&self) -> Instant {
+        self.untold.map_or(Instant::MAX, |since| if self.prompt { since } else { since + UNASKED })
+    }
+}
+
 impl Feed {
+    fn remind(&mut self, reminders: &mut Timers<TopicId>, earliest: Instant, topic: TopicId) {
+        let due = self.roots.iter().map(Root::due).fold(Instant::MAX, Ord::min).max(earliest);
+        if due < self.reminder {
+            self.reminder = due;
+            reminders.set(due, topic);
+        }
+    }
+
     fn root(&mut self, link: LinkId, stream: u64) -> Option<&mut Root> {
         self.roots.iter_mut().find(|root| root.sink.link == link && root.sink.stream == stream)
     }
@@ -209,7 +223,7 @@ impl Feeds {
                 opening,
                 roots,
                 unsent,
-                has_reminder: false,
+                reminder: Instant::MAX,
                 due: cx.now,
                 stored: None,
                 newest: Key::MIN,
@@ -297,11 +311,8 @@ impl Feeds {
         }
         for root in feed.roots.iter_mut().filter(|root| !root.eager) {
             root.untold.get_or_insert(now);
-            self.prompt.extend(root.prompt.then_some(topic));
-            if !std::mem::replace(&mut feed.has_reminder, true) {
-                self.reminders.push_back((now + UNASKED / 4, topic));
-            }
         }
+        feed.remind(&mut self.reminders, now, topic);
     }
 
     /// The last messages of a topic that has a feed, if they have arrived within `span`.
@@ -347,7 +358,7 @@ impl Feeds {
             feed.flush(cx, topic);
             feed.roots[at].prompt = prompt && !feed.roots[at].eager;
             feed.tell(cx, topic, at, feed.mark(cx, topic) - SETTLING);
-            self.prompt.extend(prompt.then_some(topic));
+            feed.remind(&mut self.reminders, cx.now, topic);
         }
     }
 
@@ -443,26 +454,23 @@ impl Feeds {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        self.prompt.retain(|&topic| {
-            let Some(feed) = self.feeds.get_mut(&topic) else { return false };
-            let is_due = |root: &Root| root.prompt && root.untold.is_some();
-            let to = feed.mark(cx, topic) - BRIEF_SETTLING;
+        while let Some((due, topic)) = self.reminders.pop_due(cx.now) {
+            let Some(feed) = self.feeds.get_mut(&topic).filter(|it| it.reminder == due) else {
+                continue;
+            };
             for at in 0..feed.roots.len() {
-                if is_due(&feed.roots[at]) && feed.tail.has_between(feed.roots[at].told, to) {
+                let (root, mark) = (&feed.roots[at], feed.mark(cx, topic));
+                let to = if root.untold.is_some_and(|it| cx.now - it < SETTLING) {
+                    mark - BRIEF_SETTLING
+                } else {
+                    mark
+                };
+                if root.due() <= cx.now && feed.tail.has_between(root.told, to) {
                     feed.tell(cx, topic, at, to);
                 }
             }
-            feed.roots.iter().any(is_due)
-        });
-        while let Some((_, topic)) = self.reminders.pop_front_if(|it| it.0 <= cx.now) {
-            let Some(feed) = self.feeds.get_mut(&topic) else { continue };
-            for at in 0..feed.roots.len() {
-                if feed.roots[at].untold.is_some_and(|since| cx.now - since >= UNASKED) {
-                    feed.tell(cx, topic, at, feed.mark(cx, topic));
-                }
-            }
-            feed.has_reminder = feed.roots.iter().any(|root| root.untold.is_some());
-            self.reminders.extend(feed.has_reminder.then_some((cx.now + UNASKED / 4, topic)));
+            feed.reminder = Instant::MAX;
+            feed.remind(&mut self.reminders, cx.now + BRIEF_SETTLING, topic);
         }
         if self.waiting.is_empty() {
             self.waiting.shrink_to_fit();

@@ -7,14 +7,15 @@ use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
-use super::watch::{GRACE, WITNESS_PATIENCE, Watch};
+use super::watch::{GRACE, Verdict, WITNESS_PATIENCE, Watch};
 use super::{Handover, Manner, Queue};
-use crate::api::{Call, Notice, Page, Reply};
+use crate::api::{Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::streams::Headway;
 use crate::streams::host::Cx;
+use crate::streams::{HELD_UP, Headway};
+use crate::timers::Timers;
 use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::Cursor;
 use crate::wire::frame::{MAX_PRINTS, Print, Start};
@@ -33,6 +34,8 @@ const PAUSE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// One that has brought others within this time gets as long, since a read would hold those up.
 const FED_PATIENCE: Duration = Duration::from_secs(3);
+/// Timers that are in no hurry are rounded up to this, so that those of many followers share a wake-up.
+const TOGETHER_US: u64 = 500_000;
 
 pub struct Follower {
     pub call: Call,
@@ -41,17 +44,19 @@ pub struct Follower {
     /// `None` until a stream without a cursor has started.
     pub tally: Option<Tally>,
     pub watch: Watch,
+    /// The one of its timers that counts.
+    pub timer: Instant,
     may_repeat: bool,
     /// When the user subscribed.
     asked: Instant,
     /// The user has been told that it is subscribed.
-    pub is_answered: bool,
+    is_answered: bool,
     /// Why its channel is down, and since when.
-    pub outage: Option<(Refusal, Instant)>,
+    outage: Option<(Refusal, Instant)>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.
-    pub source: LinkId,
+    source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When the user last got a cursor, and a message.
@@ -98,6 +103,7 @@ impl Follower {
             stage,
             tally,
             watch,
+            timer: Instant::MAX,
             may_repeat,
             asked: cx.now,
             is_answered,
@@ -140,7 +146,8 @@ impl Follower {
         if let Stage::Sweeping(sweep) = &self.stage { sweep.weight() } else { 0 }
     }
 
-    pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start) {
+    pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start, source: LinkId) {
+        self.source = source;
         // A check may be waiting for the very keeper whose death has moved the channel.
         let was_checking = self.drop_check();
         let begin = || {
@@ -175,7 +182,7 @@ impl Follower {
         self.watch.on_start();
         self.watch.on_live(cx.now);
         match gap {
-            Some((cause, urgent)) => self.sweep(queue, cause, urgent),
+            Some((cause, urgent)) => self.sweep(cx.now, queue, cause, urgent),
             None => self.tell(cx, None),
         }
         if let Stage::Sweeping(sweep) = &mut self.stage {
@@ -205,7 +212,7 @@ impl Follower {
                 }
                 return self.give(cx);
             }
-            self.sweep(queue, Cause::Skip, true);
+            self.sweep(cx.now, queue, Cause::Skip, true);
         }
         if let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) {
             sweep.postpone(cx.host.now(), tally, batch.clone(), queue.is_full());
@@ -240,24 +247,70 @@ impl Follower {
         }
     }
 
-    /// When to call [`Self::on_suspicion`].
-    pub fn suspicion_due(&self) -> Option<Instant> {
-        self.suspicion.as_ref()?.due()
+    pub fn set_timer(&mut self, timers: &mut Timers<Call>) {
+        let routine = Instant(self.watch.due.min(self.deadline()).0.next_multiple_of(TOGETHER_US));
+        let mut due = self.suspicion.as_ref().map_or(routine, |it| it.due().min(routine));
+        if let Stage::Sweeping(sweep) = &self.stage {
+            due = due.min(sweep.due());
+        }
+        if due < self.timer {
+            self.timer = due;
+            timers.set(due, self.call);
+        }
     }
 
-    pub fn on_suspicion(&mut self, cx: &mut Cx, queue: &mut Queue) {
+    /// By when the user must have an answer.
+    fn deadline(&self) -> Instant {
+        let is_owed = !self.is_answered && matches!(self.stage, Stage::Waiting { .. });
+        if is_owed { self.asked + DEADLINE } else { Instant::MAX }
+    }
+
+    pub fn on_timer(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
+        if self.deadline() <= cx.now {
+            return Err(self.outage.map_or(Refusal::Unreachable, |it| it.0));
+        }
+        self.on_suspicion(cx, queue);
+        let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
+        if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
+            sweep.turn = queue.join(self.call, sweep.weight() > 0);
+        }
+        if sweep.overdue <= cx.now {
+            sweep.overdue = cx.now + HELD_UP;
+            if sweep.cause != Cause::Check || sweep.weight() > 0 {
+                self.tell_of_delay(cx);
+            }
+        }
+        Ok(())
+    }
+
+    /// Its [`Watch`] is due.
+    pub fn check(&mut self, cx: &mut Cx, queue: &mut Queue, usual: Duration) -> Verdict {
+        let is_routine = !self.watch.is_in_doubt() && !cx.host.is_strained();
+        let verdict = self.watch.on_due(cx.now, usual);
+        let is_wanted = verdict != Verdict::Nothing && self.is_live();
+        if is_wanted && (is_routine || cx.may_check(self.source)) {
+            self.sweep(cx.now, queue, Cause::Check, false);
+        }
+        verdict
+    }
+
+    fn is_live(&self) -> bool {
+        matches!(self.stage, Stage::Live) && self.outage.is_none()
+    }
+
+    fn on_suspicion(&mut self, cx: &mut Cx, queue: &mut Queue) {
+        // A sweep that is under way may have begun too early.
+        let is_live = self.is_live();
         let (Some(suspicion), Some(tally)) = (&mut self.suspicion, &self.tally) else { return };
         let lacks = suspicion.overdue(cx.now, |lack| tally.has_made_up(lack));
         let is_certain = lacks.iter().any(|lack| lack.is_certain);
-        // A sweep that is under way may have begun too early.
-        let is_live = matches!(self.stage, Stage::Live) && self.outage.is_none();
         if lacks.is_empty() {
             return;
         } else if !is_live || !is_certain && !cx.may_check(self.source) {
             return suspicion.put_off(cx.now);
         }
         suspicion.on_read(cx.now);
-        self.sweep(queue, if is_certain { Cause::Move } else { Cause::Check }, !is_certain);
+        self.sweep(cx.now, queue, if is_certain { Cause::Move } else { Cause::Check }, !is_certain);
         if let (Stage::Sweeping(sweep), false) = (&mut self.stage, is_certain) {
             sweep.sought =
                 lacks.iter().map(|it| it.print).collect::<Option<_>>().unwrap_or_default();
@@ -275,13 +328,9 @@ impl Follower {
         Ok(())
     }
 
-    pub fn sweep(&mut self, queue: &mut Queue, cause: Cause, urgent: bool) {
+    pub fn sweep(&mut self, now: Instant, queue: &mut Queue, cause: Cause, urgent: bool) {
         match &mut self.stage {
-            Stage::Live => {
-                let mut sweep = Sweep::new(cause, self.cursor());
-                sweep.overdue = queue.await_page(self.call);
-                self.stage = Stage::Sweeping(sweep);
-            }
+            Stage::Live => self.stage = Stage::Sweeping(Sweep::new(now, cause, self.cursor())),
             Stage::Sweeping(sweep) if cause != Cause::Check => sweep.restart(cause),
             _ => return,
         }
@@ -289,18 +338,6 @@ impl Follower {
             && matches!(sweep.turn, Turn::Parked | Turn::Failed(_))
         {
             sweep.turn = queue.join(self.call, urgent);
-        }
-    }
-
-    /// Its sweep should have had a page by the time `at`, whatever has kept it from that.
-    pub fn on_overdue(&mut self, cx: &mut Cx, queue: &mut Queue, at: Instant) {
-        match &mut self.stage {
-            Stage::Sweeping(sweep) if sweep.overdue != at => {}
-            Stage::Sweeping(sweep) if sweep.cause == Cause::Check && sweep.weight() == 0 => {
-                sweep.overdue = queue.await_page(self.call)
-            }
-            Stage::Sweeping(_) => self.tell_of_delay(cx),
-            _ => {}
         }
     }
 
@@ -330,11 +367,10 @@ impl Follower {
         let (page, is_last) = match page {
             Ok((page, cut)) => {
                 let is_last = sweep.on_page(cx.host.now(), tally, page.more, cut);
-                sweep.overdue = if is_last { Instant::MAX } else { queue.await_page(self.call) };
                 (page, is_last)
             }
             Err(reason) => {
-                sweep.turn = queue.fail(self.call, sweep.on_failure(cx.now, reason));
+                sweep.on_failure(cx.now, reason);
                 if sweep.failures > 2 || reason.is_over_quota() {
                     self.tell(cx, Some(reason));
                 }
@@ -351,7 +387,7 @@ impl Follower {
         let has_news = page.messages.iter().any(|it| !tally.given().has(it.key));
         let is_hampered = sweep.headway.is_hampered(cx.now, &page);
         if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
-            sweep.turn = queue.fail(self.call, sweep.on_failure(cx.now, Refusal::Overloaded));
+            sweep.on_failure(cx.now, Refusal::Overloaded);
             self.tell(cx, Some(Refusal::Overloaded));
         } else if !is_last {
             sweep.turn = queue.join(self.call, true);
@@ -458,7 +494,7 @@ impl Follower {
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
             && sweep.finish(cx.now, tally)
         {
-            self.sweep(queue, Cause::Skip, true);
+            self.sweep(cx.now, queue, Cause::Skip, true);
         }
         self.watch.on_live(cx.now);
         self.tell(cx, self.outage.map(|(reason, _)| reason));

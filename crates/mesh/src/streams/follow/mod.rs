@@ -18,13 +18,12 @@ pub use self::handover::Handover;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
+use super::Archivist;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
-use super::tips::Supply;
-use super::{Archivist, HELD_UP};
-use crate::api::{self, Call, DEADLINE, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
+use crate::api::{self, Call, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
 use crate::client::{Answer, Reader};
-use crate::link::LOCAL;
+use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Latest, Print, Report, Start};
@@ -61,10 +60,7 @@ pub struct Followers {
     /// Those that are past their backlog.
     audiences: Map<TopicId, Vec<Call>>,
     wishes: VecDeque<Wish>,
-    /// Those not yet answered, in the order of their deadlines.
-    starting: VecDeque<(Instant, Call)>,
-    checks: Timers<Call>,
-    suspicions: Timers<Call>,
+    timers: Timers<Call>,
     queue: Queue,
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
@@ -81,29 +77,13 @@ pub struct Followers {
 pub struct Queue {
     /// The urgent, and the rest.
     waiting: [VecDeque<Call>; 2],
-    failed: Timers<Call>,
-    /// Those that should have had a page, and by when.
-    overdue: VecDeque<(Instant, Call)>,
     held: usize,
-    ticked: Option<Instant>,
 }
 
 impl Queue {
     fn join(&mut self, call: Call, urgent: bool) -> Turn {
         self.waiting[usize::from(!urgent)].push_back(call);
         Turn::Queued { urgent }
-    }
-
-    fn fail(&mut self, call: Call, until: Instant) -> Turn {
-        self.failed.set(until, call);
-        Turn::Failed(until)
-    }
-
-    /// Returns when a follower that begins to wait for a page now is held up.
-    fn await_page(&mut self, call: Call) -> Instant {
-        let Some(now) = self.ticked else { return Instant::MAX };
-        self.overdue.push_back((now + HELD_UP, call));
-        now + HELD_UP
     }
 
     fn is_full(&self) -> bool {
@@ -130,10 +110,10 @@ impl Followers {
         let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
         let mut watch = Watch::new(cx.now + wait);
         self.retention.into_iter().for_each(|retention| watch.outrun(cx.now, retention));
-        self.checks.set(watch.due, call);
-        self.all.insert(call, Follower::new(cx, call, topic, manner, watch));
+        let mut follower = Follower::new(cx, call, topic, manner, watch);
+        follower.set_timer(&mut self.timers);
+        self.all.insert(call, follower);
         if !is_paced {
-            self.starting.push_back((cx.now + DEADLINE, call));
             self.join(id, call);
         }
     }
@@ -170,19 +150,12 @@ impl Followers {
     }
 
     /// The channel is live from `start`, which is news to all its followers or `only` to one.
-    pub fn on_start(
-        &mut self,
-        cx: &mut Cx,
-        start: &Start,
-        supply: Option<Supply>,
-        only: Option<Call>,
-    ) {
+    pub fn on_start(&mut self, cx: &mut Cx, start: &Start, source: LinkId, only: Option<Call>) {
         self.notice_absence(cx);
         self.heed(cx, start.topic, &start.reports);
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
-                follower.source = supply.map_or(LOCAL, |it| it.source);
-                follower.on_start(cx, queue, start);
+                follower.on_start(cx, queue, start, source);
                 Ok(())
             });
         }
@@ -233,15 +206,24 @@ impl Followers {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.suspicions.next_wake()
+        self.timers.next_wake()
     }
 
     pub fn wake(&mut self, cx: &mut Cx) {
-        while let Some((at, call)) = self.suspicions.pop_due(cx.now) {
-            if let Some(it) = self.all.get_mut(&call).filter(|it| it.suspicion_due() == Some(at)) {
-                it.on_suspicion(cx, &mut self.queue);
-                it.suspicion_due().inspect(|&at| self.suspicions.set(at, call));
+        let usual = usual_interval(self.all.len());
+        while let Some((at, call)) = self.timers.pop_due(cx.now) {
+            let Some(follower) = self.all.get_mut(&call).filter(|it| it.timer == at) else {
+                continue;
+            };
+            follower.timer = Instant::MAX;
+            if follower.watch.due <= cx.now {
+                if follower.check(cx, &mut self.queue, usual) == Verdict::Withheld {
+                    self.wishes.push_back(Wish::Doubt(follower.topic.id()));
+                }
+                // That check may be skipped, or fail.
+                self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
             }
+            self.update(cx, call, |cx, follower, queue| follower.on_timer(cx, queue));
         }
     }
 
@@ -304,12 +286,9 @@ impl Followers {
 
     /// Has the followers at these `places` check before their cursors could outlast the `retention`.
     fn outrun(&mut self, now: Instant, retention: Duration, places: Range<usize>) {
-        for (&call, watch) in self.all[places].iter_mut().map(|it| (it.0, &mut it.1.watch)) {
-            let due = watch.due;
-            watch.outrun(now, retention);
-            if watch.due != due {
-                self.checks.set(watch.due, call);
-            }
+        for follower in self.all[places].values_mut() {
+            follower.watch.outrun(now, retention);
+            follower.set_timer(&mut self.timers);
         }
     }
 
@@ -321,51 +300,10 @@ impl Followers {
         {
             self.outrun(cx.now, Duration::ZERO, at..at + 1);
         }
-        self.queue.ticked = Some(cx.now);
-        while let Some((at, call)) = self.queue.failed.pop_due(cx.now) {
-            if let Some(Stage::Sweeping(sweep)) = self.all.get_mut(&call).map(|it| &mut it.stage)
-                && sweep.turn == Turn::Failed(at)
-            {
-                sweep.turn = self.queue.join(call, sweep.weight() > 0);
-            }
-        }
-        while let Some((at, call)) = self.queue.overdue.pop_front_if(|(at, _)| *at <= cx.now) {
-            if let Some(follower) = self.all.get_mut(&call) {
-                follower.on_overdue(cx, &mut self.queue, at);
-            }
-        }
-        while let Some((_, call)) = self.starting.pop_front_if(|(at, _)| *at <= cx.now) {
-            if let Some(follower) = self.all.get(&call).filter(|it| !it.is_answered) {
-                self.end(cx, call, follower.outage.map_or(Refusal::Unreachable, |it| it.0));
-            }
-        }
-        let usual = usual_interval(self.all.len());
-        while let Some((at, call)) = self.checks.pop_due(cx.now) {
-            let Some(follower) = self.all.get_mut(&call).filter(|it| it.watch.due == at) else {
-                continue;
-            };
-            let is_routine = !follower.watch.is_in_doubt();
-            let verdict = follower.watch.on_due(cx.now, usual);
-            // This check may be skipped, or fail.
-            self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
-            self.checks.set(follower.watch.due, call);
-            if verdict == Verdict::Withheld {
-                self.wishes.push_back(Wish::Doubt(follower.topic.id()));
-            }
-            if verdict != Verdict::Nothing
-                && follower.outage.is_none()
-                && (is_routine && !cx.host.is_strained() || cx.may_check(follower.source))
-            {
-                follower.sweep(&mut self.queue, Cause::Check, false);
-            }
-        }
         for at in self.archivist.tick(self.all.len()) {
             if let Some(tally) = &mut self.all[at].tally {
                 self.archivist.visit(cx.now, tally.given_mut());
             }
-        }
-        if self.starting.is_empty() {
-            self.starting.shrink_to_fit();
         }
     }
 
@@ -375,7 +313,10 @@ impl Followers {
         let now = cx.host.now();
         let last = self.awake.replace(now).unwrap_or(now);
         if (now.instant - last.instant).max(now.wall - last.wall) > LONG_ABSENCE {
-            self.all.values_mut().for_each(|it| it.sweep(&mut self.queue, Cause::Absence, false));
+            for follower in self.all.values_mut() {
+                follower.sweep(cx.now, &mut self.queue, Cause::Absence, false);
+                follower.set_timer(&mut self.timers);
+            }
         }
     }
 
@@ -412,16 +353,10 @@ impl Followers {
         act: impl FnOnce(&mut Cx, &mut Follower, &mut Queue) -> Outcome,
     ) {
         let Some(follower) = self.all.get_mut(&call) else { return };
-        let (held, due) = (follower.held_weight(), follower.watch.due);
-        let suspected = follower.suspicion_due();
+        let held = follower.held_weight();
         let outcome = act(cx, follower, &mut self.queue);
-        if let Some(at) = follower.suspicion_due().filter(|&at| Some(at) != suspected) {
-            self.suspicions.set(at, call);
-        }
         self.queue.held = self.queue.held + follower.held_weight() - held;
-        if follower.watch.due != due {
-            self.checks.set(follower.watch.due, call);
-        }
+        follower.set_timer(&mut self.timers);
         if let Err(reason) = outcome {
             self.end(cx, call, reason);
         }

@@ -49,8 +49,8 @@ impl Suspicion {
         }
     }
 
-    pub fn due(&self) -> Option<Instant> {
-        self.lacks.iter().map(|it| it.due).min()
+    pub fn due(&self) -> Instant {
+        self.lacks.iter().map(|it| it.due).min().unwrap_or(Instant::MAX)
     }
 
     /// Forgets what the follower `has` by now, and returns those of the rest that are due.

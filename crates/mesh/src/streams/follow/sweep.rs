@@ -7,7 +7,7 @@ use base::{Backoff, Instant, Key, Message, Now, Refusal};
 use super::tally::{Opened, Tally};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE};
 use crate::client::Cut;
-use crate::streams::Headway;
+use crate::streams::{HELD_UP, Headway};
 use crate::wire::cursor::{Cursor, Marks};
 use crate::wire::frame::{Print, Report};
 
@@ -15,9 +15,9 @@ use crate::wire::frame::{Print, Report};
 const MAX_HELD: usize = 16 << 20;
 const THROTTLED_PAGE: usize = 50;
 /// The pause after a read in vain doubles within these bounds.
-const PAUSE: (Duration, Duration) = (Duration::from_millis(125), Duration::from_secs(4));
+const PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Cause {
     /// The user has come back, or has been cut off for long. Messages may have expired meanwhile.
     Absence,
@@ -26,6 +26,7 @@ pub enum Cause {
     /// A source has skipped something.
     Skip,
     /// Nothing is known to be missing, so it may fail.
+    #[default]
     Check,
 }
 
@@ -36,13 +37,14 @@ impl Cause {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Turn {
     Queued {
         urgent: bool,
     },
     Reading(u64),
     /// Until the channel is live.
+    #[default]
     Parked,
     /// Until then.
     Failed(Instant),
@@ -58,6 +60,7 @@ pub enum Way {
     Wide(Cut),
 }
 
+#[derive(Default)]
 pub struct Sweep {
     pub cause: Cause,
     pub turn: Turn,
@@ -86,27 +89,13 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn new(cause: Cause, cursor: Option<&Cursor>) -> Box<Self> {
-        let (failures, large, is_throttled, cut, held, weight, overlaps) = Default::default();
-        let (turn, before) = (Turn::Parked, cursor.filter(|_| cause == Cause::Check).cloned());
-        Box::new(Self {
-            cause,
-            turn,
-            failures,
-            pause: Backoff::default(),
-            headway: Headway::default(),
-            overdue: Instant::MAX,
-            listed: Vec::new(),
-            sought: Vec::new(),
-            before,
-            large,
-            is_throttled,
-            is_stale: true,
-            cut,
-            held,
-            weight,
-            overlaps,
-        })
+    pub fn new(now: Instant, cause: Cause, cursor: Option<&Cursor>) -> Box<Self> {
+        let before = cursor.filter(|_| cause == Cause::Check).cloned();
+        Box::new(Self { cause, before, overdue: now + HELD_UP, is_stale: true, ..Self::default() })
+    }
+
+    pub fn due(&self) -> Instant {
+        if let Turn::Failed(until) = self.turn { until.min(self.overdue) } else { self.overdue }
     }
 
     pub fn is_large(&self) -> bool {
@@ -134,11 +123,12 @@ impl Sweep {
         }
     }
 
-    /// Returns when to read again. A debtor hears of its hard limit only when it asks.
-    pub fn on_failure(&mut self, now: Instant, reason: Refusal) -> Instant {
+    pub fn on_failure(&mut self, now: Instant, reason: Refusal) {
         self.failures = self.failures % 128 + 1;
         self.on_refusal(reason);
-        if reason.is_for_debt() { now } else { now + self.pause.next(PAUSE.0, PAUSE.1) }
+        // A debtor hears of its hard limit only when it asks.
+        let pause = if reason.is_for_debt() { PAUSE.0 } else { self.pause.next(PAUSE.0, PAUSE.1) };
+        self.turn = Turn::Failed(now + pause);
     }
 
     pub fn on_refusal(&mut self, reason: Refusal) {
@@ -185,7 +175,7 @@ impl Sweep {
         let large = more && !self.is_throttled;
         (self.cut, self.large) = (cut.filter(|_| late_enough && large), large);
         self.failures = if more { self.failures % 2 } else { 0 };
-        self.pause.ease();
+        self.overdue = now.instant + HELD_UP;
         // What went out of turn must be remembered until then, however much follows.
         if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
             let given = tally.given_mut();
