@@ -3,6 +3,7 @@
 mod callbacks;
 mod feeds;
 mod fresh;
+mod lateness;
 mod spoilers;
 mod stragglers;
 

@@ -110,19 +110,12 @@ impl Branch {
         self.links().all(|other| other != link)
     }
 
-    /// Ends sinks, by whether they have started.
-    pub fn end(
-        &mut self,
-        cx: &mut Cx,
-        topic: TopicId,
-        reason: Refusal,
-        ends: impl Fn(bool) -> bool,
-    ) {
+    /// Ends the sinks that have yet to start, or `all`.
+    pub fn end(&mut self, cx: &mut Cx, topic: TopicId, reason: Refusal, all: bool) {
         // What this node has used up is not theirs.
         let reason =
             if reason.is_for_allowance() { Refusal::RelayBusy } else { reason.passed_on() };
-        let waiting = self.waiting.extract_if(.., |_| ends(false));
-        for sink in waiting.chain(self.sinks.extract_if(.., |_| ends(true))) {
+        for sink in self.waiting.drain(..).chain(self.sinks.extract_if(.., |_| all)) {
             cx.billing.end_stream(&sink);
             sink.end(cx, topic, reason);
         }

@@ -44,7 +44,7 @@ pub struct Channels {
 /// Exists while it has sinks or followers.
 struct Channel {
     topic: TopicId,
-    /// One, or at a root this node's log and its witnesses.
+    /// One, or two that have yet to start, or at a root this node's log and its witnesses.
     sources: Vec<Source>,
     root: Option<Box<Root>>,
     search: Search,

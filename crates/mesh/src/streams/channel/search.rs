@@ -12,7 +12,6 @@ use super::crowd::Tree;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::streams::HELD_UP;
 use crate::streams::host::Cx;
 use crate::timers::Timers;
 use crate::wire::frame::Upstream;
@@ -125,8 +124,6 @@ struct Outage {
     over_quota: Option<Refusal>,
     /// One may have refused us for want of room.
     lacks_room: bool,
-    /// It has waited on for a source that was too slow to start.
-    is_late: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -186,8 +183,7 @@ impl Search {
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
         let (phase, avoid) = (Phase::Begun, ArrayVec::new());
-        let (tries, over_quota, lacks_room, is_late) = Default::default();
-        Box::new(Self { began, phase, tries, avoid, over_quota, lacks_room, is_late })
+        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None, lacks_room: false })
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -215,9 +211,10 @@ impl Channel {
     }
 
     pub(super) fn end_pause(&mut self, now: Instant, agenda: &mut Agenda) {
-        // A pause for debt or load is not for want of a way.
+        // A pause for debt, load or a late source is not for want of a way.
         let is_due = |it: &Outage| matches!(it.phase, Phase::Paused(_)) && it.over_quota.is_none();
         if self.search.outage.as_deref().is_some_and(is_due)
+            && self.unstarted().next().is_none()
             && self.search.rebuffed.is_none_or(|at| now - at > REBUFF_MEMORY)
         {
             self.seek_again(now, agenda);
@@ -251,8 +248,15 @@ impl Channel {
         }
         match self.choose(cx) {
             Some(Choice::One(link, role)) => {
-                self.drop_sources(cx, agenda, |_| true);
-                self.ask(cx, agenda, link, role);
+                // One that is late to start stays beside the next, and the first to start is taken.
+                let late = self.unstarted().next().filter(|_| self.root.is_none());
+                let is_second = self.sources.len() == 1 && late.is_some_and(|late| late != link);
+                if is_second && !cx.host.is_strained() {
+                    self.ask(cx, agenda, link, role);
+                } else if late.is_none_or(|late| cx.may_move(late)) {
+                    self.drop_sources(cx, agenda, |_| true);
+                    self.ask(cx, agenda, link, role);
+                }
             }
             Some(Choice::Root(witnesses)) => {
                 if self.root.is_none() {
@@ -321,9 +325,9 @@ impl Channel {
     }
 
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        if let Some(outage) = self.search.outage.as_ref().filter(|it| !it.is_late) {
+        if let Some(outage) = &self.search.outage {
             agenda.has_recovery |= outage.tries >= QUICK_TRIES && !outage.lacks_room;
-            cx.budgets.moves.earn(cx.now, 1.0);
+            cx.budgets.moves.earn(cx.now, (outage.tries < QUICK_TRIES).into());
         }
         self.search.end(agenda);
         if self.branch.is_awaited() || self.branch.is_followed() {
@@ -342,20 +346,10 @@ impl Channel {
             Phase::Asking { deadline, .. } if deadline == at && has_quorum => {
                 self.begin(cx, agenda)
             }
-            Phase::Asking { deadline, budgeted } if deadline == at => {
-                let late = self.sources.iter().find(|it| !it.started).map_or(LOCAL, |it| it.link);
-                if !cx.may_move(late) {
-                    outage.is_late = true;
-                    if cx.now - outage.began >= HELD_UP {
-                        self.tell_of_outage(cx, agenda, Refusal::Unreachable, |started| started);
-                    }
-                    let deadline = cx.now + START_PATIENCE.mul_f32(1.0 + cx.host.rng().f32());
-                    self.search.enter(agenda, Phase::Asking { deadline, budgeted });
-                    return agenda.timers.set(deadline, self.topic);
-                }
+            Phase::Asking { deadline, .. } if deadline == at => {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
-                self.drop_sources(cx, agenda, |source| !source.started || is_own);
+                self.drop_sources(cx, agenda, |_| is_own);
                 self.try_again(cx, agenda, Refusal::Unreachable);
             }
             _ => {}
@@ -446,8 +440,8 @@ impl Channel {
             None if cx.host.is_isolated() => Refusal::Isolated,
             None => over_quota.unwrap_or(reason),
         };
-        let is_long = cx.now - began >= SINK_PATIENCE;
-        self.tell_of_outage(cx, agenda, reason, |started| is_long || !started);
+        self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
+        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
         let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
@@ -457,20 +451,8 @@ impl Channel {
         agenda.timers.set(until, self.topic);
     }
 
-    /// Tells its followers, and `ends` sinks by whether they have started.
-    fn tell_of_outage(
-        &mut self,
-        cx: &mut Cx,
-        agenda: &mut Agenda,
-        reason: Refusal,
-        ends: impl Fn(bool) -> bool,
-    ) {
-        self.branch.end(cx, self.topic, reason, ends);
-        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
-    }
-
     pub(super) fn close_if_unused(&mut self, cx: &mut Cx, agenda: &mut Agenda) -> bool {
-        debug_assert!(self.root.is_some() || self.sources.len() <= 1);
+        debug_assert!(self.root.is_some() || self.sources.len() <= 2);
         debug_assert!(!self.search.is_over() || self.sources.iter().any(|source| source.started));
         if self.branch.is_unused() {
             self.drop_sources(cx, agenda, |_| true);

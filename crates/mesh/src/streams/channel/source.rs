@@ -102,7 +102,10 @@ impl Channel {
         match item {
             Item::Batch(batch) if self.root.is_some() => self.gather(cx, agenda, link, batch),
             Item::Batch(batch) if self.search.is_over() => self.relay(cx, agenda, link, batch),
-            Item::Started(start) if self.root.is_none() => self.take_start(cx, agenda, start),
+            Item::Started(start) if self.root.is_none() => {
+                self.drop_sources(cx, agenda, |other| other.link != link);
+                self.take_start(cx, agenda, start)
+            }
             _ => Err(Refusal::Invalid),
         }
     }
