@@ -49,7 +49,8 @@ pub enum Reader {
         due: Option<Instant>,
     },
     /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
-    Sweep { call: Call, sweep: u64, large: bool },
+    /// It gives its keepers this much `slack` beyond their usual time.
+    Sweep { call: Call, sweep: u64, large: bool, slack: Duration },
     /// One part of a wide page, which `is_sure` unless too few keepers answered its first.
     Stretch { wide: u64, place: usize, stream: Option<Call>, is_sure: bool },
 }
@@ -248,7 +249,9 @@ impl History {
             have,
             rest: <_>::default(),
         };
-        let deadline = deadline.min(paging.deadline);
+        let slack =
+            if let Reader::Sweep { slack, .. } = paging.reader { slack } else { Duration::ZERO };
+        let deadline = (deadline.min(paging.deadline) + slack).min(paging.deadline);
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 

@@ -304,7 +304,8 @@ impl Channel {
         let hops =
             if self.root.is_some() { 2 } else { u32::from(cx.host.distance(self.topic)) + 3 };
         let tries = 1 + u32::from(self.search.outage(cx.now).tries.saturating_sub(1).min(3));
-        let slowness = self.unstarted().map(|link| cx.host.slowness(link)).max();
+        let slowness =
+            self.unstarted().map(|link| cx.host.slowness(link).min(START_PATIENCE)).max();
         let deadline = cx.now + (START_PATIENCE * tries + slowness.unwrap_or_default()) * hops;
         self.search.enter(agenda, Phase::Asking { deadline, budgeted });
         agenda.timers.set(deadline, self.topic);
