@@ -157,12 +157,14 @@ async fn goes_on(folder: &Path) {
 
 /// One test, since the saved directory fixes the ports.
 #[tokio::test]
-async fn a_network_that_4ed7657_ran_goes_on_after_a_stop_or_a_power_cut() {
-    goes_on(copy_of("4ed7657").path()).await;
+async fn a_network_that_an_earlier_release_ran_goes_on_after_a_stop_or_a_power_cut() {
+    for release in ["4ed7657", "04958a8"] {
+        goes_on(copy_of(release).path()).await;
 
-    let folder = copy_of("4ed7657");
-    for number in 0..STORES {
-        std::fs::remove_file(folder.path().join(format!("{number}/data/stopped"))).unwrap();
+        let folder = copy_of(release);
+        for number in 0..STORES {
+            std::fs::remove_file(folder.path().join(format!("{number}/data/stopped"))).unwrap();
+        }
+        goes_on(folder.path()).await;
     }
-    goes_on(folder.path()).await;
 }
