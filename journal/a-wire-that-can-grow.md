@@ -56,4 +56,4 @@ A cargo feature for the made-up release would leave test code in the product, an
 and fails if a pattern is gone.
 
 Nine stores and two relays in four cells ran on three busy cores, with a user at each node who never retried. Ten nodes went to the next release one by one, and back.
-Of 2,738 publishes and as many pages none was refused, history and a stream lacked none, and each was on three disks.
+In two runs, of 2,738 and 2,654 publishes and as many pages, none was refused, history and a stream lacked none, and each was on three disks.
