@@ -30,7 +30,7 @@ pub use config::{Blocked, Config, DefaultQuota, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 pub use reload::Reloader;
-pub use service::{revocations_topic, token_with_pass, vouch_for_new_key};
+pub use service::{Trail, revocations_topic, token_with_pass, vouch_for_new_key};
 
 use door::Door;
 use listener::Listener;

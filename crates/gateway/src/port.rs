@@ -69,5 +69,6 @@ impl Drop for Port {
     fn drop(&mut self) {
         self.workers.stop();
         self.service.users.close();
+        self.service.trails.save();
     }
 }

@@ -218,6 +218,7 @@ async fn each_label_gets_one_response() {
 async fn history_is_read_from_any_point_through_any_node() {
     let (cluster, _dir) = network(&[]).await;
     let [.., there, here] = cluster.nodes() else { unreachable!() };
+    let mut irc = Irc::joined(here, &here.token, MODERN, "#log").await;
     let mut writer = Irc::joined(there, &there.token, MODERN, "#log").await;
     let mut sent = Vec::new();
     for digit in 0..10 {
@@ -225,7 +226,7 @@ async fn history_is_read_from_any_point_through_any_node() {
         // A timestamp names a whole millisecond.
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
-    let mut irc = Irc::joined(here, &here.token, MODERN, "#log").await;
+    irc.until("PRIVMSG #log :9").await;
     for (kind, tag) in [("msgid", "msgid"), ("timestamp", "time")] {
         let at = |index: usize| format!("{kind}={}", sent[index].tag(tag).unwrap());
         for (query, expected) in [
@@ -304,6 +305,9 @@ async fn paging_by_timestamp_misses_no_message_of_a_shared_millisecond() {
 async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_stored_after_it() {
     let (cluster, _dir) = network(&[]).await;
     let node = &cluster.nodes()[3];
+    let mut irc = Irc::joined(&cluster.nodes()[0], &cluster.nodes()[0].token, MODERN, "#log").await;
+    // The messages that it names are stamped after it joined.
+    tokio::time::sleep(Duration::from_millis(3100)).await;
     let (mut sender, mut receiver, hello) =
         client::connection::open(&node.endpoint()).await.unwrap();
     for (tag, (text, seconds_ago)) in
@@ -314,7 +318,7 @@ async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_sto
         sender.flush().await.unwrap();
         receiver.next().await.unwrap();
     }
-    let mut irc = Irc::joined(&cluster.nodes()[0], &cluster.nodes()[0].token, MODERN, "#a").await;
+    irc.until("PRIVMSG #log :d").await;
     let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
     let tag = |text: &str, name: &str| {
         let mut posts = all.iter().filter(|line| line.body.starts_with("PRIVMSG"));
@@ -336,6 +340,8 @@ async fn catching_up_gives_what_was_stamped_before_the_last_message_seen_but_sto
 async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
     let (cluster, _dir) = network(&[]).await;
     let node = &cluster.nodes()[3];
+    let mut irc = Irc::joined(node, &node.token, MODERN, "#log").await;
+    tokio::time::sleep(Duration::from_millis(2)).await;
     let (mut sender, mut receiver, hello) =
         client::connection::open(&node.endpoint()).await.unwrap();
     let start = hello.now / 1000 * 1000;
@@ -346,7 +352,7 @@ async fn catching_up_by_time_gives_what_came_later_in_the_same_millisecond() {
         sender.flush().await.unwrap();
         receiver.next().await.unwrap();
     }
-    let mut irc = Irc::joined(node, &node.token, MODERN, "#a").await;
+    irc.until("PRIVMSG #log :T").await;
     let all = irc.ask("CHATHISTORY LATEST #log * 9").await;
     let seen = all.iter().find(|line| line.body == "PRIVMSG #log :a").unwrap().tag("time").unwrap();
     let answer = irc.history(&format!("AFTER #log timestamp={seen} 9")).await;

@@ -1,4 +1,7 @@
 //! `CHATHISTORY`. Every form is one or more scans of a range of keys, which run together.
+//!
+//! `AFTER` and `LATEST` also owe what came late. They read that from a cursor: where the connection's last
+//! answer ended, or else the one that the channel's [trail](crate::Trail) has for the named message.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included};
@@ -9,7 +12,6 @@ use ::client::wire::{Request, Start, Tag};
 use ::client::{Code, Refusal};
 use base::{Key, Message, NodeId, TopicId};
 use mesh::{Cursor, Page};
-use tokio::time::Instant;
 
 use super::Post;
 use super::channels::MAX_CHANNELS;
@@ -17,7 +19,7 @@ use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
 use crate::Blocked;
-use crate::service::{Lease, Session};
+use crate::service::{Lease, Session, millisecond};
 
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.
@@ -28,10 +30,8 @@ const INCOMPLETE: &str = "Too few stores answered, so messages may be missing fr
 /// The most late messages in one answer.
 const MAX_LATE: usize = 500;
 const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
-const UNDATED: &str =
-    "Too few stores saw that message come, so late ones may be missing; ask from an earlier time";
-/// A lap puts off what comes late meanwhile. One who names a message is given that for a little longer.
-const LAP_LIFE: Duration = Duration::from_secs(10);
+const NO_TRAIL: &str = "You were not in this channel here when that message came, so late ones may be \
+    missing; ask from an earlier time";
 /// A message is held as found, as written, and while it is tagged.
 const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
@@ -42,6 +42,8 @@ pub struct Query {
     subcommand: String,
     subject: Subject,
     scans: Vec<Scan>,
+    /// Where the channel's trail was when it began.
+    position: u64,
 }
 
 enum Subject {
@@ -63,25 +65,28 @@ struct Window {
     by_time: bool,
     /// The client has seen the message at `after`, and also wants the *late* ones: those that were
     /// stamped before it, and that it may not have had by then.
-    seen: Option<Seen>,
+    seen: Option<Point>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Seen {
-    /// For all that is known, in a channel, where it may have overtaken others.
-    Live,
-    /// That has brought too many, so it gets only those of the last second.
-    Lately,
-}
-
-/// Where an answer that was read forwards ended.
+/// Where an answer ended that a client may go on from.
 pub struct Edge {
     channel: Channel,
     key: Key,
     /// The place just after it. Only that knows what the answer lacked, whose keepers were not read at one moment.
-    cursor: Option<Cursor>,
-    /// No lap of that cursor began before this.
-    began: Instant,
+    cursor: Cursor,
+    /// The answer has also made up for what its channel had yet to show.
+    has_late: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Messages,
+    /// Late ones alone, once the newest have been read.
+    Late {
+        has_begun: bool,
+    },
+    /// Nothing is known of the client, which must be warned unless no other message is as old as the named one.
+    Warning,
 }
 
 struct Scan {
@@ -95,11 +100,9 @@ struct Scan {
     memory: Vec<Lease>,
     /// Where the last page was asked from.
     cursor: Cursor,
-    /// Reading forwards: the place after all that it has taken.
+    /// The place after the newest message that it has taken.
     reached: Option<Cursor>,
-    began: Instant,
-    /// It is for late messages alone, and has yet to begin.
-    is_waiting: bool,
+    purpose: Purpose,
     pages: u32,
     blocked_pages: u32,
     /// A whole page has been refused, so it takes what there is.
@@ -151,7 +154,7 @@ impl Window {
             ("LATEST", ["*"]) => (Point::END, Point::START),
             ("LATEST", [since]) => {
                 let since = Point::parse(since)?;
-                let late = Self { seen: Some(Seen::Live), ..since.towards(Point::END, 0) };
+                let late = Self { seen: Some(since), ..since.towards(Point::END, 0) };
                 return Some(vec![late, Self { by_time, ..Point::END.towards(since, limit) }]);
             }
             ("BEFORE", [point]) => (Point::parse(point)?, Point::START),
@@ -165,26 +168,8 @@ impl Window {
             }
             _ => return None,
         };
-        let seen = (subcommand == "AFTER").then_some(Seen::Live);
+        let seen = (subcommand == "AFTER").then_some(start);
         Some(vec![Self { by_time, seen, ..start.towards(end, limit) }])
-    }
-
-    /// Whether it asks for what follows the `edge` of an earlier answer.
-    fn goes_on_from(&self, edge: &Edge) -> bool {
-        let is_tied = self.is_after_a_time() && millisecond(&edge.key) == millisecond(&self.after);
-        self.seen.is_some() && (is_tied || edge.key == self.after)
-    }
-
-    fn is_after_a_time(&self) -> bool {
-        self.after.id == Key::MAX.id
-    }
-
-    fn cursor(&self, topic: TopicId) -> Cursor {
-        match self.seen {
-            Some(Seen::Live) => Cursor::since(topic, self.start()),
-            Some(Seen::Lately) => Cursor::since_read(topic, self.start()),
-            None => Cursor::at(topic, self.start()),
-        }
     }
 
     fn contains(&self, key: &Key) -> bool {
@@ -218,23 +203,64 @@ impl Client {
             let details = [&subcommand, params[1], CHANNEL_RULE];
             return out.respond(label, |out| out.fail(VERB, "INVALID_TARGET", &details));
         };
-        let start = |(channel, window): (Channel, Window)| {
-            let tag = self.new_tag();
-            let edge =
-                self.edges.iter().find(|it| it.channel == channel && window.goes_on_from(it));
-            Scan::start(tag, channel, window, edge, &mut self.session)
+        let position = match &subject {
+            Subject::Messages(channel) => self.session.trail_position(channel.id(&self.session)),
+            Subject::Targets(_) => 0,
         };
-        let plan = plan.into_iter().filter(|(_, window)| window.limit > 0 || window.seen.is_some());
-        let scans = plan.map(start).collect();
-        self.queries.push_back(Query { label, subcommand, subject, scans });
+        let scans = plan.into_iter().flat_map(|(it, window)| self.scan(it, window)).collect();
+        self.queries.push_back(Query { label, subcommand, subject, scans, position });
         self.answer_queries(out);
+    }
+
+    /// Starts the scans that `window` takes.
+    fn scan(&mut self, channel: Channel, mut window: Window) -> Vec<Scan> {
+        let (topic, mut plan) = (channel.id(&self.session), Vec::new());
+        let place = window.seen.and_then(|named| self.place(&channel, named));
+        if let Some(named) = window.seen.filter(|_| place.is_none()) {
+            let older = named.towards(Point::START, 2);
+            let older = Window { before: Included(named.last), forwards: false, ..older };
+            plan.push((Purpose::Warning, older, None));
+        }
+        window.after = place.as_ref().map_or(window.after, |it| it.0);
+        match (window.limit, place.map(|it| it.1)) {
+            (0, None) => {}
+            // A lap may leave late messages for a later page, and a scan for those alone reads no further.
+            (0, Some(it)) => {
+                plan.push((Purpose::Late { has_begun: false }, window, Some(it.afresh())))
+            }
+            (_, cursor) => plan.push((Purpose::Messages, window, cursor)),
+        }
+        let start = |(purpose, window, cursor): (_, Window, Option<_>)| {
+            let cursor = cursor.unwrap_or_else(|| Cursor::at(topic, window.start()));
+            let scan = Scan::new(self.new_tag(), (channel.clone(), topic), purpose, window, cursor);
+            if !matches!(purpose, Purpose::Late { .. }) {
+                scan.read(&mut self.session);
+            }
+            scan
+        };
+        plan.into_iter().map(start).collect()
+    }
+
+    /// The last key of a client that has seen the `named` message, and a cursor before all that it may lack.
+    ///
+    /// A time names any message of its millisecond, so all but the first may be new to the client.
+    /// But one that goes on from the edge of its last answer has had those.
+    fn place(&self, channel: &Channel, named: Point) -> Option<(Key, Cursor)> {
+        let keys = named.first..=named.last;
+        let edge = self.edges.iter().find(|it| it.channel == *channel && keys.contains(&it.key));
+        let on_trail = match edge {
+            Some(Edge { has_late: true, .. }) => None,
+            _ => self.session.find_on_trail(channel.id(&self.session), keys),
+        };
+        let cursor = on_trail.or_else(|| Some(edge?.cursor.clone()))?;
+        Some((edge.map_or(named.last, |it| it.key), cursor))
     }
 
     pub(super) fn on_page(&mut self, tag: Tag, page: Result<Page, Refusal>, out: &mut Output) {
         let mut scans = self.queries.iter_mut().flat_map(|query| &mut query.scans);
         let Some(scan) = scans.find(|scan| scan.tag == tag) else { return };
         if page.as_ref().is_err_and(|it| it.code == Code::Unavailable) && !scan.is_partial {
-            scan.settle_for_less();
+            scan.is_partial = true;
             return scan.read(&mut self.session);
         }
         let (before, blocked) = (scan.size(), self.session.blocked());
@@ -263,7 +289,9 @@ impl Client {
         self.queries.iter_mut().for_each(|query| query.look_for_late(&mut self.session));
         let is_done = |query: &mut Query| query.scans.iter().all(|scan| scan.result.is_some());
         while let Some(query) = self.queries.pop_front_if(is_done) {
-            if let Some(edge) = query.edge() {
+            let edge = query.edge();
+            query.note_shown(&self.session, edge.as_ref());
+            if let Some(edge) = edge {
                 self.edges.retain(|it| it.channel != edge.channel);
                 self.edges.truncate(MAX_CHANNELS - 1);
                 self.edges.insert(0, edge);
@@ -273,53 +301,37 @@ impl Client {
     }
 }
 
+impl Channel {
+    pub(super) fn id(&self, session: &Session) -> TopicId {
+        session.topic(self.topic()).expect("a channel's name is a valid topic").id()
+    }
+}
+
 impl Scan {
-    /// A time names any message of its millisecond, so all but the first may be new to the client.
-    /// But one that goes on from the `edge` of its last answer has had them.
-    fn start(
+    fn new(
         tag: Tag,
-        channel: Channel,
+        (channel, topic): (Channel, TopicId),
+        purpose: Purpose,
         window: Window,
-        edge: Option<&Edge>,
-        session: &mut Session,
+        cursor: Cursor,
     ) -> Self {
-        let window = edge.map_or(window, |it| Window { after: it.key, ..window });
-        let topic = session.topic(channel.topic()).expect("a channel's name is a valid topic");
-        let cursor = edge.and_then(|it| it.cursor.clone());
-        // A lap may leave late messages for a later page, and a scan for those alone reads no further.
-        let keeps_laps = cursor.is_some() && window.limit > 0;
-        let began = edge.map(|it| it.began).filter(|it| keeps_laps && it.elapsed() < LAP_LIFE);
-        let cursor = if began.is_some() { cursor } else { cursor.map(Cursor::afresh) };
-        let scan = Self {
+        Self {
             tag,
             channel,
-            topic: topic.id(),
+            topic,
             window,
             found: BTreeMap::new(),
             late: BTreeMap::new(),
             memory: Vec::new(),
-            cursor: cursor.unwrap_or(window.cursor(topic.id())),
+            cursor,
             reached: None,
-            began: began.unwrap_or_else(Instant::now),
-            is_waiting: window.limit == 0,
+            purpose,
             pages: 0,
             blocked_pages: 0,
             is_partial: false,
             is_complete: true,
             lacks_late: None,
             result: None,
-        };
-        if !scan.is_waiting {
-            scan.read(session);
-        }
-        scan
-    }
-
-    fn settle_for_less(&mut self) {
-        self.is_partial = true;
-        // Only enough keepers together can say which messages are late.
-        if self.window.seen.is_some() && self.cursor == self.window.cursor(self.topic) {
-            (self.cursor, self.is_complete) = (Cursor::at(self.topic, self.window.start()), false);
         }
     }
 
@@ -327,7 +339,7 @@ impl Scan {
         let cursor = self.cursor.encode();
         let room = match self.window.limit.saturating_sub(self.found.len()) {
             // Late messages take up room too.
-            _ if !self.late.is_empty() => MAX_MESSAGES,
+            _ if !self.late.is_empty() || self.is_behind() => MAX_MESSAGES,
             0 if self.found.is_empty() => 1,
             0 => MAX_MESSAGES,
             // One more shows where a millisecond ends.
@@ -352,20 +364,30 @@ impl Scan {
             page.messages.reverse();
         }
         self.is_complete &= page.complete;
-        self.lacks_late = self.lacks_late.or(page.may_lack_late().then_some(UNDATED));
+        if self.purpose == Purpose::Warning {
+            let is_older = |it: &Message| millisecond(&it.key) < millisecond(&window.start());
+            let has_others = page.more || page.messages.len() > 1;
+            self.lacks_late =
+                (has_others || page.messages.iter().any(is_older)).then_some(NO_TRAIL);
+            return None;
+        }
         let is_shown = |message: &Message| !blocked.origins.contains(&message.origin);
         match page.messages.iter().all(is_shown) {
             true => self.pages += 1,
             false => self.blocked_pages += 1,
         }
         let is_late = |key: Key| window.seen.is_some() && key <= window.after;
-        for message in page.messages.iter().filter(|it| is_late(it.key) && is_shown(it)) {
+        let is_owed = |key: Key| is_late(key) && window.seen.is_some_and(|it| it.first != key);
+        for message in page.messages.iter().filter(|it| is_owed(it.key) && is_shown(it)) {
             self.late.insert(message.key, Post::new(self.channel.topic(), message, here));
         }
         let last = page.messages.last().map(|message| message.key);
-        let is_long = window.seen == Some(Seen::Live) && self.pages >= MAX_PAGES / 2;
+        let is_long = self.pages >= MAX_PAGES / 2;
         if (self.late.len() > MAX_LATE || is_long && page.more) && last.is_some_and(is_late) {
-            return Some(self.want_fewer_late());
+            return Some(self.give_up_late());
+        }
+        if !window.forwards {
+            self.reached.get_or_insert_with(|| page.newer.clone());
         }
         for (at, message) in
             page.messages.iter().enumerate().filter(|it| window.contains(&it.1.key))
@@ -375,10 +397,12 @@ impl Scan {
             }
             if is_shown(message) {
                 self.found.insert(message.key, Post::new(self.channel.topic(), message, here));
-                self.reached = page.cursors.get(at).cloned();
+                self.reached = page.cursors.get(at).cloned().or(self.reached.take());
             }
         }
-        self.reached = Some(page.newer.clone());
+        if window.forwards {
+            self.reached = Some(page.newer.clone());
+        }
         let past_the_end = last.is_some_and(|last| match window.forwards {
             true => !(Bound::Unbounded, window.before).contains(&last),
             false => last <= window.after,
@@ -393,14 +417,16 @@ impl Scan {
         next.filter(|_| page.more && !past_the_end && has_room)
     }
 
-    /// Most of those that a channel may have had yet to show are repeats, and must not crowd out the rest.
-    fn want_fewer_late(&mut self) -> Cursor {
-        self.lacks_late = Some(TOO_LATE);
-        if self.window.seen.take() == Some(Seen::Live) {
-            (self.window.seen, self.pages) = (Some(Seen::Lately), 0);
-            self.late.clear();
-        }
-        self.window.cursor(self.topic)
+    /// Whether it has yet to read past the named message.
+    fn is_behind(&self) -> bool {
+        self.window.seen.is_some_and(|named| self.cursor.last_key() < named.first)
+    }
+
+    /// So many are mostly repeats, and must not crowd out the rest.
+    fn give_up_late(&mut self) -> Cursor {
+        (self.lacks_late, self.window.seen, self.pages) = (Some(TOO_LATE), None, 0);
+        self.late.clear();
+        Cursor::at(self.topic, self.window.after)
     }
 
     /// Whether the answer may end before `key`. A page read forwards can go back, for a late message.
@@ -437,8 +463,9 @@ impl Query {
     fn look_for_late(&mut self, session: &mut Session) {
         let [late, newest] = &mut self.scans[..] else { return };
         if let Some(result) = &newest.result
-            && std::mem::take(&mut late.is_waiting)
+            && let Purpose::Late { has_begun: has_begun @ false } = &mut late.purpose
         {
+            *has_begun = true;
             match result.is_ok() && newest.is_complete {
                 true => late.read(session),
                 false => late.result = Some(Ok(())),
@@ -448,17 +475,23 @@ impl Query {
 
     fn edge(&self) -> Option<Edge> {
         let is_whole = |scan: &Scan| scan.result == Some(Ok(())) && scan.is_complete;
-        let scan =
-            self.scans.last().filter(|it| it.window.forwards && self.scans.iter().all(is_whole))?;
-        // Only an answer with the late ones has made up for what its channel had yet to show.
-        // A time that names no message has brought none, which the next answer then owes.
-        let has_late = self.subcommand == "AFTER" && !scan.window.is_after_a_time();
-        let cursor = scan.reached.clone().filter(|_| has_late);
-        Some(Edge { channel: scan.channel.clone(), key: *scan.edge()?, cursor, began: scan.began })
+        let goes_on = |it: &&Scan| it.window.forwards || self.subcommand == "LATEST";
+        let scan = self.scans.last().filter(goes_on).filter(|_| self.scans.iter().all(is_whole))?;
+        let has_late = self.subcommand == "AFTER" || self.scans[0].purpose != Purpose::Messages;
+        let (key, cursor) = (*scan.found.keys().next_back()?, scan.reached.clone()?);
+        Some(Edge { channel: scan.channel.clone(), key, cursor, has_late })
+    }
+
+    /// Its messages may overtake the channel's, which the trail must know.
+    fn note_shown(&self, session: &Session, edge: Option<&Edge>) {
+        let keys = self.scans.iter().flat_map(|it| it.found.keys().chain(it.late.keys()));
+        if let (Subject::Messages(_), Some(&key)) = (&self.subject, keys.max()) {
+            session.note_shown(self.scans[0].topic, key, self.position, edge.map(|it| &it.cursor));
+        }
     }
 
     fn answer(self, out: &mut Output) {
-        let Self { label, subcommand, subject, scans } = self;
+        let Self { label, subcommand, subject, scans, .. } = self;
         for Scan { channel, result, .. } in &scans {
             if let Some(Err(refusal)) = result {
                 let details = [&subcommand, channel.name(), &refusal.to_string()];
@@ -502,8 +535,4 @@ fn list_targets(scans: &[Scan], window: Window, out: &mut Output) {
     {
         out.send(VERB, &["TARGETS", channel.name(), &names::time(key.sent_at)]);
     }
-}
-
-fn millisecond(key: &Key) -> u64 {
-    key.sent_at.0 / 1000
 }

@@ -70,6 +70,8 @@ impl Client {
             let key = self.session.publish(tag, channel.topic(), None, payload.as_bytes())?;
             self.channels.expect_own(&channel, key);
             let echo = out.caps.has(Cap::EchoMessage).then(|| {
+                let topic = channel.id(&self.session);
+                self.session.note_shown(topic, key, self.session.trail_position(topic), None);
                 let (origin, sender) = (out.node, out.nick.clone());
                 let message = Message {
                     key,

@@ -25,6 +25,8 @@ mod session;
 mod subscriptions;
 mod switch;
 mod topics;
+mod trail;
+mod trails;
 mod tries;
 mod usage;
 mod user;
@@ -51,6 +53,7 @@ pub use mailbox::Delivery;
 pub use revocations::revocations_topic;
 pub use session::{Outcome, Session};
 pub use switch::Switch;
+pub use trail::{Trail, millisecond};
 pub use usage::Quota;
 pub use user::User;
 pub use users::{Profile, Purpose, Users};
@@ -63,6 +66,7 @@ use key_log::Keys;
 use limits::Pools;
 use revocations::Revocations;
 use topics::Topics;
+use trails::Trails;
 use tries::Tries;
 
 /// The core answers sooner. This holds when the core or the disk is stuck.
@@ -81,6 +85,7 @@ pub struct Service {
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
     blocked: Arc<ArcSwap<Blocked>>,
+    pub trails: Arc<Trails>,
     hub: Hub,
     keys: Keys,
     revocations: Revocations,
@@ -120,6 +125,7 @@ impl Service {
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
         let topics = Topics::open(&host)?;
         let pools = Pools::new(config, connections);
+        let trails = Trails::open(host.data.join(trails::FOLDER));
         let max_backlog = limits::bytes(config.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =
@@ -132,7 +138,8 @@ impl Service {
             topics,
             users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,
             blocked,
-            hub: Hub::new(switch.clone()),
+            hub: Hub::new(switch.clone(), trails.clone()),
+            trails,
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
             switch,
             activity: Mutex::default(),
@@ -150,6 +157,7 @@ impl Service {
     pub async fn run(self: Arc<Self>) {
         tokio::join!(
             self.hub.run(),
+            self.trails.run(),
             self.switch.expire_reads(),
             self.record_activity(),
             self.follow_allowance(),

@@ -189,7 +189,11 @@ impl Session {
     pub(super) fn end_subscription(&mut self, number: u64) -> Option<Tag> {
         let subscriptions = &mut self.subscriptions;
         subscriptions.enter(number, Stage::Live);
-        let Subscription { tag, way, .. } = subscriptions.all.remove(&number)?;
+        let Subscription { tag, topic, way, is_announced, .. } =
+            subscriptions.all.remove(&number)?;
+        if is_announced && subscriptions.listener == Listener::WithoutCursor {
+            self.service.trails.leave(topic.id(), &self.user.key);
+        }
         subscriptions.numbers.remove(&tag);
         subscriptions.lease.give_back(1);
         // Ended ones are skipped in their turn, and cleared out before they can pile up.
@@ -341,6 +345,9 @@ impl Session {
     fn announce(&mut self, number: u64, cursor: &Cursor) {
         let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
         let is_first = !mem::replace(&mut subscription.is_announced, true);
+        if is_first && self.subscriptions.listener == Listener::WithoutCursor {
+            self.service.trails.join(subscription.topic.id(), &self.user.key, cursor);
+        }
         let is_behind = matches!(&subscription.way, Way::Resuming(it) if it.stage != Stage::Live);
         if is_first || self.subscriptions.renews && !is_behind {
             self.ready.push_back((subscription.tag, Outcome::Subscribed(cursor.encode())));

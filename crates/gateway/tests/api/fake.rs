@@ -48,10 +48,6 @@ pub struct Core {
     pub keeps_revocations: bool,
     pub publishes: usize,
     pub pages: usize,
-    /// Those of them that began at a message from history, and not at a cursor.
-    pub named_from_history: usize,
-    /// A live reader that names a message is owed all that came before it.
-    pub streams_may_overtake: bool,
     /// These are stored just before the next backward read, by their times.
     pub meanwhile: Vec<(&'static base::Identity, &'static str, u64)>,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -77,7 +73,7 @@ impl Core {
     }
 
     fn log(&mut self, topic: TopicId) -> &mut Log {
-        let empty = || Log { cursors: vec![cursor(topic, 0)], ..Log::default() };
+        let empty = || Log { cursors: vec![cursor(topic, Key::MIN, 0)], ..Log::default() };
         let log = self.logs.entry(topic).or_insert_with(empty);
         log.repetitive = self.repetitive;
         log
@@ -118,28 +114,12 @@ impl Core {
                 if self.black_hole == Some(topic.id()) {
                     return;
                 }
-                let mut start = start;
                 if matches!(start, Start::Before(_)) {
                     for (origin, topic, at) in std::mem::take(&mut self.meanwhile) {
                         self.plant(origin, topic, at, &at.to_string());
                     }
                 }
-                if let Start::After(after) = &mut start {
-                    let is_read = |it: &Record| *after == Cursor::since_read(topic.id(), it.key());
-                    let is_named = self.log(topic.id()).records.iter().any(is_read);
-                    self.named_from_history += usize::from(is_named);
-                    let is_live = |it: &Record| *after == Cursor::since(topic.id(), it.key());
-                    if self.streams_may_overtake && self.log(topic.id()).records.iter().any(is_live)
-                    {
-                        *after = cursor(topic.id(), 0);
-                    }
-                }
                 let complete = !self.is_thin;
-                // It takes a quorum to find when a message arrived.
-                let since = |it: &Record| Cursor::since(topic.id(), it.key());
-                let is_anchored =
-                    |it: &Record| matches!(&start, Start::After(at) if *at == since(it));
-                let partial = partial && !self.log(topic.id()).records.iter().any(is_anchored);
                 let page = Page { complete, ..self.log(topic.id()).page(&topic, start, limit) };
                 let verdict = if complete || partial { verdict } else { Err(Refusal::Unreachable) };
                 Reply::Page(verdict.map(|()| page.into()))
@@ -236,7 +216,8 @@ impl Core {
                 return;
             }
             log.records.push(record.clone());
-            log.cursors.push(cursor(id, log.records.len()));
+            let greatest = record.key().max(log.cursors.last().unwrap().last_key());
+            log.cursors.push(cursor(id, greatest, log.records.len()));
         }
         let Some((topic, calls)) = self.subscribers.get(&id) else { return };
         let cursor = self.logs[&id].cursors.last().unwrap().clone();
@@ -266,11 +247,7 @@ impl Core {
 
 impl Log {
     fn page(&self, topic: &Topic, start: Start, limit: usize) -> Page {
-        let is_at = |key, cursor: &Cursor| {
-            [Cursor::at, Cursor::since, Cursor::since_read]
-                .iter()
-                .any(|make| make(topic.id(), key) == *cursor)
-        };
+        let is_at = |key, cursor: &Cursor| Cursor::at(topic.id(), key) == *cursor;
         // A key that no message has is taken for one of history's ends.
         let place = |cursor: Cursor| {
             let given = self.cursors.iter().rposition(|known| *known == cursor);
@@ -300,16 +277,16 @@ impl Log {
 }
 
 /// Only the real core can make a cursor, so this writes the text of one.
-fn cursor(topic: TopicId, place: usize) -> Cursor {
-    let marks = [([0_u8; 4], Stamp(1 << 50)); base::COPIES];
-    let mut bytes = codec::encode(&(1_u8, Key::first_at(Stamp(place as u64)), &marks[..]));
+fn cursor(topic: TopicId, through: Key, place: usize) -> Cursor {
+    let marks = [([0_u8; 4], Stamp((1 << 50) + place as u64)); base::COPIES];
+    let mut bytes = codec::encode(&(1_u8, through, &marks[..]));
     let check = blake3::Hasher::new().update(&topic.0).update(&bytes).finalize();
     bytes.extend(&check.as_bytes()[..6]);
     Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes), topic).unwrap()
 }
 
 fn later(topic: TopicId) -> Cursor {
-    cursor(topic, 1 << 20)
+    cursor(topic, Key::MIN, 1 << 20)
 }
 
 pub struct Node {

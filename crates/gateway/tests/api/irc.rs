@@ -2,7 +2,7 @@
 
 use base::{Identity, Refusal};
 
-use crate::fake::{IDENTITY, Node};
+use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::Irc;
 
 const EVER: &str = "timestamp=2020-01-01T00:00:00.000Z timestamp=2999-01-01T00:00:00.000Z";
@@ -66,14 +66,14 @@ async fn a_message_that_arrives_late_does_not_end_an_answer_inside_a_millisecond
     assert_eq!(texts(&said), ["10000", "15000", "20100", "20200", "20300"]);
 }
 
-/// A channel of `count` messages, a client, and the id of the last but two.
+/// A channel whose stream has yet to bring its `count` messages, a client, and the id of the last but two.
 async fn overtaking(count: u64) -> (Node, Irc, String) {
     let node = Node::start();
-    (0..count).for_each(|at| node.core().plant(&IDENTITY, "a", 1000 * at, &at.to_string()));
     let mut irc = Irc::joined(&node).await;
+    node.core().streams_lag = true;
+    (0..count).for_each(|at| node.core().plant(&IDENTITY, "a", 1000 * at, &at.to_string()));
     irc.ask("CAP REQ message-tags").await;
     let named = msgid(&irc.ask("CHATHISTORY LATEST #a * 3").await[0]);
-    node.core().streams_may_overtake = true;
     (node, irc, named)
 }
 
@@ -85,11 +85,11 @@ fn msgid(line: &str) -> String {
 async fn what_a_channel_may_have_had_yet_to_show_comes_once_to_a_client_that_pages_on() {
     let (node, mut irc, named) = overtaking(5).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
-    assert_eq!(texts(&said), ["0", "1", "2", "3"]);
+    assert_eq!(texts(&said), ["0", "1", "3"]);
     node.core().plant(&IDENTITY, "b", 0, "elsewhere");
     irc.ask(&format!("CHATHISTORY BETWEEN #b {EVER} 1")).await;
-    let said = irc.ask(&format!("CHATHISTORY AFTER #a {} 1", msgid(&said[3]))).await;
-    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 0));
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {} 1", msgid(&said[2]))).await;
+    assert_eq!(texts(&said), ["4"]);
 }
 
 /// The answer's last message may have come seconds after one that it lacks, which only its cursor shows.
@@ -100,17 +100,17 @@ async fn a_client_goes_on_from_the_cursor_of_a_short_answer_too() {
         irc.ask("PART #a").await;
         let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
         node.core().plant(&IDENTITY, "a", 500, "late");
-        let said = irc.ask(&format!("CHATHISTORY {verb} #a {} 9", msgid(&said[4]))).await;
-        assert_eq!((texts(&said), node.core().named_from_history), (vec!["late"], 0));
+        let said = irc.ask(&format!("CHATHISTORY {verb} #a {} 9", msgid(&said[3]))).await;
+        assert_eq!(texts(&said), ["late"]);
     }
 }
 
 #[tokio::test]
 async fn latest_looks_for_late_messages_anew_though_the_client_was_paging() {
-    let (node, mut irc, named) = overtaking(5).await;
+    let (_node, mut irc, named) = overtaking(5).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
-    let said = irc.ask(&format!("CHATHISTORY LATEST #a {} 9", msgid(&said[3]))).await;
-    assert_eq!((texts(&said), node.core().named_from_history), (vec!["4"], 0));
+    let said = irc.ask(&format!("CHATHISTORY LATEST #a {} 9", msgid(&said[2]))).await;
+    assert_eq!(texts(&said), ["4"]);
 }
 
 #[tokio::test]
@@ -119,7 +119,6 @@ async fn latest_has_what_came_late_just_before_its_newest_message() {
     let said = irc.ask(&format!("CHATHISTORY LATEST #a {named} 1")).await;
     let named = msgid(said.last().unwrap());
     irc.ask("PART #a").await;
-    node.core().streams_may_overtake = false;
     node.core().meanwhile = vec![(&IDENTITY, "a", 500), (&IDENTITY, "a", 9000)];
     let said = irc.ask(&format!("CHATHISTORY LATEST #a {named} 9")).await;
     assert_eq!(texts(&said), ["500", "9000"]);
@@ -221,4 +220,52 @@ async fn a_message_that_keepers_refuse_for_the_allowance_is_said_to_be_perhaps_s
     node.core().refusal = Some(base::Refusal::NearAllowance);
     let said = irc.ask("PRIVMSG #b :taken by one").await;
     assert!(said[0].contains("may have been stored"), "{said:?}");
+}
+
+/// What a new connection of the user with `token` is told.
+async fn catch_up(node: &Node, token: &str, verb: &str, named: &str) -> Vec<String> {
+    let mut irc = Irc::of(node, token).await;
+    irc.ask(&format!("CHATHISTORY {verb} #a {named} 9")).await
+}
+
+#[tokio::test]
+async fn what_came_late_after_a_client_left_is_given_though_its_node_has_restarted() {
+    let mut node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ message-tags").await;
+    [1000, 3000].into_iter().for_each(|at| node.core().plant(&IDENTITY, "a", at, "seen"));
+    irc.next().await;
+    let named = msgid(&irc.next().await);
+    node.restart();
+    node.core().plant(&IDENTITY, "a", 2000, "late");
+    node.core().plant(&IDENTITY, "a", 4000, "new");
+    for verb in ["AFTER", "LATEST"] {
+        assert_eq!(texts(&catch_up(&node, TOKEN, verb, &named).await), ["late", "new"], "{verb}");
+    }
+
+    let is_warned = |said: Vec<String>| matches!(texts(&said)[..], [.., "new", last] if last.contains(" LATE_MESSAGES #a "));
+    let stranger = node.user("eve", 100).await;
+    assert!(is_warned(catch_up(&node, &stranger, "AFTER", &named).await));
+    node.stop();
+    for file in std::fs::read_dir(node.home.path().join("data/trails")).unwrap() {
+        std::fs::write(file.unwrap().path(), [7; 100]).unwrap();
+    }
+    node.restart();
+    assert!(is_warned(catch_up(&node, TOKEN, "LATEST", &named).await));
+}
+
+#[tokio::test]
+async fn a_client_that_names_an_echo_gets_what_that_overtook() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ :echo-message message-tags").await;
+    node.core().streams_lag = true;
+    node.core().notice = Some(mesh::Notice::Interrupted(Refusal::Unreachable));
+    node.client().await.publish("a", "bob").await.unwrap();
+    let echo = msgid(irc.ask("PRIVMSG #a :bye").await.last().unwrap());
+    node.core().streams_lag = false;
+    node.client().await.publish("a", "next").await.unwrap();
+    while !irc.next().await.ends_with(":next") {}
+    let said = catch_up(&node, TOKEN, "AFTER", &echo).await;
+    assert!(said[0].contains("held up") && texts(&said[1..]) == ["bob", "next"], "{said:?}");
 }

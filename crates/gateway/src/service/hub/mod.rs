@@ -23,6 +23,7 @@ use self::tail::{Cause, Tail};
 use super::limits::Pool;
 use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};
 use super::switch::{Line, Switch};
+use super::trails::Trails;
 use super::{clock, refused};
 
 /// If the hub itself falls this far behind, its subscribers are told to resume.
@@ -35,6 +36,7 @@ pub struct Hub {
     switch: Arc<Switch>,
     line: Line,
     tails: Arc<Pool>,
+    trails: Arc<Trails>,
     state: Mutex<State>,
 }
 
@@ -78,6 +80,8 @@ struct Feed {
     /// A fresh feed's is empty until the subscription is live.
     tail: Tail,
     backlog: Option<Box<Backlog>>,
+    /// Where it leaves its trail, if its listeners have no cursors.
+    trails: Option<Arc<Trails>>,
     /// Why its messages are held up, if they are.
     interruption: Option<base::Refusal>,
     listeners: Subscribers,
@@ -99,9 +103,9 @@ enum Source {
 }
 
 impl Hub {
-    pub fn new(switch: Arc<Switch>) -> Self {
+    pub fn new(switch: Arc<Switch>, trails: Arc<Trails>) -> Self {
         let (line, tails) = (switch.connect(MAX_BACKLOG), Pool::new(MAX_TAILS));
-        Self { shown: Shown::default(), line, switch, tails, state: Mutex::default() }
+        Self { shown: Shown::default(), line, switch, tails, trails, state: Mutex::default() }
     }
 
     /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed.
@@ -124,6 +128,7 @@ impl Hub {
                     Listener::WithoutCursor => {
                         // It may repeat a message.
                         feed.tail.spoil();
+                        feed.trails = Some(self.trails.clone());
                         Command::Listen { topic }
                     }
                 };
@@ -262,8 +267,9 @@ impl State {
         self.next_number += 1;
         self.topics.entry(topic.id()).or_default().feeds.push(self.next_number);
         let (topic, tail) = (topic.clone(), Tail::new(tails.clone()));
-        let (backlog, interruption, listeners, waiting, unsent) = Default::default();
-        let feed = Feed { topic, source, tail, backlog, interruption, listeners, waiting, unsent };
+        let (backlog, trails, interruption, listeners, waiting, unsent) = Default::default();
+        let feed =
+            Feed { topic, source, tail, backlog, trails, interruption, listeners, waiting, unsent };
         (self.next_number, self.feeds.entry(self.next_number).or_insert(feed))
     }
 
@@ -283,6 +289,10 @@ impl Feed {
         let bundles = Bundle::split(std::mem::take(&mut self.unsent));
         for (listener, mailbox) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
             mailbox.deliver(listener.number, &bundles, self.listeners.len());
+        }
+        if let Some(trails) = self.trails.as_ref().filter(|_| !bundles.is_empty()) {
+            let deliveries = bundles.iter().flat_map(|it| &it.deliveries);
+            trails.on_messages(self.topic.id(), deliveries.map(|it| &**it));
         }
     }
 

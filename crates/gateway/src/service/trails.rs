@@ -1,0 +1,176 @@
+//! The [trails](super::trail) of all channels, each with a file. No delivery waits for the disk.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Key, Stamp, TopicId, codec};
+use foldhash::{HashMap, HashSet};
+use mesh::Cursor;
+use parking_lot::Mutex;
+
+use super::mailbox::Delivery;
+use super::trail::Trail;
+use super::{Session, clock};
+
+pub const FOLDER: &str = "trails";
+const FORMAT: u8 = 1;
+const SAVE_INTERVAL: Duration = Duration::from_secs(15);
+/// The entries that all trails are thinned to. Each may grow to twice its part.
+const MAX_ENTRIES: usize = 1 << 17;
+/// The channels that a user has left, and is remembered in.
+const MAX_LEFT: usize = 200;
+
+pub struct Trails {
+    /// Held while files are written.
+    folder: Mutex<PathBuf>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    all: HashMap<TopicId, Trail>,
+    unsaved: HashSet<TopicId>,
+}
+
+impl Trails {
+    /// A file that cannot be read costs its channel's users a warning.
+    pub fn open(folder: PathBuf) -> Arc<Self> {
+        let mut state = State::default();
+        for path in std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path()) {
+            match std::fs::read(&path).map(|bytes| decode(&bytes)) {
+                Ok(Some((topic, mut trail))) if path == file_of(&folder, topic) => {
+                    trail.reopen(clock::wall_clock());
+                    state.all.insert(topic, trail);
+                    state.unsaved.insert(topic);
+                }
+                Ok(_) => _ = std::fs::remove_file(&path),
+                Err(error) => tracing::warn!(%error, ?path, "cannot read a channel's trail"),
+            }
+        }
+        Arc::new(Self { folder: Mutex::new(folder), state: Mutex::new(state) })
+    }
+
+    pub async fn run(self: &Arc<Self>) {
+        loop {
+            tokio::time::sleep(SAVE_INTERVAL).await;
+            let trails = self.clone();
+            if !trails.state.lock().unsaved.is_empty() {
+                _ = tokio::task::spawn_blocking(move || trails.save()).await;
+            }
+        }
+    }
+
+    pub fn save(&self) {
+        let folder = self.folder.lock();
+        let unsaved = {
+            let mut state = self.state.lock();
+            state.forget_absent(clock::wall_clock());
+            std::mem::take(&mut state.unsaved)
+        };
+        let mut failure = None;
+        for topic in unsaved {
+            let body =
+                self.state.lock().all.get(&topic).map(|it| codec::encode(&(FORMAT, topic, it)));
+            if let Err(error) = write(&folder, topic, body) {
+                self.state.lock().unsaved.insert(topic);
+                failure = Some(error);
+            }
+        }
+        failure.inspect(|error| tracing::warn!(%error, "cannot save the trails of IRC's channels"));
+    }
+
+    pub(super) fn join(&self, topic: TopicId, user: &str, cursor: &Cursor) {
+        let mut state = self.state.lock();
+        state.all.entry(topic).or_default();
+        state.change(topic, |trail| trail.join(clock::wall_clock(), user, cursor));
+    }
+
+    pub(super) fn leave(&self, topic: TopicId, user: &str) {
+        self.state.lock().change(topic, |trail| trail.leave(clock::wall_clock(), user));
+    }
+
+    pub(super) fn on_messages<'a>(&self, topic: TopicId, all: impl Iterator<Item = &'a Delivery>) {
+        let note =
+            |trail: &mut Trail| all.for_each(|it| trail.on_message(it.message.key, &it.cursor));
+        self.state.lock().change(topic, note);
+    }
+}
+
+impl State {
+    fn change(&mut self, topic: TopicId, change: impl FnOnce(&mut Trail)) {
+        let part = MAX_ENTRIES / self.all.len().max(1);
+        let Some(trail) = self.all.get_mut(&topic) else { return };
+        change(trail);
+        let room = (256 + 64 * trail.members()).min(part).clamp(4, 4096);
+        if trail.entries() > 2 * room {
+            trail.thin(room);
+        }
+        self.unsaved.insert(topic);
+    }
+
+    fn forget_absent(&mut self, now: Stamp) {
+        let mut absences = HashMap::<_, Vec<_>>::default();
+        for (&topic, trail) in &self.all {
+            trail
+                .absent()
+                .for_each(|(user, at)| absences.entry(user).or_default().push((at, topic)));
+        }
+        let mut forgotten = Vec::new();
+        for (user, mut left) in absences {
+            left.sort_unstable_by_key(|it| it.0);
+            let expired = left.partition_point(|it| now - it.0 > mesh::RETENTION);
+            left.truncate(expired.max(left.len().saturating_sub(MAX_LEFT)));
+            forgotten.extend(left.into_iter().map(|it| (it.1, user.to_owned())));
+        }
+        for (topic, user) in forgotten {
+            self.change(topic, |trail| trail.forget(&user));
+        }
+        self.all.retain(|_, trail| trail.members() > 0);
+    }
+}
+
+impl Session {
+    /// A cursor for this user, who names one of the messages in `named` as the last that they saw.
+    pub fn find_on_trail(&self, topic: TopicId, named: RangeInclusive<Key>) -> Option<Cursor> {
+        let state = self.service.trails.state.lock();
+        Cursor::decode(state.all.get(&topic)?.find(&self.user.key, named)?, topic).ok()
+    }
+
+    pub fn trail_position(&self, topic: TopicId) -> u64 {
+        self.service.trails.state.lock().all.get(&topic).map_or(0, Trail::position)
+    }
+
+    /// The client is shown messages up to `key`, apart from the stream as it has gone on `since` a
+    /// position. With a cursor, it lacks nothing behind that.
+    pub fn note_shown(&self, topic: TopicId, key: Key, since: u64, cursor: Option<&Cursor>) {
+        self.service.trails.state.lock().change(topic, |trail| {
+            trail.on_shown(key, since);
+            cursor.into_iter().for_each(|it| trail.on_answer(&self.user.key, key, it));
+        });
+    }
+}
+
+fn file_of(folder: &Path, topic: TopicId) -> PathBuf {
+    folder.join(hex::encode(topic.0))
+}
+
+/// Nothing is synced: an older file is as true, and a torn one fails its hash.
+fn write(folder: &Path, topic: TopicId, body: Option<Vec<u8>>) -> io::Result<()> {
+    let (path, draft) = (file_of(folder, topic), folder.join("draft"));
+    let Some(mut bytes) = body else {
+        return if path.exists() { std::fs::remove_file(path) } else { Ok(()) };
+    };
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    durable::create_folder(folder)?;
+    std::fs::write(&draft, bytes)?;
+    std::fs::rename(draft, path)
+}
+
+fn decode(bytes: &[u8]) -> Option<(TopicId, Trail)> {
+    let (body, _) = bytes.split_last_chunk().filter(|it| blake3::hash(it.0).as_bytes() == it.1)?;
+    let (format, topic, trail): (u8, _, _) = codec::decode(body).ok()?;
+    (format == FORMAT).then_some((topic, trail))
+}

@@ -1,0 +1,23 @@
+# `AFTER` and `LATEST` guessed what a client had seen
+
+**The problem.** An IRC client names its last message, and is owed whatever it had not been shown by then. The keepers were asked when that message arrived, and rules guessed how far a stream may have lagged: 1 s, 5 s, 15 s over chapters, and more for hold-ups that the node remembered.
+Each rule mended one case, and three tests still failed. The keepers hold the same whether a stream lagged or not, so no rule of theirs can tell.
+
+**The fact to store.** The node knows. Each channel has a trail of entries: its stream's cursor, and the greatest key shown by then. A message above that key was shown later, so its reader had all behind the cursor.
+
+| choice | why |
+|---|---|
+| An entry for each message, thinned later, and not one every 15 s. | With one every 15 s, each answer repeats up to 15 s. The tests on real nodes ask for no repeat at all. |
+| Thinning by the distance to the next departure, and not by age. | A client that left a week ago names what it saw just before it left. By age, a busy channel would repeat days. |
+| One trail for a channel, and not for each user. | It is written once for each message, whatever the crowd. One user's echo or answer raises the greatest key for all, which costs the others repeats only. |
+| History raises the greatest key, back to when it was asked for. | An answer can overtake the stream just as an echo does. |
+| A stay counts only for messages stamped after its start. | After a crash the trail lacks what was last shown, and a user may come from another node. |
+| One file for a channel, not synced, with a hash. | An older file is as true. A lost one costs a warning. |
+
+These were weighed on paper.
+
+**Cost.** One who saw the named message through another node, or was not joined, used to get a guess at the late messages, which was mostly right. They now get `LATE_MESSAGES`, unless no other message is as old.
+
+**Wrong guess.** That the fake core of the gateway's tests would do as it was. Its cursors held a count where real ones hold the greatest key, so a user who had just joined seemed to have been there all along.
+
+**What is left.** A user may see a message from a fast clock through another node, or just before a crash, and join here before its time has come. If this node's source lacks it too, the trail takes it as shown after the join.
