@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lab::workload::Workload;
@@ -31,6 +31,12 @@ pub struct Args {
     /// Replaces the workload's seed.
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
+    /// Puts the nodes on one-core machines, on each of which a packet costs so many microseconds.
+    // Off by default. It runs the real transport, and shows what its packets and their waits cost.
+    // It is off because it takes one thread. Turn it on after a change to a timer or to what is sent.
+    // See journal/slow-machines-in-the-simulator.md.
+    #[arg(long, value_delimiter = ',', conflicts_with = "seeds", value_name = "US,...")]
+    packet_costs: Vec<u16>,
     /// Runs a small random network under random faults for each seed: N, or A..B without B.
     /// A single seed also prints its story.
     #[arg(long, value_parser = parse_seeds)]
@@ -58,9 +64,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { workload, resize, json, seed, seeds, faults, sabotage, trace, turnover } = args;
+    let Args { workload, resize, json, seed, seeds, faults, sabotage, trace, turnover, .. } = args;
     if let Some(path) = workload {
-        return run_workload(resize.load(&path)?, seed, json);
+        let costs = args.packet_costs.iter().map(|&it| Duration::from_micros(it.into()));
+        return run_workload(resize.load(&path)?, seed, costs.collect(), json);
     }
     let seeds = seeds.context("name a workload file, or pass --seeds")?;
     if turnover {
@@ -70,7 +77,12 @@ pub fn run(args: Args) -> Result<()> {
     run_trials(seeds, |seed| trial::run(seed, &options))
 }
 
-fn run_workload(mut workload: Workload, seed: Option<u64>, json: bool) -> Result<()> {
+fn run_workload(
+    mut workload: Workload,
+    seed: Option<u64>,
+    packet_costs: Vec<Duration>,
+    json: bool,
+) -> Result<()> {
     workload.seed = seed.unwrap_or(workload.seed);
     let (began, nodes) = (Instant::now(), workload.network.nodes);
     let shown = Cell::new(began);
@@ -80,7 +92,7 @@ fn run_workload(mut workload: Workload, seed: Option<u64>, json: bool) -> Result
             eprintln!("{:>5} s  {stage}", began.elapsed().as_secs());
         }
     };
-    let settings = sim::workload::settings(&workload);
+    let settings = sim::Settings { packet_costs, ..sim::workload::settings(&workload) };
     let mut report = sim::workload::run(workload, settings, &progress)?;
     report.extras.insert("simulator_seconds".into(), began.elapsed().as_secs_f64());
     if let Some(megabytes) = peak_megabytes() {

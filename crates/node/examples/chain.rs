@@ -117,7 +117,9 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
-                Event::Overdue { .. } | Event::KnockAnswered { .. } => continue,
+                Event::Overdue { .. } | Event::Slow { .. } | Event::KnockAnswered { .. } => {
+                    continue;
+                }
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;

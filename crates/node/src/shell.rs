@@ -17,7 +17,7 @@ use crate::disk::Disk;
 use crate::known::Scribe;
 use crate::load::Meter;
 use crate::replies::Replies;
-use crate::transport::{Event, Handling, Traffic, Transport, UsualAge};
+use crate::transport::{Event, Traffic, Transport};
 
 pub const SOCKET: mio::Token = mio::Token(0);
 pub const BELL: mio::Token = mio::Token(1);
@@ -59,7 +59,6 @@ pub struct Shell {
     meter: Meter,
     /// What the core was last told, in [`LATENESS_STEP`]s.
     lateness: u128,
-    usual_age: UsualAge,
     /// The time of this turn.
     now: Now,
     taken: Vec<(Call, Command)>,
@@ -88,7 +87,6 @@ impl Shell {
             scribe,
             meter: Meter::default(),
             lateness: 0,
-            usual_age: UsualAge::default(),
             now: clock.read(),
             clock,
             taken: Vec::new(),
@@ -203,13 +201,6 @@ impl Shell {
         {
             spent += EVENT_COST;
             match event {
-                Event::Up { link, peer, address, dialed } => {
-                    self.handle(Input::LinkUp { link, peer, address, dialed });
-                }
-                Event::Down { link } => self.handle(Input::LinkDown { link }),
-                Event::Overdue { link, overdue } => self.handle(Input::Overdue { link, overdue }),
-                Event::DialFailed { address } => self.handle(Input::DialFailed { address }),
-                Event::KnockAnswered { address } => self.handle(Input::KnockAnswered { address }),
                 Event::Batch { link, bytes, since } => {
                     for (lane, delay) in
                         self.transport.delays(self.now.instant, link, since).into_iter().flatten()
@@ -220,6 +211,7 @@ impl Shell {
                     spent += read;
                     self.transport.end_batch(link, took, bytes.slice(read..), since);
                 }
+                event => event.into_input().into_iter().for_each(|input| self.handle(input)),
             }
         }
     }
@@ -272,23 +264,13 @@ impl Shell {
 
     /// Gives the core one input, and carries out what it asks.
     fn handle(&mut self, input: Input) {
-        let Now { instant: now, wall } = self.now;
+        let now = self.now.instant;
         let pieces = if let Input::Appended { count, .. } = input { count } else { 1 };
         self.transport.rest.count(pieces);
         self.machine.handle(self.now, input, &mut self.outputs);
         for output in self.outputs.drain(..) {
+            let Some(output) = self.transport.perform(self.now, output) else { continue };
             match output {
-                Output::Dial { address, peer } => self.transport.dial(now, address, peer),
-                Output::Knock { address, peer } => self.transport.knock(now, address, peer),
-                Output::Close { link } => self.transport.close(now, link),
-                Output::Send { link, frame } => {
-                    let encode = |batch: &mut _| codec::encode_into(&frame, batch);
-                    let age = frame.live_messages().next().map(|record| wall - record.sent_at());
-                    let usual = age.and_then(|age| self.usual_age.reached(now, age));
-                    self.transport.send(now, link, Handling::of(&frame, usual), encode);
-                }
-                Output::Rank { link, rank } => self.transport.rank(link, rank),
-                Output::Member { link, family } => self.transport.identify(link, family),
                 Output::Reply { call, reply } if self.api.is_some() => {
                     self.replies.push(now, self.transport.usual_trip(), call, reply);
                 }
@@ -307,6 +289,7 @@ impl Shell {
                 }
                 Output::Query { ticket, query } => self.disk.query(ticket, query),
                 Output::Save { key, value } => self.disk.save(key, value),
+                other => unreachable!("{other:?} is the transport's"),
             }
         }
     }

@@ -11,6 +11,7 @@ use store::StoreError;
 use crate::Node;
 use crate::agenda::{Agenda, Event, Mailbox, Turn};
 use crate::cpu::Cpu;
+use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::storage::{Crash, Storage};
 use crate::transport::{self, Transport};
@@ -84,6 +85,7 @@ pub(crate) struct Host {
     pub transport: Transport,
     pub storage: Storage,
     pub cpu: Cpu,
+    pub fleet: Option<Fleet>,
     pub heard: Vec<Heard>,
     process: Option<Process>,
 }
@@ -100,6 +102,7 @@ impl Host {
             transport: Transport::default(),
             storage: Storage::default(),
             cpu: Cpu::default(),
+            fleet: None,
             heard: Vec::new(),
             process: None,
         }
@@ -119,7 +122,11 @@ impl Host {
             (store.condition, store.holdings) = self.storage.open_log(turn, self.log, wall)?;
             store.intact = self.storage.take_notes(started, &store.condition);
         }
-        let machine = (self.build)(setup, Now { instant: Instant(0), wall });
+        let build = |setup| (self.build)(setup, Now { instant: Instant(0), wall });
+        let machine = match &self.fleet {
+            Some(fleet) => fleet.start(self.timeline.node, started, setup, build),
+            None => build(setup),
+        };
         let mut process = Process { machine, started, wake: started };
         process.set_timer(started);
         self.process = Some(process);

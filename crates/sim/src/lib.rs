@@ -16,6 +16,7 @@
 mod agenda;
 mod cpu;
 mod faults;
+mod fleet;
 mod founding;
 mod host;
 mod ledgers;

@@ -16,8 +16,9 @@ use crate::Node;
 use crate::agenda::{Event, Turn};
 use crate::network::{PACKET, State};
 
-/// A link whose data goes unacknowledged for this long is down.
+/// A link whose data goes unacknowledged for this long is down: if nothing comes on it, and anyway.
 const SILENCE: Duration = Duration::from_secs(2);
+const LONGEST_SILENCE: Duration = Duration::from_secs(8);
 /// An acknowledgement is overdue this long after a round trip.
 const ACK_SLACK: Duration = Duration::from_millis(35);
 /// The packets of a publish or its proof up to this size are sent twice.
@@ -104,6 +105,8 @@ struct Late {
 
 struct Stall {
     since: Instant,
+    /// Then, or when something last came from the peer.
+    heard: Instant,
     unsent: Vec<Packet>,
 }
 
@@ -230,6 +233,7 @@ impl Transport {
                     end.up = true;
                     inputs.push(up(false));
                 }
+                inputs.extend(end.on_heard(turn, link));
                 if let Packet::Frame(frame) = packet {
                     inputs.push(Input::Frame { link, frame: *frame });
                 }
@@ -268,13 +272,13 @@ impl Transport {
             Timer::Silence => return self.give_up(turn, link),
             Timer::Retry => {
                 let end = self.ends.get_mut(&link)?;
-                let since = end.stall.as_ref()?.since;
+                let Stall { since, heard, .. } = **end.stall.as_ref()?;
                 if end.acknowledges(turn) {
                     end.expect_ack(turn, link, Duration::ZERO);
                     for packet in end.stall.take()?.unsent {
                         self.transmit(turn, link, packet);
                     }
-                } else if turn.now - since >= SILENCE {
+                } else if turn.now - heard >= SILENCE || turn.now - since >= LONGEST_SILENCE {
                     return self.give_up(turn, link);
                 } else {
                     end.draw_reset(turn, link);
@@ -317,11 +321,11 @@ impl Transport {
         let (answers, is_frame) = (end.acknowledges(turn), matches!(packet, Packet::Frame(_)));
         if !answers {
             if is_frame {
-                end.expect_ack(turn, link, 2 * SILENCE);
+                end.expect_ack(turn, link, 2 * LONGEST_SILENCE);
             }
             let stall = end.stall.get_or_insert_with(|| {
                 turn.schedule(turn.now + RETRY, Event::Timer { link, timer: Timer::Retry });
-                Box::new(Stall { since: turn.now, unsent: Vec::new() })
+                Box::new(Stall { since: turn.now, heard: turn.now, unsent: Vec::new() })
             });
             // Packets still reach a paused peer's socket, and cross a partition that is one-way.
             let peer = network.station(end.peer);
@@ -384,6 +388,15 @@ impl End {
             _ => return,
         };
         turn.schedule(at, Event::Timer { link, timer: Timer::Ack });
+    }
+
+    /// A peer from which something comes is not silent, until the next try brings nothing.
+    fn on_heard(&mut self, turn: &mut Turn, link: LinkId) -> Option<Input> {
+        self.stall.iter_mut().for_each(|stall| stall.heard = turn.now);
+        let late = self.late.as_mut().filter(|late| late.overdue)?;
+        (late.overdue, late.due) = (false, turn.now + RETRY);
+        turn.schedule(late.due, Event::Timer { link, timer: Timer::Ack });
+        Some(Input::Overdue { link, overdue: false })
     }
 
     /// Whether an acknowledgement is overdue, if that has changed.

@@ -11,6 +11,7 @@ use mesh::{Input, Setup};
 use rayon::prelude::*;
 
 use crate::agenda::{Event, Mailbox};
+use crate::fleet::{self, Fleet};
 use crate::founding::{Founding, Role};
 use crate::host::{Build, Heard, Host, Surroundings};
 use crate::network::{Network, State, Station};
@@ -40,6 +41,9 @@ pub struct Settings {
     /// Keeps what nodes save for their next start. A large run without restarts cannot afford to.
     pub keep_saves: bool,
     pub joining: Joining,
+    /// What a packet costs on each of some one-core machines, which the nodes then share. They run
+    /// the real transport there, and meet no partitions.
+    pub packet_costs: Vec<Duration>,
 }
 
 impl Default for Settings {
@@ -58,6 +62,7 @@ impl Default for Settings {
             encode: true,
             keep_saves: true,
             joining: Joining::Briefed,
+            packet_costs: Vec::new(),
         }
     }
 }
@@ -72,6 +77,7 @@ pub struct World {
     /// Replies that the script has not taken, oldest first.
     pub(crate) heard: Vec<Heard>,
     pub(crate) calls: u64,
+    pub(crate) fleet: Option<Fleet>,
     mailboxes: Vec<Mailbox>,
     now: Instant,
 }
@@ -94,6 +100,7 @@ impl World {
         let (founding, setups) = Founding::new(&settings, rng.u64(..));
         let mut world = Self {
             network: Network::new(settings.wires),
+            fleet: Fleet::new(&settings),
             settings,
             founding,
             hosts: Vec::new(),
@@ -218,13 +225,14 @@ impl World {
             if first >= end {
                 break;
             }
-            let stop = end.min(first + around.network.least_delay());
+            let window = if self.fleet.is_some() { fleet::WINDOW } else { Duration::MAX };
+            let stop = end.min(first + window.min(around.network.least_delay()));
             let run = |(index, host): (usize, &mut Host)| {
                 if due(index) < stop {
                     host.run(around, stop);
                 }
             };
-            if self.hosts.len() < PARALLEL_FROM {
+            if self.hosts.len() < PARALLEL_FROM || self.fleet.is_some() {
                 self.hosts.iter_mut().enumerate().for_each(run);
             } else {
                 self.hosts.par_iter_mut().enumerate().with_max_len(PARCEL).for_each(run);
@@ -255,6 +263,7 @@ impl World {
             cuts: 0,
         });
         let mut host = Host::new(node, setup, self.settings.log, self.rng.u64(..));
+        host.fleet = self.fleet.clone();
         host.transport.encodes = self.settings.encode;
         host.storage.forgets = !self.settings.keep_saves;
         self.hosts.push(host);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base::{Identity, Instant, NetworkId, NodeId};
 use bytes::Bytes;
-use mesh::LinkId;
+use mesh::{Input, LinkId};
 
 use crate::Clock;
 use crate::config::{Impairment, Rate};
@@ -38,6 +38,11 @@ pub enum Event {
         link: LinkId,
         overdue: bool,
     },
+    /// See [`mesh::Input::Slow`].
+    Slow {
+        link: LinkId,
+        delay: std::time::Duration,
+    },
     DialFailed {
         address: SocketAddr,
     },
@@ -50,4 +55,21 @@ pub enum Event {
         bytes: Bytes,
         since: Instant,
     },
+}
+
+impl Event {
+    /// What the core is told of it, unless it is a batch.
+    pub fn into_input(self) -> Option<Input> {
+        Some(match self {
+            Self::Up { link, peer, address, dialed } => {
+                Input::LinkUp { link, peer, address, dialed }
+            }
+            Self::Down { link } => Input::LinkDown { link },
+            Self::Overdue { link, overdue } => Input::Overdue { link, overdue },
+            Self::Slow { link, delay } => Input::Slow { link, delay },
+            Self::DialFailed { address } => Input::DialFailed { address },
+            Self::KnockAnswered { address } => Input::KnockAnswered { address },
+            Self::Batch { .. } => return None,
+        })
+    }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::{Bucket, Instant, Rate};
 
-use super::socket::Datagram;
+use super::wire::Datagram;
 use crate::config::Impairment;
 
 /// How stale the list of blocked peers may be.

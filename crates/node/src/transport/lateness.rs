@@ -5,18 +5,13 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Fading, Instant};
 use mesh::LinkId;
 
 use super::voices::{FRESH, Sample, Voice, Voices};
 
-/// A packet that waited this long shows strain, which then counts for a while. Dropping a slow link
-/// costs a handshake and every subscription on it, so a strained node is patient.
-const STRAINING: Duration = Duration::from_millis(250);
-const STRAIN_LASTS: Duration = Duration::from_secs(10);
-const SILENCE: Duration = Duration::from_secs(2);
-const STRAINED_SILENCE: Duration = Duration::from_secs(8);
-/// How long the longest wait for the CPU is remembered.
+/// The most that the longest wait for the CPU counts for, and how long it is remembered.
+const LONGEST_LAG: Duration = Duration::from_millis(250);
 const LAG_LASTS: Duration = Duration::from_millis(500);
 /// Round trips that are this much too long on average show a crowded line or CPU, unless none has
 /// been measured lately.
@@ -55,6 +50,30 @@ impl Estimate {
     }
 }
 
+/// What few of the latest delays exceed. One pause counts for little, and three in a row for much.
+#[derive(Clone, Copy, Default)]
+pub struct Delays {
+    estimate: Estimate,
+    peak: Fading,
+}
+
+impl Delays {
+    pub fn add(&mut self, now: Instant, delay: Duration, memory: u32) {
+        let peak = self.peak.at(now);
+        if self.estimate.bound() > 2 * peak {
+            self.estimate = Estimate { mean: peak / 2, deviation: peak / 8 };
+        }
+        self.estimate.add(delay.min(4 * self.estimate.bound() + CROWDED), memory);
+        if self.estimate.bound() >= peak {
+            self.peak = Fading::new(now, self.estimate.bound());
+        }
+    }
+
+    pub fn bound(&self, now: Instant) -> Duration {
+        self.peak.at(now).min(4 * self.estimate.bound())
+    }
+}
+
 pub struct Lateness {
     voices: Voices,
     /// Of how much longer than its link's shortest the middle round trip takes.
@@ -67,7 +86,9 @@ pub struct Lateness {
     lag: (Duration, Instant),
     /// The mean of those waits.
     wait: Duration,
-    strained_until: Instant,
+    waits: Delays,
+    /// That of the packets which are being read.
+    pub last_wait: Duration,
     /// The share of the packets that deserve a second copy which get one, and the part of the next
     /// copy that has been earned.
     copy_share: f32,
@@ -79,7 +100,7 @@ pub struct Lateness {
 
 impl Default for Lateness {
     fn default() -> Self {
-        let (excess, usual_trip, lag, strained_until, queued, sampled) = Default::default();
+        let (excess, usual_trip, lag, waits, queued, sampled) = Default::default();
         Self {
             voices: Voices::default(),
             excess,
@@ -87,7 +108,8 @@ impl Default for Lateness {
             usual_trip,
             lag,
             wait: Duration::ZERO,
-            strained_until,
+            waits,
+            last_wait: Duration::ZERO,
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
             queued,
@@ -103,9 +125,6 @@ impl Lateness {
         self.excess.add(middle.excess, 16);
         self.spread.add(excess.min(2 * middle.excess + QUEUE), 16);
         self.usual_trip.add(middle.shortest, 16);
-        if self.excess.mean >= STRAINING / 2 {
-            self.strained_until = now + STRAIN_LASTS;
-        }
         let elapsed = now - std::mem::replace(&mut self.sampled, now);
         let (late, since) = self.queued;
         let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE;
@@ -133,15 +152,19 @@ impl Lateness {
 
     /// Takes how long packets waited to be read.
     pub fn on_wait(&mut self, now: Instant, wait: Duration) {
+        self.last_wait = wait;
         if !wait.is_zero() {
             self.wait = (15 * self.wait + wait.min(CROWDED)) / 16;
+            self.waits.add(now, wait, 16);
         }
         if wait >= self.lag(now) {
-            self.lag = (wait.min(STRAINING), now);
+            self.lag = (wait.min(LONGEST_LAG), now);
         }
-        if wait >= STRAINING {
-            self.strained_until = now + STRAIN_LASTS;
-        }
+    }
+
+    /// How long a packet may now wait to be read. Each acknowledgement tells the peer.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.waits.bound(now)
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
@@ -154,8 +177,8 @@ impl Lateness {
         if fresh { self.excess.mean.saturating_sub(QUEUE) } else { Duration::ZERO }
     }
 
-    /// Whether a packet more would only make them longer, and a late peer is no sign of a dead one.
-    pub fn is_crowded(&self, now: Instant) -> bool {
+    /// Whether a packet more would only make them longer.
+    fn is_crowded(&self, now: Instant) -> bool {
         QUEUE + self.crowding(now) > CROWDED
     }
 
@@ -177,11 +200,6 @@ impl Lateness {
 
     pub fn usual_trip(&self) -> Duration {
         self.usual_trip.mean
-    }
-
-    /// How long a peer may let nothing through.
-    pub fn silence(&self, now: Instant) -> Duration {
-        if now < self.strained_until { STRAINED_SILENCE } else { SILENCE }
     }
 
     /// Whether a packet may be spent on hiding a loss.
@@ -232,11 +250,11 @@ mod tests {
     fn a_node_is_late_only_if_most_families_are_however_many_links_and_packets_they_have() {
         for (late, others_are_quiet) in [(1, false), (1, true), (2, false)] {
             let (node, now) = beside_late_families(late, others_are_quiet);
-            assert!(node.is_at_ease(now) && node.silence(now) == SILENCE, "{late} late");
+            assert!(node.is_at_ease(now), "{late} late");
             assert!(node.margin() < 20 * MS);
         }
         let (node, now) = beside_late_families(3, false);
-        assert!(node.crowding(now) > 800 * MS && node.silence(now) == STRAINED_SILENCE);
+        assert!(node.crowding(now) > 800 * MS);
     }
 
     /// Of the last hundred copies, when the packets that `late` picks meet a queue.
@@ -273,12 +291,12 @@ mod tests {
     }
 
     #[test]
-    fn a_long_wait_brings_patience_for_a_while() {
+    fn a_lasting_wait_for_the_cpu_is_a_backlog_for_a_while_and_one_pause_is_none() {
         let (mut node, now) = (Lateness::default(), Instant(1));
-        node.on_wait(now, STRAINING / 2);
-        assert_eq!(node.silence(now), SILENCE);
-        node.on_wait(now, STRAINING);
-        assert_eq!(node.silence(now + STRAIN_LASTS / 2), STRAINED_SILENCE);
-        assert_eq!(node.silence(now + STRAIN_LASTS), SILENCE);
+        node.on_wait(now, 5000 * MS);
+        assert!(node.backlog(now) < 10 * MS);
+        (0..8).for_each(|_| node.on_wait(now, 250 * MS));
+        assert!(node.backlog(now) > 250 * MS && node.backlog(now + 5000 * MS) > 100 * MS);
+        assert!(node.backlog(now + 30_000 * MS) < 10 * MS);
     }
 }

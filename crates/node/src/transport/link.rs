@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use base::{Instant, NodeId, codec};
+use base::{Fading, Instant, NodeId, codec};
 use mesh::{Lane, LinkId};
 
 use super::channel::{Broken, Channel, Flow, Packet};
@@ -12,13 +12,15 @@ use super::greeter::Greeted;
 use super::lateness::Lateness;
 use super::noise::{self, Keys};
 use super::packet::{Body, Head, Route, SEALED_HEAD, Token};
-use super::socket::Socket;
 use super::traffic::{Kind, Traffic, Usage};
 use super::turns::NEWCOMER;
+use super::wire::{Outlet, Train};
 use crate::load::Meter;
 
 /// How long the frames of a closed link get to arrive.
 const LINGER: Duration = Duration::from_secs(1);
+/// The core hears of no smaller change.
+const SLOWNESS_STEP: Duration = Duration::from_millis(4);
 /// What the last message of the handshake takes in a head, besides itself.
 const FINISH_LENGTH: usize = 2;
 
@@ -59,6 +61,7 @@ pub struct Link {
     pub usage: Usage,
     /// As the core was last told.
     pub overdue: bool,
+    slowness: Fading,
     /// Where the peer's packets come to.
     pub local_ip: Option<IpAddr>,
     keys: Keys,
@@ -90,6 +93,7 @@ impl Link {
             meters: Default::default(),
             usage: Usage::default(),
             overdue: false,
+            slowness: Fading::default(),
             local_ip: None,
             keys,
             size,
@@ -137,6 +141,15 @@ impl Link {
         })
     }
 
+    /// Its slowness, if that is far from what the core believes.
+    pub fn news_of_slowness(&mut self, now: Instant, node: &Lateness) -> Option<Duration> {
+        let (slowness, told) = (self.channel.slowness(now, node), self.slowness.at(now));
+        (slowness.abs_diff(told) > told / 4 + SLOWNESS_STEP).then(|| {
+            self.slowness = Fading::new(now, slowness);
+            slowness
+        })
+    }
+
     pub fn timer(&self) -> Option<Instant> {
         match self.phase {
             Phase::Up => self.channel.timer(),
@@ -162,14 +175,14 @@ impl Link {
         now: Instant,
         may_copy: bool,
         node: &mut Lateness,
-        (socket, traffic): (&mut Socket, &mut Traffic),
+        (outlet, traffic): (Outlet, &mut Traffic),
     ) -> usize {
         // The handshake ends with our first packet, so there must be one.
         if self.finish.is_some() && self.channel.is_flushed() {
             self.channel.ping();
         }
         let (may_copy, mut total) = (may_copy && self.rank <= NEWCOMER, 0);
-        let mut train = socket.train(now, self.route.address, self.local_ip);
+        let mut train = Train::new(outlet, now, self.route.address, self.local_ip);
         while self.phase != Phase::Ending
             && let Some(packet) = self.channel.poll(now, node, may_copy)
         {

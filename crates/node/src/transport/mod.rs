@@ -20,32 +20,36 @@ mod socket;
 mod traffic;
 mod turns;
 mod voices;
+mod wire;
 
 use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use base::{Instant, NodeId, OperatorId};
+use base::{Instant, NodeId, Now, OperatorId, codec};
 use bytes::Bytes;
-use mesh::{Lane, LinkId, Urgency};
+use mesh::{Lane, LinkId, Output, Urgency};
 
 pub use self::api::{Event, Options};
 pub use self::channel::MAX_BATCH;
 use self::channel::{Broken, Flow};
 use self::greeter::{Action, Greeted, Greeter};
-pub use self::handling::{Answer, Handling, UsualAge};
+use self::handling::UsualAge;
+pub use self::handling::{Answer, Handling};
 use self::lateness::Lateness;
 use self::link::{Link, Phase};
 use self::links::Links;
 use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route};
 use self::rest::Rest;
 pub use self::socket::KERNEL_BUFFER;
-use self::socket::{Datagram, Socket};
+use self::socket::Socket;
 use self::traffic::Kind;
 pub use self::traffic::Traffic;
 use self::turns::{NEWCOMER, Readers, Writers};
 use self::voices::Voice;
+use self::wire::Train;
+pub use self::wire::{Datagram, Wire};
 
 /// A link that has more than this waiting for its peer is closed.
 const MAX_LINK_BACKLOG: usize = 32 << 20;
@@ -65,7 +69,8 @@ const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Transport {
     id: NodeId,
-    socket: Socket,
+    socket: Box<dyn Wire>,
+    buffer: Vec<u8>,
     greeter: Greeter,
     /// The addresses that have not answered their last knock.
     knocked: HashSet<SocketAddr>,
@@ -75,6 +80,7 @@ pub struct Transport {
     lateness: Lateness,
     pub rest: Rest,
     traffic: Traffic,
+    usual_age: UsualAge,
     events: VecDeque<Event>,
     keep_alive: Option<Duration>,
     is_capped: bool,
@@ -87,12 +93,17 @@ pub struct Transport {
 impl Transport {
     /// Opens the socket. When `registry` reports `token`, call [`Transport::set_readable`].
     pub fn bind(options: Options, registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
-        let Options { identity, network, listen, reachable, uplink, impairment, clock } = options;
-        let mut socket = Socket::bind(listen, impairment, clock)?;
+        let mut socket = Socket::bind(options.listen, options.impairment.clone(), options.clock)?;
         socket.register(registry, token)?;
-        Ok(Self {
+        Ok(Self::over(Box::new(socket), options))
+    }
+
+    pub fn over(socket: Box<dyn Wire>, options: Options) -> Self {
+        let Options { identity, network, reachable, uplink, .. } = options;
+        Self {
             id: identity.id(),
             socket,
+            buffer: Vec::new(),
             greeter: Greeter::new(identity, network),
             knocked: HashSet::new(),
             links: Links::default(),
@@ -101,13 +112,14 @@ impl Transport {
             lateness: Lateness::default(),
             rest: Rest::default(),
             traffic: Traffic::default(),
+            usual_age: UsualAge::default(),
             events: VecDeque::new(),
             keep_alive: (!reachable).then_some(KEEP_ALIVE),
             is_capped: uplink.is_some(),
             socket_wait: Duration::ZERO,
             pruned: Instant(0),
             datagrams: Vec::new(),
-        })
+        }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -119,18 +131,18 @@ impl Transport {
     }
 
     pub fn set_readable(&mut self) {
-        self.socket.readable = true;
+        self.socket.set_readable();
     }
 
     /// When the next turn is due, if no packet comes first.
     pub fn next_turn(&mut self, now: Instant) -> Instant {
         let pending = !self.readers.is_empty() || !self.events.is_empty() || self.links.has_dirty();
-        if pending || self.socket.readable {
+        if pending {
             return now;
         }
         let links = self.links.first_timer().map(|(at, _)| at);
         let timers = [links, self.greeter.timer(), self.writers.timer(now), self.socket.next_due()];
-        timers.into_iter().flatten().fold(Instant::MAX, Ord::min)
+        timers.into_iter().flatten().fold(Instant::MAX, Ord::min).max(now)
     }
 
     /// How much longer than they could be the round trips of most members are, or zero if that is little.
@@ -352,8 +364,13 @@ impl Transport {
         let Some(link) = self.links.get(id) else { return };
         self.readers.offer(link);
         self.writers.offer(now, link);
+        if link.phase != Phase::Up {
+            return;
+        }
+        let news = link.news_of_slowness(now, &self.lateness);
+        self.events.extend(news.map(|delay| Event::Slow { link: id, delay }));
         let overdue = link.channel.is_overdue();
-        if std::mem::replace(&mut link.overdue, overdue) != overdue && link.phase == Phase::Up {
+        if std::mem::replace(&mut link.overdue, overdue) != overdue {
             self.events.push_back(Event::Overdue { link: id, overdue });
         }
     }
@@ -381,7 +398,7 @@ impl Transport {
     ) {
         self.traffic.count(Kind::Handshake, packet.len());
         self.writers.on_sent(now, packet.len());
-        let mut train = self.socket.train(now, to, local_ip);
+        let mut train = Train::new((&mut *self.socket, &mut self.buffer), now, to, local_ip);
         train.push(|buffer| buffer.extend(packet));
         train.send();
     }
@@ -449,6 +466,25 @@ impl Transport {
         self.writers.offer(now, link);
     }
 
+    /// Carries out what the core asks, if that is for the transport. Returns any other output.
+    pub fn perform(&mut self, Now { instant: now, wall }: Now, output: Output) -> Option<Output> {
+        match output {
+            Output::Dial { address, peer } => self.dial(now, address, peer),
+            Output::Knock { address, peer } => self.knock(now, address, peer),
+            Output::Close { link } => self.close(now, link),
+            Output::Send { link, frame } => {
+                let encode = |batch: &mut _| codec::encode_into(&frame, batch);
+                let age = frame.live_messages().next().map(|record| wall - record.sent_at());
+                let usual = age.and_then(|age| self.usual_age.reached(now, age));
+                self.send(now, link, Handling::of(&frame, usual), encode);
+            }
+            Output::Rank { link, rank } => self.rank(link, rank),
+            Output::Member { link, family } => self.identify(link, family),
+            other => return Some(other),
+        }
+        None
+    }
+
     /// Sends all that the uplink and each link's window allow, unless it waits for company.
     pub fn flush(&mut self, now: Instant) {
         self.serve_greeter(now);
@@ -459,7 +495,7 @@ impl Transport {
                 now,
                 may_copy,
                 &mut self.lateness,
-                (&mut self.socket, &mut self.traffic),
+                ((&mut *self.socket, &mut self.buffer), &mut self.traffic),
             );
             self.writers.on_sent(now, sent);
             if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }

@@ -11,11 +11,11 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::SockRef;
 
 use super::impairment::Impairer;
+use super::wire::{Datagram, Wire};
 use crate::Clock;
 use crate::config::Impairment;
 
-/// The most that one system call sends, or receives into one slot.
-const MAX_SEND: usize = 65_000;
+/// The most that one system call receives into one slot.
 const SLOT: usize = 1 << 16;
 const SLOTS: usize = 8;
 /// System calls that one turn spends on reading, so that a flood cannot hold up the rest.
@@ -25,12 +25,6 @@ pub const KERNEL_BUFFER: usize = 4 << 20;
 /// `EIO` and `EINVAL`, with which a device refuses to segment.
 const NO_SEGMENTATION: [i32; 2] = [5, 22];
 
-pub struct Datagram {
-    pub from: SocketAddr,
-    pub local_ip: Option<IpAddr>,
-    pub bytes: BytesMut,
-}
-
 pub struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
@@ -39,14 +33,12 @@ pub struct Socket {
     segments: usize,
     address: SocketAddr,
     slots: Box<[u8]>,
-    /// The packets of a [`Train`].
-    buffer: Vec<u8>,
     impairer: Option<Impairer>,
     /// Only where packets are delayed.
     watch: Option<Watch>,
     clock: Clock,
     /// Whether the kernel may hold packets that we have not read.
-    pub readable: bool,
+    readable: bool,
 }
 
 /// The socket's place among what wakes the node.
@@ -72,7 +64,6 @@ impl Socket {
             segments: state.max_gso_segments(),
             state,
             slots: vec![0; SLOT * SLOTS].into(),
-            buffer: Vec::new(),
             impairer: impairment.map(Impairer::new),
             watch: None,
             clock,
@@ -100,33 +91,6 @@ impl Socket {
             _ => return,
         };
         watch.is_on ^= changed.is_ok();
-    }
-
-    pub fn address(&self) -> SocketAddr {
-        self.address
-    }
-
-    /// Whether packets to `peer` stay on this machine, and stand for no real network.
-    pub fn is_local(&self, peer: SocketAddr) -> bool {
-        peer.ip().is_loopback() && !self.impairer.as_ref().is_some_and(Impairer::shapes_packets)
-    }
-
-    /// Takes the packets that have come, and returns the longest that one of them had waited.
-    pub fn receive(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
-        self.readable |= self.watch.as_ref().is_some_and(|watch| !watch.is_on);
-        let mut wait = Duration::ZERO;
-        for _ in 0..READS_PER_TURN {
-            if !self.readable {
-                break;
-            }
-            wait = wait.max(self.read(now, into));
-        }
-        while let Some((due, packet)) = self.impairer.as_mut().and_then(|it| it.pop_arrived(now)) {
-            wait = wait.max(now - due);
-            into.push(packet);
-        }
-        self.adjust_watch();
-        wait
     }
 
     /// Makes one system call.
@@ -164,29 +128,6 @@ impl Socket {
         longest
     }
 
-    /// Begins to send packets to one address, `from` one of ours.
-    pub fn train(&mut self, now: Instant, to: SocketAddr, from: Option<IpAddr>) -> Train<'_> {
-        self.buffer.clear();
-        Train { socket: self, now, to, from, size: 0, last: 0 }
-    }
-
-    /// When the impairment next has work for [`Socket::receive`] or [`Socket::send_due`].
-    pub fn next_due(&self) -> Option<Instant> {
-        self.impairer.as_ref()?.next_due()
-    }
-
-    pub fn send_due(&mut self, now: Instant) {
-        while let Some(packet) = self.impairer.as_mut().and_then(|it| it.pop_leaving(now)) {
-            self.send_now(quinn_udp::Transmit {
-                destination: packet.to,
-                ecn: None,
-                contents: &packet.bytes,
-                segment_size: Some(packet.segment),
-                src_ip: None,
-            });
-        }
-    }
-
     /// A packet that the kernel refuses is lost like any other, and is sent again.
     fn send_now(&mut self, mut transmit: quinn_udp::Transmit) {
         if let (SocketAddr::V6(_), IpAddr::V4(ip)) = (self.address, transmit.destination.ip()) {
@@ -204,59 +145,66 @@ impl Socket {
     }
 }
 
-/// One form for each address, whichever kind of socket it came through.
-pub fn canonical(address: SocketAddr) -> SocketAddr {
-    SocketAddr::new(address.ip().to_canonical(), address.port())
-}
+impl Wire for Socket {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
 
-/// Packets that share a system call while they are of one size. The last of them may be shorter.
-pub struct Train<'a> {
-    socket: &'a mut Socket,
-    now: Instant,
-    to: SocketAddr,
-    from: Option<IpAddr>,
-    /// The length of the first packet in the buffer, and of the last.
-    size: usize,
-    last: usize,
-}
+    fn is_local(&self, peer: SocketAddr) -> bool {
+        peer.ip().is_loopback() && !self.impairer.as_ref().is_some_and(Impairer::shapes_packets)
+    }
 
-impl Train<'_> {
-    /// Adds the packet that `write` appends, and returns its length.
-    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
-        let before = self.socket.buffer.len();
-        write(&mut self.socket.buffer);
-        let length = self.socket.buffer.len() - before;
-        let fits = length <= self.size
-            && before + length <= MAX_SEND
-            && before < self.size * self.socket.segments;
-        if !fits || self.last < self.size {
-            self.send_first(before);
-            self.size = length;
+    fn receive(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
+        self.readable |= self.watch.as_ref().is_some_and(|watch| !watch.is_on);
+        let mut wait = Duration::ZERO;
+        for _ in 0..READS_PER_TURN {
+            if !self.readable {
+                break;
+            }
+            wait = wait.max(self.read(now, into));
         }
-        self.last = length;
-        length
-    }
-
-    /// Adds the last packet once more.
-    pub fn repeat(&mut self) {
-        let start = self.socket.buffer.len() - self.last;
-        self.push(|buffer| buffer.extend_from_within(start..));
-    }
-
-    pub fn send(mut self) {
-        self.send_first(self.socket.buffer.len());
-    }
-
-    fn send_first(&mut self, bytes: usize) {
-        if bytes == 0 {
-            return;
+        while let Some((due, packet)) = self.impairer.as_mut().and_then(|it| it.pop_arrived(now)) {
+            wait = wait.max(now - due);
+            into.push(packet);
         }
-        let Self { ref mut socket, now, to, from, size, .. } = *self;
-        let mut buffer = std::mem::take(&mut socket.buffer);
-        let contents = &buffer[..bytes];
-        match socket.impairer.as_mut().and_then(|it| it.if_needed(now)) {
+        self.adjust_watch();
+        wait
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        if self.readable { Some(Instant(0)) } else { self.impairer.as_ref()?.next_due() }
+    }
+
+    fn send_due(&mut self, now: Instant) {
+        while let Some(packet) = self.impairer.as_mut().and_then(|it| it.pop_leaving(now)) {
+            self.send_now(quinn_udp::Transmit {
+                destination: packet.to,
+                ecn: None,
+                contents: &packet.bytes,
+                segment_size: Some(packet.segment),
+                src_ip: None,
+            });
+        }
+    }
+
+    fn set_readable(&mut self) {
+        self.readable = true;
+    }
+
+    fn segments(&self) -> usize {
+        self.segments
+    }
+
+    fn send(
+        &mut self,
+        now: Instant,
+        (to, from): (SocketAddr, Option<IpAddr>),
+        contents: &[u8],
+        size: usize,
+    ) {
+        match self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
             Some(impairer) => impairer.send(now, to, contents, size),
-            None => socket.send_now(quinn_udp::Transmit {
+            None => self.send_now(quinn_udp::Transmit {
                 destination: to,
                 ecn: None,
                 contents,
@@ -264,21 +212,26 @@ impl Train<'_> {
                 src_ip: from,
             }),
         }
-        buffer.drain(..bytes);
-        socket.buffer = buffer;
     }
+}
+
+/// One form for each address, whichever kind of socket it came through.
+pub fn canonical(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip().to_canonical(), address.port())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::transport::wire::Train;
 
     fn bind() -> Socket {
         Socket::bind(([127, 0, 0, 1], 0).into(), None, Clock::start()).unwrap()
     }
 
     fn send(socket: &mut Socket, to: SocketAddr, lengths: &[usize]) {
-        let mut train = socket.train(Instant(0), to, None);
+        let mut buffer = Vec::new();
+        let mut train = Train::new((socket, &mut buffer), Instant(0), to, None);
         for &length in lengths {
             train.push(|buffer| buffer.resize(buffer.len() + length, 0));
         }
@@ -301,6 +254,7 @@ mod tests {
             Socket::bind(([127, 0, 0, 1], 0).into(), Some(far), Clock::start()).unwrap();
         receiver.register(poll.registry(), mio::Token(0)).unwrap();
         let (mut events, mut packets) = (mio::Events::with_capacity(1), Vec::new());
+        receiver.receive(Instant(0), &mut packets);
         for round in 1..=2 {
             assert_eq!(receiver.next_due(), None);
             for (wakes, patience_ms) in [(true, 30_000), (false, 50)] {

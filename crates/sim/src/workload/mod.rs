@@ -24,6 +24,8 @@ const STEP: Duration = Duration::from_millis(100);
 const START_LIMIT: Duration = Duration::from_secs(180);
 /// The longest that deliveries and repairs get after the traffic ends.
 const DRAIN_LIMIT: Duration = Duration::from_secs(60);
+/// Streams have found their places by then, so that slow machines carry only the traffic.
+const FLEET_REST: Duration = Duration::from_secs(12);
 /// Networks up to this size encode and decode every frame.
 const ENCODE_UP_TO: u32 = 32;
 
@@ -70,10 +72,15 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     progress("subscribing");
     let mut users = Users::new(&world, plan.clone());
     users.subscribe_all(&mut world, START_LIMIT)?;
+    if let Some(fleet) = world.fleet.clone() {
+        world.run_for(FLEET_REST);
+        fleet.begin();
+    }
     let before = Usage::of(&world, &honest);
     let frames: Vec<_> = honest.iter().map(|&node| world.traffic(node).frames).collect();
     let late = drive(&mut world, &mut users, &plan, &honest, &joiners, progress);
     let after = Usage::of(&world, &honest);
+    let counters = world.fleet.as_ref().map(|it| it.end(before.at..after.at)).unwrap_or_default();
     let node_seconds = honest.len() as f64 * (after.at - late.at).as_secs_f64();
     let rate = |part: fn(&Usage) -> u64| (part(&after) - part(&late)) as f64 / node_seconds;
     extras.insert("last_third_bytes_per_node_s".into(), rate(|it| it.traffic.bytes));
@@ -103,7 +110,7 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     extras.extend(figures::newcomer(&mut world));
 
     let report = Report::new(&plan.workload, users.checker.tally(), costs);
-    Ok(Report { extras, throttled_links, ..report })
+    Ok(Report { extras, counters, throttled_links, ..report })
 }
 
 /// Gives the network a second to be ready, with `stores` in the directory of each of `nodes`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::Instant;
 
-use super::contents::{Ack, MAX_RANGES, Timing};
+use super::contents::{Ack, Delay, MAX_RANGES, Timing};
 use super::patience::Patience;
 use super::trip::Timeouts;
 use super::{Broken, MAX_SPAN, WINDOW};
@@ -32,6 +32,8 @@ pub struct Arrivals {
     chase: Option<Instant>,
     patience: Patience,
     told_read: u64,
+    /// When the last acknowledgement left, unless a segment has come since.
+    told: Option<Instant>,
 }
 
 impl Arrivals {
@@ -40,7 +42,10 @@ impl Arrivals {
     }
 
     pub fn on_packet(&mut self, now: Instant, stamp: Instant) {
-        self.newest = self.newest.max((stamp, now));
+        if stamp > self.newest.0 {
+            self.newest = (stamp, now);
+            self.patience.on_heard();
+        }
     }
 
     /// Returns whether the segment is new.
@@ -56,6 +61,7 @@ impl Arrivals {
         if !self.insert(number) {
             return Ok(false);
         }
+        self.told = None;
         let quiet_for = now - std::mem::replace(&mut self.last_segment, now);
         if let Some(delay) = timing.delay() {
             self.awaited = self.awaited.saturating_add(1);
@@ -102,6 +108,13 @@ impl Arrivals {
         }
     }
 
+    /// The peer lacks any acknowledgement that left `before` then. A later one may be on its way.
+    pub fn on_asked_again(&mut self, now: Instant, before: Instant) {
+        if self.told.is_none_or(|told| told < before) {
+            self.ack_by(now);
+        }
+    }
+
     pub fn ack_by(&mut self, at: Instant) {
         self.due = Some(self.due.map_or(at, |due| due.min(at)));
     }
@@ -127,14 +140,22 @@ impl Arrivals {
         Ok(())
     }
 
-    pub fn ack(&self, now: Instant, read: u64, sent: u64) -> Ack {
+    pub fn ack(&self, now: Instant, read: u64, sent: u64, backlog: Delay) -> Ack {
         let (newest, came) = self.newest;
         let age = (now - came).min(Duration::from_secs(2));
         let ranges = self.ranges.iter().take(MAX_RANGES).cloned().collect();
-        Ack { below: self.below, ranges, newest, age_us: age.as_micros() as u32, read, sent }
+        Ack {
+            below: self.below,
+            ranges,
+            newest,
+            age_us: age.as_micros() as u32,
+            read,
+            sent,
+            backlog,
+        }
     }
 
-    pub fn on_ack_sent(&mut self, read: u64) {
-        (self.due, self.awaited, self.told_read) = (None, 0, read);
+    pub fn on_ack_sent(&mut self, now: Instant, read: u64) {
+        (self.due, self.awaited, self.told_read, self.told) = (None, 0, read, Some(now));
     }
 }

@@ -34,6 +34,8 @@ pub struct Ack {
     pub read: u64,
     /// How many segments it has itself sent, so that the loss of its last one shows.
     pub sent: u64,
+    /// How long packets may now wait for it to read them. A quiet link could not measure that.
+    pub backlog: Delay,
 }
 
 /// The unit that is numbered, acknowledged and sent again. An empty one only asks for an [`Ack`].
@@ -59,11 +61,11 @@ pub enum Timing {
 
 /// In steps of 2 ms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Delay(u8);
+pub struct Delay(u16);
 
 impl From<Duration> for Delay {
     fn from(delay: Duration) -> Self {
-        Self((delay.as_millis() / 2).try_into().unwrap_or(u8::MAX))
+        Self((delay.as_millis() / 2).try_into().unwrap_or(u16::MAX))
     }
 }
 

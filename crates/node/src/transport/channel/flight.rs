@@ -27,7 +27,7 @@ pub struct Flight {
     not_before: Instant,
     /// Timeouts since the last news.
     timeouts: u8,
-    patience: Patience,
+    pub patience: Patience,
 }
 
 pub struct Sent {

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use base::{Instant, codec};
 use bytes::Bytes;
+use mesh::Wait;
 use mesh::frame::Purpose;
 
 use self::arrivals::Arrivals;
@@ -60,6 +61,14 @@ const BLOCKED_PING: Duration = Duration::from_millis(500);
 /// A later acknowledgement says nothing of the round trip.
 const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 
+/// From this backlog a node is short of CPU, and its links spend no packet that can be saved.
+const BUSY: Duration = Duration::from_millis(12);
+/// What waits for company is then acknowledged so many times later, mostly by a packet that leaves anyway.
+const LAZY_ACKS: u32 = 8;
+/// It also waits for so many times that backlog more, up to this.
+const MERGING_BACKLOGS: u32 = 4;
+const LONGEST_MERGING: Duration = Duration::from_secs(1);
+
 /// Why a link must end.
 pub type Broken = &'static str;
 
@@ -80,6 +89,8 @@ pub struct Channel {
     /// The newest that the peer has shown.
     echoed: Instant,
     last_cut: Instant,
+    /// This node's, as the peer was last told.
+    own_backlog: Duration,
     /// When the frames that are waiting for company must leave.
     release: Option<Instant>,
     /// Until when the pace of a full path holds segments back.
@@ -114,6 +125,7 @@ impl Channel {
             stamp: now,
             echoed: now,
             last_cut: Instant(0),
+            own_backlog: Duration::ZERO,
             release: None,
             paced: None,
             keep_alive,
@@ -138,6 +150,8 @@ impl Channel {
     ) -> usize {
         let trip = self.trip.shortest();
         let leave = handling.leave_at(now, self.last_cut, trip);
+        let leave =
+            leave.max(self.merging_until(now).filter(|_| handling.wait == Wait::ForCompany));
         let leave = if self.outbox.bytes() == 0 { leave } else { leave.min(self.release) };
         let needs = Needs {
             ack_within: handling.ack_within(trip).into(),
@@ -152,6 +166,13 @@ impl Channel {
             self.outbox.push(leave.unwrap_or(now), (handling.urgency, needs), most, encode);
         self.release = leave.filter(|_| self.outbox.bytes() < ENOUGH);
         length
+    }
+
+    /// The later either end is, the fewer and fuller are the packets between them.
+    fn merging_until(&self, now: Instant) -> Option<Instant> {
+        let backlog = self.trip.backlog(now).max(self.own_backlog).saturating_sub(BUSY);
+        let until = self.last_cut + (MERGING_BACKLOGS * backlog).min(LONGEST_MERGING);
+        (until > now).then_some(until)
     }
 
     /// Whether [`Channel::cut`] has something to do. Whatever leaves takes all that waits along.
@@ -229,9 +250,12 @@ impl Channel {
             self.pace(now, codec::encoded_len(&contents));
         }
         if !self.has_segment() {
-            contents.ack = Some(self.arrivals.ack(now, self.inbox.read(), self.flight.end()));
+            self.own_backlog = node.backlog(now);
+            let backlog = self.own_backlog.into();
+            contents.ack =
+                Some(self.arrivals.ack(now, self.inbox.read(), self.flight.end(), backlog));
             if codec::encoded_len(&contents) <= self.room {
-                self.arrivals.on_ack_sent(self.inbox.read());
+                self.arrivals.on_ack_sent(now, self.inbox.read());
             } else {
                 contents.ack = None;
                 if self.arrivals.is_awaited() {
@@ -254,12 +278,16 @@ impl Channel {
             return None;
         }
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
-        let may_add = may_copy && self.is_lossy() && node.affords_packets(stamp);
+        let backlog = self.trip.backlog(stamp);
+        let is_peer_busy = backlog >= BUSY;
+        let is_lazy = backlog.max(node.backlog(stamp)) >= BUSY;
+        let may_add = may_copy && self.is_lossy() && node.affords_packets(stamp) && !is_peer_busy;
         let has_room = self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
+        let slowness = node.slowness().max(timeouts.slowness);
         let pressed = 2 * bytes >= self.congestion.size();
         self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
-            if needs.copy && node.is_at_ease(stamp) {
+            if needs.copy && node.is_at_ease(stamp) && !is_peer_busy {
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
             let deserving = needs.copy && may_add;
@@ -268,8 +296,11 @@ impl Channel {
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
-                true => Timing::WithAnswer((node.slowness() + needs.ack_within.into()).into()),
+                true => Timing::WithAnswer((slowness + needs.ack_within.into()).into()),
                 false if unasked => Timing::Never,
+                false if is_lazy && bytes <= MAX_UNASKED && needs.ack_within > ACK_DELAY.into() => {
+                    Timing::WithAnswer((LAZY_ACKS * Duration::from(needs.ack_within)).into())
+                }
                 false => Timing::Within(needs.ack_within),
             }
         })
@@ -289,6 +320,11 @@ impl Channel {
     ) -> Result<(), Broken> {
         let newest = stamp > self.arrivals.newest();
         self.arrivals.on_packet(now, stamp);
+        if newest {
+            self.overdue = false;
+            self.flight.patience.on_heard();
+            ack.iter().for_each(|ack| self.trip.set_backlog(now, ack.backlog.into()));
+        }
         let timeouts = self.trip.timeouts(now, node);
         let asked_again = newest && segment.as_ref().is_some_and(|it| it.timing == Timing::Overdue);
         if let Some(Segment { number, timing, chunks }) = segment
@@ -302,8 +338,10 @@ impl Channel {
             self.on_ack(now, &ack, node)?;
         }
         if asked_again {
-            self.arrivals.ack_by(now);
-            self.flight.on_asked_again(now - self.trip.shortest() / 2);
+            // What we have sent since the peer asked has crossed its question, and is not lost.
+            let before = now - (self.trip.shortest() / 2 + node.last_wait);
+            self.arrivals.on_asked_again(now, before);
+            self.flight.on_asked_again(before);
         }
         Ok(())
     }
@@ -326,7 +364,8 @@ impl Channel {
             let shortest = self.trip.shortest();
             self.voice.into_iter().for_each(|voice| node.on_trip(now, voice, trip, shortest));
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
-            let on_path = trip.saturating_sub(2 * node.lag(now));
+            let (here, there) = (node.lag(now), self.trip.backlog(now));
+            let on_path = trip.saturating_sub(here + here.max(there));
             self.congestion.on_trip(now, ack.newest, on_path, shortest);
             self.deference.on_trip(on_path, shortest, acked);
         }
@@ -351,7 +390,7 @@ impl Channel {
             self.clean_segments = 0;
             self.congestion.on_lost(losses.bytes);
             let alarming = losses.alarming || clean && self.flight.has_timed_out();
-            self.overdue |= alarming && !node.is_crowded(now);
+            self.overdue |= alarming && self.flight.patience.is_silent();
             // A dead peer says nothing of the way to the others.
             if !alarming && let Some(voice) = self.voice {
                 node.on_loss(voice);
@@ -423,7 +462,12 @@ impl Channel {
         self.outbox.bytes() == 0 && self.flight.is_empty()
     }
 
-    /// Whether the peer has let more time pass than a scattered loss explains.
+    /// How much longer than its shortest a round trip may now take. On a sound link it is zero.
+    pub fn slowness(&self, now: Instant, node: &Lateness) -> Duration {
+        self.trip.timeouts(now, node).slowness
+    }
+
+    /// Whether the peer has been silent for longer than its slowness or a scattered loss explains.
     pub fn is_overdue(&self) -> bool {
         self.overdue
     }

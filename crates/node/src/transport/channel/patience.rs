@@ -7,28 +7,51 @@ use base::Instant;
 use super::Broken;
 use super::trip::Timeouts;
 
-/// Tries back off to this pause. No pause counts for more, so a node that was itself stopped
-/// blames nobody.
+/// Tries on a sound link back off to this pause.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// How long a sound link may let nothing through: if nothing comes on it either, and anyway.
+const SILENCE: Duration = Duration::from_secs(2);
+const LONGEST_SILENCE: Duration = Duration::from_secs(8);
+/// Each of those grows by so many times the link's slowness.
+const SLOW_TRIPS: u32 = 8;
 
 #[derive(Default)]
 pub struct Patience {
     strikes: u8,
     last: Instant,
     waited: Duration,
+    /// The part of that since anything came from the peer.
+    silent: Duration,
+    /// The link's, which does not fade while the peer is awaited.
+    slowness: Duration,
 }
 
 impl Patience {
     /// Counts a try that brought nothing, and returns how long to wait for the next.
     pub fn strike(&mut self, now: Instant, timeouts: Timeouts) -> Result<Duration, Broken> {
+        self.slowness = self.slowness.max(timeouts.slowness);
+        let extra = SLOW_TRIPS * self.slowness;
+        let longest = LONGEST_PAUSE + extra;
         if self.strikes > 0 {
-            self.waited += (now - self.last).min(LONGEST_PAUSE);
+            // No pause counts for more, so a node that was itself stopped blames nobody.
+            let pause = (now - self.last).min(longest);
+            (self.waited, self.silent) = (self.waited + pause, self.silent + pause);
         }
-        if self.waited >= timeouts.silence {
+        // Dropping a link costs a handshake and all its streams, so the shorter limit grows faster.
+        if self.silent >= SILENCE + 4 * extra || self.waited >= LONGEST_SILENCE + extra {
             return Err("the peer fell silent");
         }
         let pause = timeouts.ack.mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);
-        Ok(pause.min(LONGEST_PAUSE).max(timeouts.ack))
+        Ok((pause + self.slowness * self.strikes.into()).min(longest).max(timeouts.ack))
+    }
+
+    pub fn on_heard(&mut self) {
+        self.silent = Duration::ZERO;
+    }
+
+    /// Whether tries have brought nothing at all for longer than slowness explains.
+    pub fn is_silent(&self) -> bool {
+        self.silent >= SLOW_TRIPS * self.slowness
     }
 }

@@ -408,3 +408,74 @@ fn an_empty_batch_ends_the_link() {
         assert_eq!(Inbox::default().accept(Instant(1), chunk), Err("a batch is empty"));
     }
 }
+
+impl Pair {
+    /// The second end has told the first that its packets wait this long for the CPU.
+    fn with_backlog(backlog: Duration) -> Self {
+        let mut pair = Self { answering: true, ..Self::new(|_| false) };
+        (0..100).for_each(|_| pair.ends[1].node.on_wait(pair.now, backlog));
+        pair.send(0, request(), 0, 100);
+        pair.run(100 * MS);
+        Self { packets: 0, ..pair }
+    }
+}
+
+#[test]
+fn a_quiet_link_to_a_busy_peer_sends_nothing_twice_and_is_never_overdue() {
+    let mut pair = Pair { one_way: 100 * MS, ..Pair::with_backlog(300 * MS) };
+    pair.run(3000 * MS);
+    pair.send(0, Handling { purpose: Purpose::Publish, ..request() }, 1, 100);
+    for _ in 0..100 {
+        pair.run(10 * MS);
+        assert!(!pair.ends[0].channel.is_overdue());
+    }
+    assert_eq!((pair.ends[0].frames.len(), pair.packets), (2, 2));
+}
+
+#[test]
+fn a_busy_peer_that_dies_is_given_up_later_and_is_sent_few_packets() {
+    let mut pair = Pair { loses: Box::new(|_| true), ..Pair::with_backlog(300 * MS) };
+    pair.send(0, request(), 1, 100);
+    pair.run(8000 * MS);
+    assert!(pair.ends[0].broken.is_none() && pair.ends[0].channel.is_overdue());
+    pair.run(10_000 * MS);
+    assert!(pair.ends[0].broken.is_some() && pair.packets <= 8, "{} packets", pair.packets);
+}
+
+#[test]
+fn a_peer_from_which_anything_comes_keeps_its_link_through_seconds_without_an_acknowledgement() {
+    let mut pair = Pair::new(|_| true);
+    pair.send(0, request(), 0, 100);
+    for _ in 0..60 {
+        pair.run(100 * MS);
+        let End { channel, node, broken, .. } = &mut pair.ends[0];
+        channel.on_packet(pair.now, pair.now, Contents::default(), node).unwrap();
+        assert!(broken.is_none() && !channel.is_overdue());
+    }
+}
+
+#[test]
+fn a_resend_that_waited_in_the_socket_while_its_answer_left_brings_no_second_answer() {
+    for (wait, answers_again) in [(Duration::ZERO, true), (100 * MS, false)] {
+        let mut pair = Pair { answering: true, ..Pair::new(|number| number == 2) };
+        pair.send(0, request(), 0, 100);
+        pair.run(30 * MS);
+        pair.ends[1].node.on_wait(pair.now, wait);
+        pair.run(70 * MS);
+        assert_eq!(pair.packets, 3 + usize::from(answers_again));
+    }
+}
+
+#[test]
+fn lone_deliveries_to_a_busy_peer_share_their_acknowledgements() {
+    let packets = [MS, 50 * MS].map(|backlog| {
+        let mut pair = Pair { answering: false, ..Pair::with_backlog(backlog) };
+        for number in 0..4 {
+            pair.send(0, plain(Wait::ForCompany), number, 100);
+            pair.run(600 * MS);
+        }
+        assert!(pair.ends[0].channel.is_flushed());
+        pair.packets
+    });
+    assert_eq!(packets, [8, 5]);
+}

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use base::Instant;
+use base::{Fading, Instant};
 
-use crate::transport::lateness::{Estimate, Lateness};
+use crate::transport::lateness::{Delays, Lateness};
 
 /// The shortest round trip is remembered for between one and two epochs. An epoch lasts this long,
 /// and for this many samples.
@@ -13,8 +13,10 @@ const EPOCH_SAMPLES: u8 = 8;
 /// A handshake's round trip may have waited for a starting machine, or be a lie. So no longer one is
 /// believed until a sample bears it out.
 const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
-/// Older samples say less of a link than the node's others say.
-const FRESH: Duration = Duration::from_secs(2);
+/// So much above the shortest round trip is no slowness.
+const JITTER: Duration = Duration::from_millis(20);
+/// No more is believed, whatever the peer says or does.
+const SLOWEST: Duration = Duration::from_secs(3);
 /// For the timers at both ends.
 const SLACK: Duration = Duration::from_millis(4);
 
@@ -24,8 +26,8 @@ pub struct Timeouts {
     pub ack: Duration,
     /// How far a packet may be overtaken without being lost.
     pub reordering: Duration,
-    /// For a peer that lets nothing through.
-    pub silence: Duration,
+    /// How much of `ack` is for queues, at either end or between. On a sound link it is zero.
+    pub slowness: Duration,
 }
 
 pub struct Trip {
@@ -35,8 +37,10 @@ pub struct Trip {
     /// Its round trip, until the first sample.
     handshake: Option<Duration>,
     /// Of how much longer than that a trip takes.
-    excess: Estimate,
-    latest: (Instant, Duration),
+    excess: Delays,
+    latest: Duration,
+    /// What the peer last said of its own.
+    backlog: Fading,
 }
 
 impl Trip {
@@ -46,8 +50,9 @@ impl Trip {
             handshake: Some(handshake),
             shortest: [first; 2],
             epoch: (now, 0),
-            excess: Estimate::default(),
-            latest: (now, first),
+            excess: Delays::default(),
+            latest: first,
+            backlog: Fading::default(),
         }
     }
 
@@ -56,7 +61,16 @@ impl Trip {
     }
 
     pub fn latest(&self) -> Duration {
-        self.latest.1
+        self.latest
+    }
+
+    pub fn set_backlog(&mut self, now: Instant, backlog: Duration) {
+        self.backlog = Fading::new(now, backlog.min(SLOWEST));
+    }
+
+    /// How long a packet may wait for the peer to read it.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.backlog.at(now)
     }
 
     pub fn sample(&mut self, now: Instant, trip: Duration) {
@@ -69,17 +83,15 @@ impl Trip {
             (self.shortest, self.epoch) = ([trip, self.shortest[0]], (now, 0));
         }
         self.shortest[0] = self.shortest[0].min(trip);
-        if now - self.latest.0 > FRESH {
-            self.excess = Estimate::default();
-        }
-        self.excess.add(trip - self.shortest(), 8);
-        self.latest = (now, trip);
+        self.excess.add(now, trip - self.shortest(), 8);
+        self.latest = trip;
     }
 
     pub fn timeouts(&self, now: Instant, node: &Lateness) -> Timeouts {
-        let own = if now - self.latest.0 > FRESH { Duration::ZERO } else { self.excess.bound() };
+        let own = self.excess.bound(now).max(self.backlog(now) + node.backlog(now)).min(SLOWEST);
         let reordering = self.shortest() / 4 + SLACK / 4;
-        let excess = own.max(node.margin()).max(self.shortest() / 8);
-        Timeouts { ack: self.shortest() + excess + SLACK, reordering, silence: node.silence(now) }
+        let excess = own.max(node.margin());
+        let ack = self.shortest() + excess.max(self.shortest() / 8) + SLACK;
+        Timeouts { ack, reordering, slowness: excess.saturating_sub(JITTER) }
     }
 }

@@ -1,0 +1,233 @@
+//! Slow one-core machines, on which nodes run the real transport and each packet takes CPU time.
+//!
+//! The nodes of a machine take turns in the order in which they get work. So a machine that is
+//! short of time makes all its nodes late, as a real one does, and a seed still replays.
+
+mod shell;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use base::{Instant, Map};
+use mesh::{Machine, Setup};
+use node::transport::{Datagram, Traffic, Wire};
+
+use crate::{Node, Settings, Wires};
+
+/// Nodes that share a CPU may get no further ahead of each other.
+pub const WINDOW: Duration = Duration::from_millis(1);
+/// What a node's own work takes, for a turn and for a packet.
+const TURN: Duration = Duration::from_micros(40);
+const PACKET_WORK: Duration = Duration::from_micros(45);
+/// A packet has its stated cost at so many a second, in and out together. It is cheaper at higher
+/// rates by this power, as was measured on small virtual machines down to half that rate.
+const USUAL_RATE: f64 = 2000.0;
+const ECONOMY: f64 = -0.39;
+const RATE_MEMORY: Duration = Duration::from_millis(100);
+/// A machine is behind while a turn waits this long.
+const BEHIND: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Fleet(Arc<Mutex<Shared>>);
+
+struct Shared {
+    wires: Wires,
+    /// So many of the first nodes are no adversaries.
+    honest: usize,
+    rng: fastrand::Rng,
+    cores: Vec<Core>,
+    ports: Map<SocketAddr, Port>,
+    serial: u64,
+    /// The counters when the machines became slow, if they are.
+    slow_since: Option<BTreeMap<String, f64>>,
+}
+
+#[derive(Default)]
+struct Core {
+    packet_cost: Duration,
+    free_at: Instant,
+    busy: Duration,
+    /// When a node last had to wait long for it.
+    last_behind: Instant,
+    /// Packets a second, and when.
+    rate: (f64, Instant),
+}
+
+#[derive(Default)]
+struct Port {
+    core: usize,
+    arriving: BTreeMap<(Instant, u64), Datagram>,
+    traffic: Traffic,
+    refused: u64,
+}
+
+/// One node's place in the fleet. Its own time counts from when it `started`.
+#[derive(Clone)]
+struct Seat {
+    fleet: Fleet,
+    address: SocketAddr,
+    core: usize,
+    started: Duration,
+    is_honest: bool,
+}
+
+impl Fleet {
+    pub fn new(settings: &Settings) -> Option<Self> {
+        let core = |&packet_cost| Core { packet_cost, ..Core::default() };
+        let shared = Shared {
+            wires: settings.wires,
+            honest: settings.stores + settings.relays,
+            rng: fastrand::Rng::with_seed(settings.seed),
+            cores: settings.packet_costs.iter().map(core).collect(),
+            ports: Map::default(),
+            serial: 0,
+            slow_since: None,
+        };
+        (!shared.cores.is_empty()).then(|| Self(Arc::new(Mutex::new(shared))))
+    }
+
+    /// Puts a node on a machine, in a shell that keeps its links to itself.
+    pub fn start(
+        &self,
+        node: Node,
+        now: Instant,
+        setup: Setup,
+        build: impl FnOnce(Setup) -> Box<dyn Machine>,
+    ) -> Box<dyn Machine> {
+        let (address, core) = (node.address(), node.index() % self.lock().cores.len());
+        self.lock().ports.insert(address, Port { core, ..Port::default() });
+        let is_honest = node.index() < self.lock().honest;
+        let seat =
+            Seat { fleet: self.clone(), address, core, is_honest, started: now - Instant(0) };
+        Box::new(shell::Shell::new(seat, setup, build))
+    }
+
+    /// From now on work takes time.
+    pub fn begin(&self) {
+        let mut shared = self.lock();
+        shared.slow_since = Some(shared.counters());
+    }
+
+    /// Makes work free again. Returns what was counted over the `time` in which it cost.
+    pub fn end(&self, time: Range<Instant>) -> BTreeMap<String, f64> {
+        let mut shared = self.lock();
+        let (before, mut counters) =
+            (shared.slow_since.take().unwrap_or_default(), shared.counters());
+        before.into_iter().for_each(|(name, count)| *counters.entry(name).or_default() -= count);
+        for (at, core) in shared.cores.iter_mut().enumerate() {
+            let busy = std::mem::take(&mut core.busy).div_duration_f64(time.end - time.start);
+            let behind = (core.last_behind - time.start).as_secs_f64();
+            counters.insert(format!("machine_{at}_behind_until_s"), behind);
+            counters.insert(format!("machine_{at}_busy_percent"), (100.0 * busy).round());
+        }
+        counters
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().expect("no host panicked")
+    }
+}
+
+impl Shared {
+    fn counters(&self) -> BTreeMap<String, f64> {
+        let mut sums = BTreeMap::new();
+        for Port { core, traffic, refused, .. } in self.ports.values() {
+            let own = [("packets", traffic.packets_sent()), ("publishes_refused", *refused)];
+            let own = own.map(|(name, count)| (format!("machine_{core}_{name}"), count));
+            for (name, count) in traffic.counters().into_iter().chain(own) {
+                *sums.entry(name).or_default() += count as f64;
+            }
+        }
+        sums
+    }
+
+    /// Gives a core `work`, and that of so many packets. Returns when it gets to them.
+    fn charge(&mut self, now: Instant, core: usize, work: Duration, packets: u32) -> Instant {
+        if self.slow_since.is_none() {
+            return now;
+        }
+        let core = &mut self.cores[core];
+        let rate = core.rate.0 * (-(now - core.rate.1).div_duration_f64(RATE_MEMORY)).exp()
+            + f64::from(packets) / RATE_MEMORY.as_secs_f64();
+        let each = core.packet_cost.mul_f64((rate / USUAL_RATE).max(0.5).powf(ECONOMY));
+        let (begins, takes) = (core.free_at.max(now), work + (each + PACKET_WORK) * packets);
+        (core.free_at, core.busy) = (begins + takes, core.busy + takes);
+        if begins - now > BEHIND {
+            core.last_behind = begins;
+        }
+        core.rate = (rate, now.max(core.rate.1));
+        begins
+    }
+}
+
+impl Seat {
+    /// Joins the queue for the CPU. Returns when the node's turn comes.
+    fn queue(&self, now: Instant) -> Instant {
+        self.fleet.lock().charge(now + self.started, self.core, TURN, 0) - self.started
+    }
+
+    fn is_slow(&self) -> bool {
+        self.fleet.lock().slow_since.is_some()
+    }
+
+    /// No packet that is yet to be sent can arrive sooner.
+    fn least_delay(&self) -> Duration {
+        (self.fleet.lock().wires.rtt / 2).max(WINDOW)
+    }
+
+    fn count_refusal(&self) {
+        self.fleet.lock().ports[&self.address].refused += u64::from(self.is_honest);
+    }
+
+    fn report(&self, traffic: Traffic) {
+        self.fleet.lock().ports[&self.address].traffic = traffic;
+    }
+}
+
+impl Wire for Seat {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn receive(&mut self, now: Instant, into: &mut Vec<Datagram>) -> Duration {
+        let (now, mut shared, mut wait) = (now + self.started, self.fleet.lock(), Duration::ZERO);
+        let arriving = &mut shared.ports[&self.address].arriving;
+        while let Some(first) = arriving.first_entry().filter(|it| it.key().0 <= now) {
+            // No real packet is read in no time, and the transport takes zero for none.
+            wait = wait.max(now - first.key().0 + TURN);
+            into.push(first.remove());
+        }
+        shared.charge(now, self.core, Duration::ZERO, into.len() as u32);
+        wait
+    }
+
+    fn send(
+        &mut self,
+        now: Instant,
+        way: (SocketAddr, Option<IpAddr>),
+        contents: &[u8],
+        size: usize,
+    ) {
+        let (now, mut shared) = (now + self.started, self.fleet.lock());
+        shared.charge(now, self.core, Duration::ZERO, contents.chunks(size).len() as u32);
+        let Shared { wires, rng, ports, serial, .. } = &mut *shared;
+        let Some(port) = ports.get_mut(&way.0) else { return };
+        let due = now + (wires.rtt + wires.jitter.mul_f64(rng.f64())) / 2;
+        for packet in contents.chunks(size).filter(|_| rng.f64() >= wires.loss) {
+            *serial += 1;
+            let datagram = Datagram { from: self.address, local_ip: None, bytes: packet.into() };
+            port.arriving.insert((due, *serial), datagram);
+        }
+    }
+
+    fn segments(&self) -> usize {
+        64
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        Some(self.fleet.lock().ports[&self.address].arriving.first_key_value()?.0.0 - self.started)
+    }
+}

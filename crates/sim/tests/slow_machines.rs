@@ -1,0 +1,31 @@
+//! The realistic workload over the real transport, on machines where each packet takes CPU time.
+
+use std::time::Duration;
+
+use lab::report::Report;
+use lab::workload::Workload;
+
+/// Runs 80 nodes on machines with these costs of a packet, in microseconds.
+fn run(costs: [u64; 4], adjust: impl FnOnce(&mut Workload)) -> Report {
+    let mut workload = Workload::parse(include_str!("../../../workloads/harborline.toml")).unwrap();
+    workload.scale_to(80);
+    (workload.network.cells, workload.duration_s) = (Some(4), 30.0);
+    workload.traffic.subscriber_nodes.max = 60;
+    adjust(&mut workload);
+    let packet_costs = costs.map(Duration::from_micros).into();
+    let settings = sim::Settings { packet_costs, ..sim::workload::settings(&workload) };
+    let report = sim::workload::run(workload, settings, &|_| {}).unwrap();
+    println!("{}", report.render(true));
+    assert_eq!(report.violations, [""; 0]);
+    report
+}
+
+#[test]
+fn packets_a_publish_have_not_grown_by_a_twentieth() {
+    /// Lower it with each change that saves packets.
+    const PACKETS: f64 = 83.2;
+    let report = run([115, 70, 170, 230], |_| {});
+    assert_eq!(report.publishes.acknowledged, report.publishes.offered);
+    let packets = report.counters["packets_sent"] / report.publishes.offered as f64;
+    assert!(packets < 1.05 * PACKETS, "{packets:.1} packets a publish");
+}
