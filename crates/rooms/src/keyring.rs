@@ -16,6 +16,9 @@ use crate::{AccountId, KeyId};
 const PURPOSE: &str = "ledgerpost 3 room key";
 /// So many copies, or old keys, fit in one record.
 const A_RECORD: usize = 700;
+/// Each key has a topic to read. So many count of those that one removed member has made, and as many
+/// of all strangers' together, whose grants may have been voided since.
+const MAX_DOUBTFUL: usize = 64;
 
 /// The keys that a node has, each with the time of its last use.
 pub(crate) type Secrets = BTreeMap<KeyId, (Secret, Stamp)>;
@@ -54,7 +57,9 @@ pub(crate) struct Keyring {
     unserved: Vec<AccountId>,
     /// The other keys that those who have it have not been given.
     unlisted: Vec<(Secret, Stamp)>,
-    /// The keys that members may still be sending under.
+    /// The keys that members may have sent under.
+    pub used: BTreeSet<KeyId>,
+    /// Those that they may still be sending under.
     pub in_use: BTreeSet<KeyId>,
     /// The false copies that this node's accounts have yet to complain of.
     pub lacks: BTreeSet<(AccountId, KeyId)>,
@@ -64,11 +69,12 @@ impl Keyring {
     /// `own` are this node's accounts. Only the word of today's members counts.
     pub fn of<'a>(
         roster: &Roster,
-        records: impl Iterator<Item = &'a Signed<Change>>,
+        records: impl Iterator<Item = &'a Signed<Change>> + Clone,
         secrets: &Secrets,
         own: &BTreeSet<AccountId>,
     ) -> Self {
         let (mut keys, mut lacks, mut listed) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let used = used(roster, records.clone(), secrets);
         for record in records.filter(|it| roster.has_member(it.author)) {
             match &record.body.act {
                 Act::Key(key) => keys.push((record.author, key)),
@@ -113,11 +119,12 @@ impl Keyring {
             unserved: roster.holders().map(|(id, _)| id).filter(|it| !is_served(*it)).collect(),
             unlisted: secrets
                 .iter()
-                .filter(|(id, it)| !is_listed(id, &it.0))
+                .filter(|(id, it)| used.contains(id) && !is_listed(id, &it.0))
                 .map(|it| *it.1)
                 .collect(),
             in_use: in_use.map(|(key, _)| key.id).collect(),
             lacks: false_copies.filter(|it| !lacks.contains(it)).collect(),
+            used,
         }
     }
 
@@ -138,4 +145,28 @@ impl Keyring {
         }
         (secret, acts)
     }
+}
+
+fn used<'a>(
+    roster: &Roster,
+    records: impl Iterator<Item = &'a Signed<Change>>,
+    secrets: &Secrets,
+) -> BTreeSet<KeyId> {
+    let (mut used, mut doubtful) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for Signed { author, body, .. } in records {
+        match &body.act {
+            Act::OldKeys { keys, .. } if roster.is_in_good_standing(*author) => {
+                used.extend(keys.iter().map(|(secret, _)| secret.id()));
+            }
+            Act::Key(key) if roster.is_in_good_standing(*author) => used.extend([key.id]),
+            Act::Key(key) => {
+                let maker = roster.people.contains_key(author).then_some(author);
+                doubtful.entry(maker).or_default().insert(key.id);
+            }
+            _ => {}
+        }
+    }
+    used.extend(doubtful.into_values().flat_map(|keys| keys.into_iter().take(MAX_DOUBTFUL)));
+    used.retain(|key| secrets.contains_key(key));
+    used
 }

@@ -192,6 +192,13 @@ impl Roster {
         self.people.iter().filter_map(|(id, person)| Some((*id, person.role()?)))
     }
 
+    /// Whether they are a member, or were one and left of their own will.
+    pub fn is_in_good_standing(&self, id: AccountId) -> bool {
+        let person = self.person(id);
+        let was_member = person.grants.iter().any(|it| it.rank.role != Role::Link);
+        self.has_member(id) || (was_member && person.expulsions().is_empty())
+    }
+
     pub fn has_member(&self, id: AccountId) -> bool {
         self.person(id).role().is_some_and(|role| role != Role::Link)
     }

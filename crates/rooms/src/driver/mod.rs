@@ -105,11 +105,13 @@ impl<E: Clone> Driver<E> {
         let (accounts, inboxes, spaces, blocked, touched, moved, next_tick) = Default::default();
         let mut driver = Self { cx, accounts, inboxes, spaces, blocked, touched, moved, next_tick };
         let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
-        for (slot, value) in rows.collect::<Option<BTreeMap<Slot, _>>>()? {
-            driver.load(slot, value)?;
-        }
-        // So that nothing is shown by less than was known before.
+        let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?.into_iter();
+        // Which topics a private room has follows from its records.
+        let (late, early): (Vec<_>, _) =
+            rows.partition(|(slot, _)| matches!(slot, Slot::Cursor(Source::Messages(..))));
+        early.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
         driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
+        late.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
         Some(driver)
     }
 
@@ -118,7 +120,7 @@ impl<E: Clone> Driver<E> {
             Slot::Room(id, Part::Head) => {
                 self.spaces.insert(id, Space::new(&mut self.cx, Room::load_head(&value)?));
             }
-            Slot::Room(id, part) => self.spaces.get_mut(&id)?.load(&self.cx, part, &value)?,
+            Slot::Room(id, part) => self.spaces.get_mut(&id)?.room.load(part, &value)?,
             Slot::Account(_) => self.seat(crate::record::decode(&value)?),
             Slot::Cursor(source) => {
                 let cursor = String::from_utf8(value).ok();

@@ -12,7 +12,7 @@ use super::feed::Feed;
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
 use crate::record::Signed;
-use crate::room::{Carrier, Part};
+use crate::room::Carrier;
 use crate::{AccountId, KeyId, Kind, Message, Room};
 
 /// A topic that the room has left is read once more after this long, when no send can be on its way.
@@ -54,14 +54,6 @@ impl<E: Clone> Space<E> {
         };
         space.add_topics(cx);
         space
-    }
-
-    pub fn load(&mut self, cx: &Cx<E>, part: Part, value: &[u8]) -> Option<()> {
-        self.room.load(part, value)?;
-        if matches!(part, Part::Secret(_)) {
-            self.add_topics(cx);
-        }
-        Some(())
     }
 
     /// Ends the loading. The kept messages were reviewed by these same records.
@@ -150,8 +142,8 @@ impl<E: Clone> Space<E> {
     }
 
     fn add_topics(&mut self, cx: &Cx<E>) {
-        let Room { address, id, secrets, .. } = &self.room;
-        let keys = secrets.iter().map(|(key, (secret, _))| (Some(*key), Some(secret)));
+        let Room { address, id, secrets, keyring, .. } = &self.room;
+        let keys = keyring.used.iter().map(|key| (Some(*key), Some(&secrets[key].0)));
         for (key, secret) in keys.chain((address.kind != Kind::Private).then_some((None, None))) {
             self.topics.entry(key).or_insert_with(|| MessageTopic {
                 feed: Feed::new(Source::Messages(*id, key), address.messages(&cx.network, secret)),

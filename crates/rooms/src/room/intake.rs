@@ -57,9 +57,16 @@ impl Room {
         let mut settled = Settled::default();
         let has_keys = self.address.kind == Kind::Private && (self.news.changes || self.news.keys);
         let readers = if has_keys { readers() } else { Vec::new() };
-        let mut has_grown = has_keys && self.unlock(network, &readers);
-        if self.news.changes {
-            has_grown |= self.judge(&mut settled);
+        // A key may open a grant, whose holder's word for older keys then counts.
+        let mut has_grown = false;
+        loop {
+            if mem::take(&mut self.news.changes) {
+                has_grown |= self.judge(&mut settled);
+            }
+            if !has_keys || !self.unlock(network, &readers) {
+                break;
+            }
+            has_grown = true;
         }
         if has_keys {
             let own = readers.iter().map(AccountId::of).collect();
@@ -72,7 +79,7 @@ impl Room {
             settled.reviews.extend((&before ^ &self.invited).into_iter().map(Scope::Node));
         }
         settled.has_changed |= mem::take(&mut self.news.presences) || !settled.reviews.is_empty();
-        (self.news.changes, self.news.keys) = (false, false);
+        self.news.keys = false;
         if has_grown && mem::take(&mut self.has_skipped) {
             settled.must_reread = true;
             (self.unopened, self.unopened_bytes) = Default::default();
@@ -188,34 +195,31 @@ impl Room {
         known.is_none()
     }
 
-    /// A key opens items, which may hold older keys. Anybody's will do for that, since each record
-    /// speaks for itself. Returns whether any key is new.
+    /// Anybody's key will do for opening items, since each record speaks for itself. Returns whether
+    /// any key is new.
     fn unlock(&mut self, network: &Network, readers: &[Identity]) -> bool {
-        let before = self.secrets.len();
-        loop {
-            let mut found = Vec::new();
-            for (record, Carrier { sent_at, .. }) in self.records.values() {
-                match &record.body.act {
-                    Act::Key(key) if !self.secrets.contains_key(&key.id) => {
-                        found.extend(readers.iter().find_map(|it| Some((key.open(it)?, *sent_at))));
-                    }
-                    Act::OldKeys { keys, .. } => {
-                        let keys = keys.iter().map(|(secret, used)| (*secret, *used.min(sent_at)));
-                        found.extend(keys.filter(|(_, used)| *used >= self.horizon(network)));
-                    }
-                    _ => {}
+        let mut found = Vec::new();
+        for (record, Carrier { sent_at, .. }) in self.records.values() {
+            match &record.body.act {
+                Act::Key(key) if !self.secrets.contains_key(&key.id) => {
+                    found.extend(readers.iter().find_map(|it| Some((key.open(it)?, *sent_at))));
                 }
+                Act::OldKeys { keys, .. } if self.roster.is_in_good_standing(record.author) => {
+                    let keys = keys.iter().map(|(secret, used)| (*secret, *used.min(sent_at)));
+                    found.extend(keys.filter(|(_, used)| *used >= self.horizon(network)));
+                }
+                _ => {}
             }
-            let new = found.into_iter().filter(|(secret, used)| self.learn(*secret, *used));
-            if new.count() == 0 {
-                return self.secrets.len() > before;
-            }
-            self.unopened_bytes = 0;
-            for (key, sealed, carrier) in mem::take(&mut self.unopened) {
-                self.take_sealed(network, carrier, key, sealed);
-            }
-            self.news.unsaved.insert(Part::Head);
         }
+        if found.into_iter().filter(|(secret, used)| self.learn(*secret, *used)).count() == 0 {
+            return false;
+        }
+        self.unopened_bytes = 0;
+        for (key, sealed, carrier) in mem::take(&mut self.unopened) {
+            self.take_sealed(network, carrier, key, sealed);
+        }
+        self.news.unsaved.insert(Part::Head);
+        true
     }
 
     /// Returns whether any change counts that did not.
@@ -237,7 +241,7 @@ impl Room {
         settled.reviews.extend(authors.map(Scope::Author));
         settled.reviews.extend(messages.into_iter().map(Scope::Message));
         settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
-        settled.has_changed = before.about != self.roster.about;
+        settled.has_changed |= before.about != self.roster.about;
         !self.roster.valid.is_subset(&before.valid)
     }
 

@@ -60,3 +60,20 @@ fn a_flood_of_requests_from_one_node_pushes_no_other_out_of_an_inbox() {
         world.nodes[ada.node].driver.invitations(ada.id).map(|it| it.1.from).collect();
     assert!(senders.len() == 200 && senders.contains(&bob.id));
 }
+
+#[test]
+fn a_removed_member_cannot_make_nodes_read_a_topic_for_each_of_a_thousand_false_keys() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, remove(mal));
+    let (mut modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+    let keys = (0..700).map(|_| (Secret(rng.bytes()), base::Stamp::MAX)).collect();
+    modified.publish(&mut world, record::Act::OldKeys { under: modified.secrets[0].id(), keys });
+    (0..300).for_each(|_| modified.split_key(&mut world, &[(bob.id, true)]));
+    let before = world.nodes[bob.node].reads;
+    world.run(120 * SECOND);
+    world.say(bob, room, "hello");
+    world.all_see(&[ada, bob], room, &["hello"]);
+    let reads = world.nodes[bob.node].reads - before;
+    assert!(reads < 150, "{reads} reads");
+}

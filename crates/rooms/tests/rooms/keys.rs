@@ -139,3 +139,18 @@ fn a_message_is_one_publish_and_only_a_quiet_private_room_reads_first() {
         assert_eq!(cost(true), (1, 116, 0));
     }
 }
+
+/// Waiting for the key would let a modified member hold up every removal.
+#[test]
+#[should_panic(expected = "left: []")]
+fn a_removal_keeps_a_message_sent_under_a_key_that_a_third_member_kept_from_the_moderator() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    let readers = [(ada.id, false), (bob.id, true), (mal.id, true)];
+    world.nodes[ada.node].lag = 60 * SECOND;
+    Modified::of(&world, mal, room).split_key(&mut world, &readers);
+    world.run(SECOND);
+    world.say(bob, room, "acknowledged");
+    world.act(ada, room, remove(bob));
+    world.all_see(&[mal], room, &["acknowledged"]);
+}
