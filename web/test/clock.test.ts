@@ -41,3 +41,15 @@ test("greetings that nobody asked for put no stamp further and further ahead", (
   for (; now < 3.6e6; now += 15_000) clock.set(HOUR + steadyTime());
   assert.equal(clock.stamp().sent_at, HOUR + steadyTime());
 });
+
+test("a reply follows a question from a fast clock, in that topic alone and not from a wild one", (t) => {
+  t.mock.method(performance, "now", () => 1000);
+  const clock = new Clock();
+  clock.set(HOUR, steadyTime());
+  const ahead = (seconds: number) => new Date(HOUR / 1000 + seconds * 1000).toISOString();
+  clock.witness({ topic: "fast", sent_at: ahead(3) });
+  clock.witness({ topic: "wild", sent_at: ahead(600) });
+  const reply = clock.stamp("fast").sent_at;
+  assert(HOUR + 3e6 < reply && reply < clock.stamp("fast").sent_at);
+  assert(["other", "wild"].every((topic) => clock.stamp(topic).sent_at < HOUR + 1000));
+});

@@ -86,6 +86,8 @@ export class Client {
     type Answer = { topics: ({ topic: string } & (Page | Refusal))[] };
     const ask = () => call<Answer>(this.link.endpoint, "updates", { topics, limit });
     const answer = await this.retry(ask);
+    const read = answer.topics.flatMap((it) => ("messages" in it ? it.messages : []));
+    for (const message of read) this.link.clock.witness(message);
     return answer.topics.map(({ topic, ...rest }) =>
       isRefusal(rest) ? { topic, error: refused(rest) } : { topic, page: rest },
     );

@@ -8,6 +8,8 @@ import type { Message, Stamp } from "./types.ts";
 
 /** A node takes a stamp up to 2 s ahead of its clock. */
 const LEAD_US = 1e6;
+/** Or as far ahead of a message that it has shown, if that is within 10 s of its clock. */
+const FOLLOWED_US = 8e6;
 /** The device's two clocks may part by this much before the node is asked for the time. */
 const DRIFT_MS = 1000;
 /** Two clocks part by at most one in this many. */
@@ -24,6 +26,8 @@ export class Clock {
   private latest = 0;
   private greeted = { wall: 0, steady: 0 };
   private last = 0;
+  /** The times of the topics whose messages are further ahead than that may be. */
+  private readonly ahead = new Map<string, number>();
   private wasRefused = false;
 
   /** Takes the time from a greeting. If we `asked` for it, that was at this steady time. */
@@ -39,19 +43,32 @@ export class Clock {
     this.earliest = wasSet ? earliest : Math.max(low, earliest);
     this.latest = Math.min(latest ?? this.earliest + width, wasSet ? Infinity : high);
     if (this.wasRefused && this.last > node + LEAD_US) this.last = 0;
+    if (this.wasRefused) this.ahead.clear();
     this.wasRefused = false;
     this.greeted = { wall: Date.now(), steady };
   }
 
-  /** A greeting is old when it arrives, so without this a reply could precede what it answers. */
-  witness({ sent_at }: Message): void {
-    const time = (Date.parse(sent_at) + 1) * 1000;
-    if (time <= steadyTime() + this.earliest + LEAD_US) this.last = Math.max(this.last, time);
+  /**
+   * Without this a reply could precede what it answers. A message from a fast clock moves the stamps
+   * of its own topic alone.
+   */
+  witness({ topic, sent_at }: Pick<Message, "topic" | "sent_at">): void {
+    const [time, now] = [(Date.parse(sent_at) + 1) * 1000, steadyTime() + this.earliest];
+    if (time <= now + LEAD_US) {
+      this.last = Math.max(this.last, time);
+    } else if (time <= now + FOLLOWED_US) {
+      for (const [other, latest] of this.ahead) if (latest < now) this.ahead.delete(other);
+      this.ahead.set(topic, Math.max(time, this.ahead.get(topic) ?? 0));
+    }
   }
 
   /** Takes over a stamp that another client gave. If it is too far ahead, the node refuses it. */
-  adopt(stamp: Stamp): Stamp {
-    this.last = Math.max(this.last, stamp.sent_at);
+  adopt(stamp: Stamp, topic = ""): Stamp {
+    if (stamp.sent_at > steadyTime() + this.latest + LEAD_US) {
+      this.ahead.set(topic, Math.max(stamp.sent_at, this.ahead.get(topic) ?? 0));
+    } else {
+      this.last = Math.max(this.last, stamp.sent_at);
+    }
     return stamp;
   }
 
@@ -63,11 +80,13 @@ export class Clock {
     return this.reach(() => since + this.latest - LEAD_US);
   }
 
-  /** Later than every stamp before it, and than the messages read so far. */
-  stamp(): Stamp {
+  /** Later than every stamp for `topic` before it, and than its messages read so far. */
+  stamp(topic = ""): Stamp {
     const now = steadyTime() + Math.min(this.latest, this.earliest + LEAD_US);
     this.last = Math.max(now, this.last + 1);
-    return { sent_at: this.last, salt: Math.floor(Math.random() * 2 ** 32) };
+    const sent_at = Math.max(this.last, (this.ahead.get(topic) ?? 0) + 1);
+    if (sent_at > this.last) this.ahead.set(topic, sent_at);
+    return { sent_at, salt: Math.floor(Math.random() * 2 ** 32) };
   }
 
   /** Waits until the node's clock is sure to have passed `stamp`. */

@@ -129,7 +129,8 @@ export class Outbox {
       const saved = earlierStamp(item);
       item.signal?.throwIfAborted();
       const { clock } = this.link;
-      [item.stamp, item.mayBeStored] = [saved ? clock.adopt(saved) : clock.stamp(), !!saved];
+      item.stamp = saved ? clock.adopt(saved, this.topic) : clock.stamp(this.topic);
+      item.mayBeStored = !!saved;
       item.onStamp?.(timeOf(item.stamp), item.stamp);
     }
     return item.stamp;
