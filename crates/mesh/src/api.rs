@@ -84,6 +84,8 @@ pub enum Command {
     Leave,
     /// Tells the fellows of this store that it will never run again. Answered by [`Reply::GivenUp`].
     GiveUp(NodeId),
+    /// Answered by [`Reply::Membership`].
+    Membership,
     /// Spreads a revocation. Answered by [`Reply::Revoked`].
     Revoke(Box<membership::Revocation>),
 }
@@ -116,6 +118,15 @@ pub enum Reply {
     /// False unless the store is a fellow keeper that this one cannot reach.
     GivenUp(bool),
     Revoked(Result<(), membership::Error>),
+    Membership(Box<Membership>),
+}
+
+/// All that it takes to show that this node is invited, and to check that another is.
+#[derive(Debug)]
+pub struct Membership {
+    pub charter: membership::Charter,
+    pub credential: Option<membership::Credential>,
+    pub directory: membership::Directory,
 }
 
 /// News of a subscription that goes on.

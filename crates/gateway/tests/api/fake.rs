@@ -190,7 +190,7 @@ impl Core {
             Command::Peers => Reply::Peers(Vec::new()),
             Command::Operators => Reply::Operators(Box::default()),
             Command::Leave | Command::GiveUp(_) => unreachable!("this is no store"),
-            Command::Revoke(_) => unreachable!("this is in no network"),
+            Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));
     }

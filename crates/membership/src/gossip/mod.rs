@@ -176,6 +176,10 @@ impl Gossip {
         self.identity.id()
     }
 
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
     pub fn directory(&self) -> &Directory {
         &self.directory
     }

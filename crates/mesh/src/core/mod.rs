@@ -294,6 +294,14 @@ impl Core {
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
+            Command::Membership => {
+                let membership = crate::Membership {
+                    charter: self.gossip.charter().clone(),
+                    credential: self.credential.clone(),
+                    directory: self.gossip.directory().clone(),
+                };
+                self.reply(call, Reply::Membership(Box::new(membership)))
+            }
             Command::Leave => self.leave(),
             Command::GiveUp(store) => self.give_up(call, store),
             Command::Revoke(revocation) => self.revoke(call, *revocation),

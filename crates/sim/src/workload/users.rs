@@ -220,6 +220,7 @@ impl Users {
             Reply::Status(_)
             | Reply::Peers(_)
             | Reply::Operators(_)
+            | Reply::Membership(_)
             | Reply::GivenUp(_)
             | Reply::Revoked(_) => {
                 unreachable!("users only chat")
