@@ -1,0 +1,19 @@
+# A page was refused just as its keeper returned
+
+**Found by** trial seed 77100135 at 04958a8, which refuses a page over chapters as `Unconfirmed` after 4.7 of its 8 s. It is not mended.
+
+| time | one part of the page, by the trace |
+|---|---|
+| 33.51 s | Four keepers are asked. |
+| 33.63 s | One of them, which has answered, restarts on an old disk. |
+| 33.90 s | A slow answer brings its new life, and two keepers are asked again. |
+| until 37.37 s | Only the restarted keeper is asked, and says that it is catching up. |
+| 37.42 s | It answers. Its readiness outdates the others' answers. |
+| 37.92 s | After a pause of 500 ms, two of the three other remote keepers are asked again. One answers, and the other is late. |
+| 38.17 s | The page is refused. The third was not asked. |
+
+**The likely cause** is that the wait for a fourth keeper counts from the errand's start, so the catch-up had used it up.
+
+**Tried:** counting it from when the errand last lacked only keepers that were getting ready. A script with one keeper dead, one catching up and one paused for 1.5 s, at 25 moments,
+was never refused with that change or without, through a relay or through a keeper. So the cause is unproven, and the change was left out. The next thing to learn is why the third was not asked:
+the reader asked it for a checkpoint at 38.00 s, so its credit may have been used up.
