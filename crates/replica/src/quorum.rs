@@ -45,6 +45,14 @@ struct Account<'a> {
     history: &'a [Past],
 }
 
+/// What one store says of its heirs.
+struct Told {
+    all: Vec<Heirs>,
+    /// Those that matter, and are yet to be added to the earlier groups.
+    unadded: Vec<Past>,
+    may_have_forgotten: bool,
+}
+
 impl<'a> Quorum<'a> {
     /// The earlier groups that must be merged from.
     pub fn earlier_groups(&self) -> Vec<Cow<'a, Past>> {
@@ -82,39 +90,38 @@ impl<'a> Quorum<'a> {
     /// on. A group's are not needed if any three of its keepers include one that still knows the span,
     /// or if one of a network's first two stores does.
     fn add_heirs(&self, groups: &mut Vec<Cow<'a, Past>>, matter: impl Fn(&Past) -> bool) {
-        // Whether each store may have forgotten the span, and those of its heirs that are yet to be added.
-        let mut told = Map::<NodeId, (bool, Vec<Past>)>::default();
+        let mut told = Map::<NodeId, Told>::default();
         let ask = |id: &NodeId| {
-            let named = self.heirs_of(id).into_iter().filter(|it| !it.are_forgotten());
-            let heirs: Vec<_> = named.map(|it| Past::of_heirs(&it)).filter(&matter).collect();
-            (!heirs.is_empty() || !self.counts(id), heirs)
+            let standing = self.sources.iter().find(|it| it.0 == *id).map(|it| it.1);
+            let all = heirs::told_by(self.cx, id, standing);
+            let named = all.iter().filter(|it| !it.are_forgotten());
+            let unadded: Vec<_> = named.map(Past::of_heirs).filter(&matter).collect();
+            Told { may_have_forgotten: !unadded.is_empty() || !self.counts(id), all, unadded }
         };
         let (mut next, most) = (0, groups.len() + MAX_HISTORY);
         while let Some(past) = groups.get(next).filter(|_| groups.len() < most) {
-            let lost = |id: &NodeId| Some((*id, self.forgotten_by(id, past).filter(&matter)?));
-            let lost: Map<_, _> = past.keepers.iter().filter_map(lost).collect();
-            let (mut forgetful, enough) = (past.keepers.clone(), COPIES.min(past.keepers.len()));
-            forgetful
-                .retain(|id| told.entry(*id).or_insert_with(|| ask(id)).0 || lost.contains_key(id));
+            let (mut forgetful, mut lost) = (past.keepers.clone(), Vec::new());
+            forgetful.retain(|id| {
+                let told = told.entry(*id).or_insert_with(|| ask(id));
+                let forgotten = self.forgotten_by(id, &told.all, past).filter(&matter);
+                forgotten.map(|it| lost.push(it)).is_some() || told.may_have_forgotten
+            });
+            let enough = COPIES.min(past.keepers.len());
             if lost.len() >= enough {
-                groups.extend(lost.into_values().next().map(Cow::Owned));
+                groups.extend(lost.pop().map(Cow::Owned));
             }
             if forgetful.len() >= enough {
-                let heirs = forgetful.iter().flat_map(|id| std::mem::take(&mut told[id].1));
+                let heirs = forgetful.iter().flat_map(|id| std::mem::take(&mut told[id].unadded));
                 groups.extend(heirs.map(Cow::Owned));
             }
             next += 1;
         }
     }
 
-    fn heirs_of(&self, id: &NodeId) -> Vec<Heirs> {
-        heirs::told_by(self.cx, id, self.sources.iter().find(|it| it.0 == *id).map(|it| it.1))
-    }
-
     /// The heirs that `id` has forgotten, if they may have followed `past`. They have not where it still
     /// remembers keeping the span, or names later ones.
-    fn forgotten_by(&self, id: &NodeId, past: &Past) -> Option<Past> {
-        let (span, heirs) = (self.memory.epoch.span, self.heirs_of(id));
+    fn forgotten_by(&self, id: &NodeId, heirs: &[Heirs], past: &Past) -> Option<Past> {
+        let span = self.memory.epoch.span;
         let lost = heirs.iter().filter(|it| it.are_forgotten()).max_by_key(|it| it.generation)?;
         let later =
             heirs.iter().filter(|it| !it.are_forgotten() && it.generation >= lost.generation);
