@@ -57,3 +57,20 @@ Both open tests then passed. It was not kept, for two reasons that scripts showe
 - 17,000 pointers to closed chapters, on the liar's own disk, still had the topic refused. No choice among pointers helps while a reader must first list them all.
 
 Ranking by date alone might mend the first, and was not tried. The second needs pointers that a keeper cannot make alone, which is a new format.
+
+## Modelled: four holders, and three that lack it
+
+Writers need four holders of a pointer, a keeper takes 24 open ones from each author, and readers ignore one that three keepers lack. A lack counts only once that keeper has copied the pointers.
+That leaves open what a keeper copies. [A model](models/pointers.py) tries every order of events for four honest keepers, a liar, three pointers and a cap of one, with one refill at a time.
+
+| a keeper copies a pointer | a used chapter can be hidden | readers follow |
+|---|---|---|
+| on one fellow's word | no | all three; by reasoning, any number, since the liar's own disk is enough |
+| on one or two words, up to the cap | **yes** | two |
+| on two words, though a refill has not heard one fellow | **yes** | all three |
+| on two words, and a lack counts only after all fellows were heard | no | all three; by reasoning, four caps, and one more for each refill |
+
+Only the last is both safe and bounded: 96 pointers, and 24 more for each refill while they stay open. Two refills would pass the limit of 128, and a refill beside a dead fellow leaves its lacks uncounted.
+Three pointers are too few for the model to show that bound. It has no rollback, no pointer of an earlier release, and no flood of closed chapters.
+
+**Not built.** It needs a rule of its own for pointers in repair, and a saved word that a keeper has copied them from all its fellows.
