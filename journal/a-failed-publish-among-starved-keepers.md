@@ -9,3 +9,5 @@
 **No fix was built.** Calling every copy without a jury new would repeat acknowledged messages after each such outage. Leaving it until a jury sits would hold back the third copy of acknowledged ones.
 
 **Test.** `streams_get_a_failed_publish_among_starved_keepers…` is expected to fail. It replays the seed, so a change to the core's timing can make it pass with the bug still there.
+
+**Since then,** [settled copies](settled-copies.md) have mended this.

@@ -123,3 +123,5 @@ Each has a test that is expected to fail.
 when two keepers were merely down, and `so_does_one_that_spreads_while_two_keepers_are_down` failed. Kept to lost disks, it would still give new streams ten minutes of old messages. It was undone.
 
 A reader that had read the lone copy may get it again.
+
+**Since then,** [settled copies](settled-copies.md) have mended the first and the last of those, and replaced the memory of a cut.

@@ -9,3 +9,5 @@
 **Rejected: calling it new.** Most strays were acknowledged, so every backlog of repair would bring repeats.
 
 **Test.** `a_cursor_gets_a_failed_publish_that_the_homes_fetch_late_from_a_spare`. **Cost.** Beside a spare that slow, one batch is fetched twice, and the home has it 10 s later.
+
+**Since then,** [settled copies](settled-copies.md) have replaced this rule.

@@ -22,3 +22,5 @@ The last is the way on for a small store, and leaves three copies. The trial nam
 
 A message on one keeper is either a taker's, or an acknowledged one whose other two keepers have lost their disks. The receipt is with the origin, so the keepers cannot tell which.
 To refuse the copy would leave the second with one. [Charging the copies](allowances.md#left-as-it-is) comes after the flood.
+
+**Since then,** [settled copies](settled-copies.md) have mended both cases: a lone copy is charged as three, and a store with under half the disk of three fellows comes last among the acting homes. Publishes still go to the first three keepers, so their spread over founders stays.

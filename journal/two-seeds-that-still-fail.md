@@ -18,3 +18,5 @@ Any new frame changes a seed, so each of these, and [a third](a-failed-publish-a
 | 9501341 | The fetch waited 9 s in the holder's queue, so the copy was 15.7 s old and was dated back. That it was not new means that no jury sat, and that no home was sure to have held everything. | `a_cursor_gets_a_failed_publish_that_spreads_while_two_keepers_are_starved` |
 
 **Wrong guess: that killing two keepers would stand for starving them.** Readers must then ask the lone holder, and get the message. The two must answer readers, and not their fellows.
+
+**Fixes.** The floor under a copy's date also goes by the count that two fellows have told. It takes three timely copies to end the search for a stray. The third needed [settled copies](settled-copies.md).

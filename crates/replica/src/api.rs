@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::{Identity, NodeId, Record, Span, Stamp};
 use serde::{Deserialize, Serialize};
-use store::{Condition, Outline, Query};
+use store::{Came, Condition, Outline, Query};
 
 use crate::Note;
 
@@ -97,11 +97,16 @@ pub struct Arrival {
 /// Why a copy is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
+    /// It is settled, so readers that have passed its date have had it.
     Lacking,
-    /// It is from a publish that failed, so readers may have passed its date without it.
+    /// No source has settled it.
+    Unsettled,
+    /// A source says that it has, but this group's readers may have passed its date without it.
     News,
     /// We hold it from an earlier try, and it is to arrive anew.
     Retry,
+    /// Our own copy cannot settle as it is. It is to arrive anew in the way that it came, and to keep its date.
+    Again(Came),
 }
 
 #[derive(Debug)]
@@ -131,6 +136,11 @@ pub enum Action {
     /// The arrival clock has stepped to this. Note it in memory that outlives the process, before
     /// anything more is sent.
     NoteClock(Stamp),
+    /// The publish that `arrived` then has reached no more keepers than this, and repair makes the other copies.
+    Underpaid {
+        arrived: Stamp,
+        copies: usize,
+    },
     /// This fellow has long been silent, and what it held is on other stores.
     VoteOut(NodeId),
     /// This fellow has been heard from, so any vote of ours against it should be withdrawn.

@@ -313,6 +313,7 @@ impl CatchUp {
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
             let merge = self.quorum(cx, memory).empanel(merge.with_expired());
             let mut merge = match self.aim {
+                Aim::All if has_lost_data(cx, memory) => merge.after_loss(),
                 Aim::All => merge,
                 Aim::Acknowledged => merge.for_acknowledged(self.groups(memory)),
                 Aim::WholeReads => merge.for_whole_reads(),

@@ -82,6 +82,11 @@ impl Context {
             && self.lives.of(id).fenced().is_none()
     }
 
+    /// Whether we take copies that no catch-up needs.
+    pub fn can_copy(&self) -> bool {
+        matches!(self.health, Health::Able | Health::Crowded(_))
+    }
+
     pub fn is_in_reach(&self, id: &NodeId) -> bool {
         self.fellows.is_in_reach(self.now.instant, id, self.config.repair_after)
     }

@@ -1,17 +1,23 @@
 //! The layouts in which earlier releases saved a store's memory.
 
-use base::{NodeId, Span, codec};
+use base::{NodeId, Span, Stamp, codec};
 use membership::Directory;
 use serde::Deserialize;
 
 use crate::generation::Generation;
 use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
+use crate::settling::Watermark;
 
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
+/// It ends before [`Saved::watermark`], and each memory ends in a [`Cut`].
+const THIRD_FORMAT: u8 = 3;
 /// It has no generations.
 const SECOND_FORMAT: u8 = 2;
 /// It also ends before [`Saved::roll`].
 const FIRST_FORMAT: u8 = 1;
+
+/// When a keeper was last cut off, and whether it still was.
+type Cut = ((Stamp, Stamp), bool);
 
 #[derive(Deserialize)]
 struct Unnumbered {
@@ -84,6 +90,7 @@ impl Saved {
                 saved.roll.absent.here = here;
                 return Some(saved);
             }
+            THIRD_FORMAT => return Self::decode_third(body),
             SECOND_FORMAT => Vec::new(),
             FIRST_FORMAT => codec::encode(&Roll::default()),
             _ => return None,
@@ -99,16 +106,41 @@ impl Saved {
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation));
         let memories = memories.map(|it| it.leave_behind(gone)).collect();
-        let (seals, heirs) = Default::default();
-        Some(Self { memories, seen, witness, mended, anchor, roll, generation, seals, heirs })
+        Some(Self { memories, seen, witness, mended, anchor, roll, generation, ..Self::upgraded() })
+    }
+
+    fn decode_third(body: &[u8]) -> Option<Self> {
+        let (memories, rest) = codec::decode_prefix::<Vec<(Memory, Cut)>>(body).ok()?;
+        let memories = memories.into_iter().map(|it| it.0).collect();
+        let (seen, witness, mended, anchor, roll, generation, seals, heirs, here) =
+            codec::decode(rest).ok()?;
+        let rest = Self { generation, seals, heirs, ..Self::upgraded() };
+        let mut saved = Self { memories, seen, witness, mended, anchor, roll, ..rest };
+        saved.roll.absent.here = here;
+        Some(saved)
+    }
+
+    /// What stands for all that an earlier release did not save.
+    fn upgraded() -> Self {
+        Self { watermark: Watermark::ALL, ..Self::default() }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use base::Stamp;
-
     use super::*;
+
+    /// A store of three has saved it, after a partition.
+    #[test]
+    fn the_third_format_is_read_whole_and_all_its_copies_are_settled() {
+        let bytes = include_bytes!("../tests/saved-by-0.2.0.bin");
+        let saved = Saved::decode(bytes, &Directory::default()).unwrap();
+        let saved = Saved::decode(&saved.encode(), &Directory::default()).unwrap();
+        assert_eq!(Vec::from_iter(saved.memories.iter().map(|it| it.stage)), [Stage::Settled; 3]);
+        assert_eq!([saved.seen.len(), saved.roll.others.len()], [2; 2]);
+        assert!(saved.witness && saved.anchor.is_some());
+        assert_eq!(codec::encode(&saved.watermark), codec::encode(&Watermark::ALL));
+    }
 
     #[test]
     fn earlier_formats_are_read_whole() {
@@ -126,6 +158,7 @@ mod tests {
             assert_eq!((&memory.keepers, &memory.history[0].keepers), (&keepers, &history[0].1));
             assert_eq!(codec::encode(&saved.mended), codec::encode(&body.3));
             assert!(saved.witness && saved.anchor.is_some() && saved.roll.sure_round == round);
+            assert_eq!(codec::encode(&saved.watermark), codec::encode(&Watermark::ALL));
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::fellows::Seen;
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Life, Unsealed};
+use crate::settling::Watermark;
 use crate::whole::Whole;
 
 /// Groups that a span may pass through while a store is never ready in it.
@@ -268,6 +269,7 @@ pub(crate) struct Saved {
     /// Those of [`Roll::others`].
     pub seals: Vec<(NodeId, Signature)>,
     pub heirs: Vec<Heirs>,
+    pub watermark: Watermark,
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{NodeId, Record, Span, Stamp};
 use membership::Heirs;
 use serde::{Deserialize, Serialize};
-use store::{Bucket, Entry, Outline};
+use store::{Bucket, Entry, Outline, Stored};
 
 use crate::absent::Absence;
 use crate::clock::{Basis, Reading};
@@ -15,6 +15,7 @@ use crate::generation::Generation;
 use crate::lives::Known;
 use crate::memory::{Epoch, Past};
 use crate::relief::Stay;
+use crate::settling::{Named, Run, Shown, Word};
 
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
@@ -42,7 +43,8 @@ impl Note {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self.0,
-            Body::Strays { .. }
+            Body::Arrivals { .. }
+                | Body::Words { .. }
                 | Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. }
         )
     }
@@ -51,10 +53,11 @@ impl Note {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     Beat(Box<Beat>),
-    /// Publishes that the sender took as a spare.
-    Strays {
-        epoch: Epoch,
-        entries: Vec<Entry>,
+    /// The sender's unsettled copies. Answered by [`Body::Words`].
+    Arrivals {
+        id: u64,
+        named: Vec<Named>,
+        runs: Vec<Run>,
     },
     Ask {
         id: u64,
@@ -70,6 +73,13 @@ pub(crate) enum Body {
         #[serde(with = "base::codec::extensible")]
         reply: Reply,
     },
+    /// One for each name of the list, and then for each run.
+    Words {
+        id: u64,
+        words: Vec<Word>,
+    },
+    /// The sender holds these, and they cannot settle unless three keepers take them now.
+    Again(Vec<Entry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,8 +226,7 @@ pub(crate) enum Reply {
     /// The first [`MAX_BUCKETS`].
     Buckets(Vec<Bucket>),
     Entries {
-        /// Each with its latest arrival.
-        entries: Vec<(Entry, Stamp)>,
+        entries: Vec<(Entry, Shown)>,
         more: bool,
     },
     Records {
@@ -267,6 +276,13 @@ pub(crate) struct Aged {
     pub record: Record,
     pub age: Duration,
     pub stored_at: Stamp,
-    /// It was published at the source while that was cut off from its group.
-    pub is_from_apart: bool,
+    pub is_settled: bool,
+}
+
+impl Aged {
+    /// `clock` is the arrival clock now.
+    pub fn of(stored: Stored, clock: Stamp, is_settled: bool) -> Self {
+        let Stored { record, arrived, stored_at } = stored;
+        Self { record, age: clock - arrived, stored_at, is_settled }
+    }
 }

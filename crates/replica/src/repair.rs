@@ -1,14 +1,13 @@
 //! Keeping three live copies: the acting homes of a span pull what they lack from their fellows.
 //!
 //! They compare everything whenever a keeper comes, goes or restarts. In between they fetch only the
-//! [strays](crate::strays) that spares name.
+//! *strays* that spares [list](crate::settling): publishes that those took in a home's place.
 
 mod pickups;
 
 use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId, Stamp};
-use store::Entry;
 
 use self::pickups::Pickups;
 use crate::absent::Absence;
@@ -16,8 +15,8 @@ use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Recount, Source};
 use crate::note::{Health, Role};
-use crate::retries::Doubt;
-use crate::strays::{Offered, Taken};
+use crate::retries::{Doubt, is_retry};
+use crate::settling::{Named, Word};
 use crate::whole::Certainty;
 
 /// The time between comparisons while nothing is known to be amiss.
@@ -36,7 +35,6 @@ pub(crate) struct Repair {
     pub since: Instant,
     /// `None` unless we are an acting home.
     home: Option<Home>,
-    taken: Taken,
     pub pickups: Pickups,
 }
 
@@ -52,9 +50,6 @@ struct Home {
     /// With whether it compares everything, on today's basis.
     pass: Option<(Merge, bool)>,
     memo: Memo,
-    offered: Offered,
-    /// The arrival clock when the first of those was named.
-    offered_at: Stamp,
     retries: Retries,
     /// When the next comparison is due, and how soon it may begin.
     due: Instant,
@@ -85,7 +80,7 @@ type Footing = (NodeId, Option<u64>, bool);
 
 impl Repair {
     pub fn new(since: Instant) -> Self {
-        Self { since, home: None, taken: Taken::default(), pickups: Pickups::default() }
+        Self { since, home: None, pickups: Pickups::default() }
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -116,7 +111,7 @@ impl Repair {
             |it: &&Home| it.compared > it.doubted && it.basis.len() + 1 >= memory.keepers.len();
         match self.home.as_ref().filter(|_| self.holds_all()).filter(is_sure) {
             None => Certainty::Unsure,
-            Some(home) if home.pass.is_some() || !home.offered.0.is_empty() => Certainty::Busy,
+            Some(home) if home.pass.is_some() || !self.pickups.is_empty() => Certainty::Busy,
             Some(_) => Certainty::Sure,
         }
     }
@@ -126,19 +121,15 @@ impl Repair {
         self.home.as_ref().filter(|home| !home.behind)?.fenced
     }
 
-    pub fn name_to_homes(&mut self, cx: &mut Context, memory: &Memory, entry: Entry) {
-        self.taken.add(cx, memory, entry);
-    }
-
-    pub fn on_strays(&mut self, cx: &Context, memory: &Memory, peer: NodeId, entries: Vec<Entry>) {
-        let inside = entries.iter().all(|entry| memory.epoch.span.contains(entry.topic.prefix()));
-        let home = self.home.as_mut().filter(|_| inside && memory.keepers.contains(&peer));
-        let Some(home) = home else { return };
-        if home.offered.0.is_empty() {
-            home.offered_at = cx.outages.clock;
-        }
-        if !home.offered.add(peer, entries) {
-            self.compare_soon(cx.now.instant);
+    /// `ours` is what we have of it.
+    pub fn on_stray(&mut self, cx: &Context, spare: NodeId, stray: &Named, ours: Word) {
+        let (Some(home), &Named { entry, arrived, .. }) = (&mut self.home, stray) else { return };
+        match ours.shown() {
+            Some(ours) if is_retry(arrived, ours.arrived) => {
+                Doubt::of(entry.key.sent_at, arrived).add_to(&mut home.retries.doubt)
+            }
+            None if !self.pickups.add(spare, entry, arrived) => home.compare_soon(cx.now.instant),
+            _ => {}
         }
     }
 
@@ -147,8 +138,7 @@ impl Repair {
     }
 
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
-        self.taken.advance(cx, memory);
-        self.pickups.advance(cx);
+        self.pickups.advance(cx, memory.epoch);
         if is_acting_home(cx, memory, &cx.me) {
             self.home.get_or_insert_default().advance(cx, memory, fenced, self.since);
         } else {
@@ -197,18 +187,10 @@ impl Home {
         {
             let sources = sources(cx, memory, false);
             self.pass = Some((Merge::of_retries(cx, memory.epoch, sources, doubt), false));
-        } else if self.pass.is_none() && !self.offered.0.is_empty() {
-            let mut entries = std::mem::take(&mut self.offered.0);
-            entries.retain(|_, holder| cx.fellows.linked.contains(holder));
-            let merge = Merge::of_entries(cx, memory.epoch, entries).named_at(self.offered_at);
-            self.pass = Some((merge, false));
         }
         self.pass.iter_mut().for_each(|(merge, _)| merge.advance(cx, &self.memo));
         let Some((merge, whole)) = self.pass.take_if(|(merge, _)| merge.is_over()) else { return };
         merge.doubt.clone().into_iter().for_each(|it| it.add_to(&mut self.retries.doubt));
-        if merge.has_overdue {
-            self.compare_soon(now);
-        }
         merge.recount.iter().for_each(|it| self.recounted.1 = it.end.unwrap_or_default());
         let merged = merge.finish(cx, &mut self.memo).unwrap_or_default();
         // Two others suffice to show a retry, so one fellow cannot have it asked again and again.
@@ -268,10 +250,10 @@ fn is_sparing(cx: &Context, memory: &Memory) -> bool {
 }
 
 /// Whether `id` is among the first three keepers that are fit to hold everything, but for our own
-/// opinion of it. Those that a topic of this span crowds come last, or they would copy from their
-/// fellows all that they have refused.
+/// opinion of it. Those that are [small](is_small) come last, as do those that a topic of this span
+/// crowds, or they would copy from their fellows all that they have refused.
 pub(crate) fn is_acting_home(cx: &Context, memory: &Memory, id: &NodeId) -> bool {
-    let crowded = |keeper: &NodeId| {
+    let comes_last = |keeper: &NodeId| {
         let answers = || {
             !cx.is_silent(keeper)
                 && cx.lives.of(keeper).fenced().is_none()
@@ -280,11 +262,19 @@ pub(crate) fn is_acting_home(cx: &Context, memory: &Memory, id: &NodeId) -> bool
         };
         let own = (*keeper == cx.me).then_some(cx.health);
         match own.or_else(|| answers().then(|| cx.fellows.health(keeper)))? {
-            Health::Able => Some(false),
-            Health::Crowded(position) => Some(memory.epoch.span.contains(position)),
+            Health::Crowded(position) if memory.epoch.span.contains(position) => Some(true),
+            Health::Able | Health::Crowded(_) => Some(is_small(cx, memory, keeper)),
             Health::Unable | Health::Retiring | Health::Failed => None,
         }
     };
-    let fit = |last| memory.keepers.iter().filter(move |it| crowded(it) == Some(last));
+    let fit = |last| memory.keepers.iter().filter(move |it| comes_last(it) == Some(last));
     fit(false).chain(fit(true)).take(COPIES).any(|home| home == id)
+}
+
+/// Whether three keepers each claim over twice the disk of `id`. Allowances go by the disk, so those take
+/// that much more from each operator.
+pub(crate) fn is_small(cx: &Context, memory: &Memory, id: &NodeId) -> bool {
+    let bytes = |id| cx.directory.live_store(id).map_or(0, |store| store.bytes);
+    let own = bytes(id);
+    own > 0 && memory.keepers.iter().filter(|it| bytes(it) / 2 > own).count() >= COPIES
 }

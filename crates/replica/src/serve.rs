@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{Bucket, Instant, Map, NodeId, Rate, Span, Stamp};
-use store::{Answer, Query, StoreError, Stored};
+use store::{Answer, Entry, Query, StoreError};
 
 use crate::context::Context;
 use crate::note::{Aged, Body, Question, Reply, SHIFTS, Standing};
 use crate::note::{MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES};
 use crate::port::{Throttle, weigh};
+use crate::settling::Shown;
 
 /// Questions that one peer may have waiting.
 const MAX_WAITING: usize = 512;
@@ -114,7 +115,7 @@ impl Server {
         clock: Stamp,
         ticket: u64,
         result: Result<Answer, StoreError>,
-        is_from_apart: impl Fn(&Stored) -> bool,
+        is_settled: impl Fn(&Entry, Stamp) -> bool,
     ) {
         let Some(Some(asker)) = self.running.swap_remove(&ticket) else { return };
         let reply = match result {
@@ -122,13 +123,17 @@ impl Server {
                 buckets.truncate(MAX_BUCKETS);
                 Reply::Buckets(buckets)
             }
-            Ok(Answer::Entries { entries, more }) => Reply::Entries { entries, more },
+            Ok(Answer::Entries { entries, more }) => {
+                let shown = |(entry, arrived)| {
+                    (entry, Shown { arrived, is_settled: is_settled(&entry, arrived) })
+                };
+                Reply::Entries { entries: entries.into_iter().map(shown).collect(), more }
+            }
             Ok(Answer::Records { records, more }) => {
-                let aged = records.into_iter().map(|stored| Aged {
-                    is_from_apart: is_from_apart(&stored),
-                    record: stored.record,
-                    age: clock - stored.arrived,
-                    stored_at: stored.stored_at,
+                let aged = records.into_iter().map(|stored| {
+                    let entry = Entry { topic: stored.record.topic(), key: stored.record.key() };
+                    let is_settled = is_settled(&entry, stored.arrived);
+                    Aged::of(stored, clock, is_settled)
                 });
                 let records: Vec<_> = aged.collect();
                 self.throttle.charge(cx.now.instant, weigh(&records));

@@ -2,10 +2,8 @@
 //!
 //! One that it lacks from before then was never acknowledged in its group, so readers have passed
 //! its date without it. Unlike a [jury](crate::merge), this needs no fellow's word. If the home is
-//! wrong, readers get again only what it had really missed.
-//!
-//! The other homes may have lost their disks. So a keeper also knows when it was last cut off, and
-//! says so of what it took then.
+//! wrong, readers get again only what it had really missed. It overrides the marks of stores that have
+//! [settled](crate::settling) a message apart from the rest.
 //!
 //! It knows too how long its group has had five keepers. Whoever has read from fewer since was on
 //! stores that served apart.
@@ -14,20 +12,17 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Stamp};
 use serde::{Deserialize, Serialize};
-use store::{Came, Stored};
 
 use crate::PROOF_LIFE;
 use crate::context::Context;
 use crate::memory::Disk;
+use crate::settling::GATHER;
 use crate::share::{Share, State};
-use crate::strays::GATHER;
 
 /// What a home has missed, a spare has named to it by then.
 const LAG: Duration = PROOF_LIFE.saturating_add(GATHER);
 /// A home saves that it is sure only after so long, or a link that flaps would keep its disk busy.
 const STEADY: Duration = Duration::from_secs(10);
-/// Its fellows have compared with a keeper by then. Later, its word would only bring repeats.
-const APART_LIFE: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whole {
@@ -37,9 +32,6 @@ pub(crate) struct Whole {
     lasts: bool,
     /// The stores that have come to the group since, and that we had never heard of.
     strangers: u8,
-    /// From when to when it last heard too few fellows for any publish.
-    apart: (Stamp, Stamp),
-    is_apart: bool,
     #[serde(skip)]
     unsure_at: Instant,
     /// Since when it has seen five keepers without a break, and when it last did. A store that was away may
@@ -74,12 +66,6 @@ pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, 
         whole.reach(clock - (now - cx.outages.last_heard()));
     }
     let is_apart = memory.keepers.iter().filter(|id| !cx.is_silent(id)).count() < COPIES;
-    if is_apart {
-        // It has been cut off for longer than it has known.
-        let began = clock - (cx.config.repair_after + cx.unseen());
-        let goes_on = whole.is_apart || began <= whole.apart.1;
-        whole.apart = (if goes_on { whole.apart.0 } else { began }, clock);
-    }
     let since = whole.five.filter(|it| now - it.1 <= cx.unseen()).map(|it| it.0);
     let since = match state {
         State::Ready(_) => since.or(Some(clock)),
@@ -87,22 +73,9 @@ pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, 
         State::Dormant | State::Former => None,
     };
     whole.five = since.filter(|_| memory.keepers.len() == GROUP && !is_apart).map(|it| (it, now));
-    if (whole.lasts, whole.is_apart) != (lasts, is_apart) {
-        (whole.lasts, whole.is_apart) = (lasts, is_apart);
+    if std::mem::replace(&mut whole.lasts, lasts) != lasts {
         cx.saves.request();
     }
-}
-
-/// Whether `stored` was published here while we were lately cut off.
-pub(crate) fn is_from_apart(shares: &[Share], stored: &Stored, clock: Stamp) -> bool {
-    let position = stored.record.topic().prefix();
-    let Some(share) = shares.iter().find(|it| it.memory.epoch.span.contains(position)) else {
-        return false;
-    };
-    let (from, to) = share.memory.whole.apart;
-    Came::of(stored.arrived) == Came::Published
-        && (from..=to).contains(&stored.arrived)
-        && clock - to < APART_LIFE
 }
 
 impl Whole {
@@ -128,9 +101,6 @@ impl Whole {
     pub fn resume(&mut self, end: Stamp) {
         if std::mem::take(&mut self.lasts) {
             self.reach(end);
-        }
-        if std::mem::take(&mut self.is_apart) {
-            self.apart.1 = self.apart.1.max(end);
         }
     }
 }

@@ -113,7 +113,7 @@ pub struct Stored {
 }
 
 /// A message without its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Entry {
     pub topic: TopicId,
     pub key: Key,
@@ -187,6 +187,8 @@ pub enum Query {
     /// Like [`Query::List`], but only those that were published here from the arrival `since` on, each
     /// with the last such arrival. Their records may have been lost.
     Published { span: Span, sent: Range<Stamp>, since: Stamp, after: Option<Entry>, limit: usize },
+    /// The same, of any time, and with the copies that were not dated back.
+    Arrived { span: Span, since: Stamp, after: Option<Entry>, limit: usize },
     /// The message at the byte that `lot` picks, if it was stored in this time. Answered by
     /// [`Answer::Records`].
     Draw { stored: Range<Stamp>, lot: u64 },

@@ -37,7 +37,12 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
             list(reader, parts(reader, span, Period::of(sent), after), limit)?
         }
         Query::Published { span, ref sent, since, after, limit } => {
-            published(reader, parts(reader, span, Period::of(sent), after), since, limit)?
+            let parts = parts(reader, span, Period::of(sent), after);
+            arrived(reader, parts, (since, &[Came::Published]), limit)?
+        }
+        Query::Arrived { span, since, after, limit } => {
+            let parts = parts(reader, span, Period { first: Stamp(0), last: Stamp::MAX }, after);
+            arrived(reader, parts, (since, &[Came::Published, Came::Copied]), limit)?
         }
         Query::Draw { ref stored, lot } => {
             let drawn = draw(reader, Period::of(stored), lot)?;
@@ -97,10 +102,10 @@ fn parts(reader: &Reader<'_>, span: Span, sent: Period, after: Option<Entry>) ->
     Selection::span(span, sent, reader.live).filter_map(rest).collect()
 }
 
-fn published(
+fn arrived(
     reader: &mut Reader<'_>,
     parts: Vec<Selection>,
-    since: Stamp,
+    (since, ways): (Stamp, &[Came]),
     limit: usize,
 ) -> Result<Answer, Fault> {
     let (count, mut found) = (limit.saturating_add(1), BTreeMap::<Entry, Stamp>::new());
@@ -110,7 +115,7 @@ fn published(
                 if found.len() == count && found.keys().next_back() < Some(&row.entry()) {
                     return ControlFlow::Break(());
                 }
-                if row.arrived() >= since && Came::of(row.arrived()) == Came::Published {
+                if row.arrived() >= since && ways.contains(&Came::of(row.arrived())) {
                     let last = found.entry(row.entry()).or_default();
                     *last = row.arrived().max(*last);
                 }

@@ -148,6 +148,7 @@ impl Store {
             Query::Summary { .. }
             | Query::List { .. }
             | Query::Published { .. }
+            | Query::Arrived { .. }
             | Query::Draw { .. }
             | Query::Expired(_) => return None,
         };

@@ -102,6 +102,9 @@ impl Core {
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),
             replica::Action::NoteClock(clock) => self.out.push(Output::NoteClock(clock)),
+            replica::Action::Underpaid { arrived, copies } => {
+                self.transfer.handle_underpaid(now, &mut self.ledger, arrived, copies)
+            }
             replica::Action::VoteOut(store) => self.gossip.vote_out(now, store),
             replica::Action::Pardon(store) => self.gossip.pardon(now, store),
             replica::Action::Reconcile(peer) => self.gossip.reconcile(now, peer),

@@ -43,7 +43,7 @@ impl ArrivalClock {
         Stamp((self.read(now) - back).0 | 7)
     }
 
-    fn next(&mut self, now: Instant, came: Came) -> Stamp {
+    pub fn next(&mut self, now: Instant, came: Came) -> Stamp {
         self.last = self.read(now).max(Stamp(self.last.0 + 1));
         while Came::of(self.last) != came {
             self.last.0 += 1;

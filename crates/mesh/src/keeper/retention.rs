@@ -257,9 +257,11 @@ impl Retention {
     }
 
     /// The earliest date for a copy that arrived at its source `age` ago, by the arrival clock. The
-    /// source's count and the sender's clock may both have been far behind.
+    /// source's count and the sender's clock may both have been far behind, and a new store's count begins
+    /// at the lowest that it hears.
     pub fn earliest(&self, age: Duration) -> Stamp {
-        self.count.unwrap_or_default() - age.saturating_add(MAX_AHEAD)
+        let vouched = self.vouched.map(|(count, at)| count + (self.ran.1 - at));
+        self.count.max(vouched).unwrap_or_default() - age.saturating_add(MAX_AHEAD)
     }
 
     /// How far back no keeper has deleted anything. That is less than the retention, if that was shorter

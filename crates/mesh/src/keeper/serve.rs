@@ -6,7 +6,7 @@ use base::{Instant, NodeId, Now, Record, Refusal, Stamp, TopicId};
 use ledger::{Lane, Standing};
 use membership::View;
 use replica::Access;
-use store::{Answer, DiskFault, Entry, StoreError};
+use store::{Added, Answer, DiskFault, Entry, StoreError};
 
 use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
@@ -199,13 +199,14 @@ impl Keeper {
                 topic,
                 bytes,
                 added: *added,
+                arrived,
             }));
+        }
+        if let Ok(Added::Record | Added::Arrival) = result {
+            self.replica.stored(now, Entry { topic, key: record.key() }, arrived);
         }
         let result = result.map(drop);
         if result.is_ok() {
-            if let Cause::Publish { .. } = cause {
-                self.replica.stored(now, Entry { topic, key: record.key() });
-            }
             self.weigh(now, &record, matches!(cause, Cause::Publish { .. }));
             self.actions.push_back(Action::Stored { record, arrived });
         } else if result == Err(StoreError::Full) && !topic.is_contents() {

@@ -52,7 +52,7 @@ impl Keeper {
         let result = match self.still_admits(&duty, topic).and(result.map_err(refusal_for)) {
             Ok(Answer::Arrivals { arrivals, .. }) if !arrivals.is_empty() => {
                 // The homes must hold it too, for a retry to be acknowledged.
-                self.replica.spread(now, Entry { topic, key });
+                self.replica.spread(now, Entry { topic, key }, arrivals[0].1);
                 self.write_untimely(now, duty, &bundle)
             }
             Ok(Answer::Arrivals { .. }) if is_home => {

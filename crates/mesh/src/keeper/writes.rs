@@ -272,6 +272,14 @@ impl Writes {
         {
             match task {
                 Task::Publish(duty, bundle) => self.begin_publish(now, retention, duty, &bundle),
+                Task::Copy { record, stored_at, occasion: Occasion::Again(came), .. } => {
+                    let arrived = self.clock.next(now.instant, came);
+                    self.begin(
+                        now.instant,
+                        Append { record, arrived, stored_at, copy: false },
+                        None,
+                    );
+                }
                 Task::Copy { record, age, seen, stored_at, latest, occasion } => {
                     let age = age.saturating_add(now.instant - seen);
                     // Near the end of its time, most keepers may lack it because it has expired there.
@@ -280,12 +288,15 @@ impl Writes {
                     let latest =
                         if occasion == Occasion::News && is_young() { Stamp::MAX } else { latest };
                     let clock = self.clock.read(now.instant);
-                    let arrived = self.clock.for_copy(now.instant, age.min(clock - latest));
+                    let back = age.min(clock - latest) * u32::from(occasion != Occasion::Unsettled);
+                    let arrived = self.clock.for_copy(now.instant, back);
                     let ahead = retention.head_start(record.topic());
                     // Its source may have only an earlier try.
                     let retried = Some(age.saturating_sub(clock - latest))
                         .filter(|it| latest < Stamp::MAX && *it > ARRIVAL_SPREAD);
-                    let stored_at = stored_at + retried.unwrap_or_default();
+                    // That try's date may also be older than its arrival there.
+                    let by_us = || retention.latest(now) - (clock - latest) + ahead;
+                    let stored_at = retried.map_or(stored_at, |gap| by_us().max(stored_at + gap));
                     let stored_at = stored_at.max(retention.earliest(age) + ahead);
                     let stored_at =
                         retention.stamp_copy(now, clock, record.sent_at(), stored_at - ahead)

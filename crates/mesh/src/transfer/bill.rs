@@ -3,8 +3,8 @@
 //! It never pays for more proofs than it said it needs. A relay that gets more bears their cost.
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Refusal, codec};
-use ledger::{AccountId, Lane, Payer, Standing};
+use base::{GROUP, Instant, Refusal, Stamp, codec};
+use ledger::{AccountId, Lane, Ledger, Payer, Standing};
 
 use super::credit::grant;
 use super::job::{Asker, Job};
@@ -228,8 +228,20 @@ impl Transfer {
     /// Charges for what a record has added to our disk, which for a retry is little or nothing.
     pub fn handle_wrote(&mut self, net: &mut Net, wrote: Wrote) {
         let chore = self.chores.get(&(wrote.owner.job, wrote.slot));
-        let outgrown = chore.and_then(|it| it.write.as_ref()?.charge(net.now, net.ledger, wrote));
+        let Some(write) = chore.and_then(|it| it.write.as_ref()) else { return };
+        let outgrown = self.writes.charge(net.now, net.ledger, write, wrote);
         self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
+    }
+
+    /// The record that `arrived` then was handed to only so many keepers, so they charge for all three `copies`.
+    pub fn handle_underpaid(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        arrived: Stamp,
+        copies: usize,
+    ) {
+        self.writes.charge_for_repair(now, ledger, arrived, copies);
     }
 
     /// The slots of a neighbour's job that name no store. Paying one would buy a copy that nobody keeps.

@@ -77,6 +77,7 @@ pub struct Wrote {
     pub topic: base::TopicId,
     pub bytes: usize,
     pub added: store::Added,
+    pub arrived: base::Stamp,
 }
 
 /// Names that job.

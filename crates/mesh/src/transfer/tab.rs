@@ -4,7 +4,10 @@
 //! the neighbour pays only for what our own store has done behind its lock. The neighbour pays for
 //! what we pass on.
 
-use base::{Instant, Lineage, Map, Refusal, TopicId};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use base::{COPIES, Instant, Lineage, Map, Refusal, Stamp, TopicId};
 use ledger::{AccountId, Ledger, Payer, Usage};
 use store::Added;
 
@@ -14,6 +17,9 @@ use crate::wire::frame::Work;
 /// About what a record takes on disk beside itself, and a frame on the wire beside its records.
 const RECORD_OVERHEAD: u64 = 64;
 const FRAME_OVERHEAD: u64 = 160;
+/// How long a record's payer is remembered, and for how many. Keepers know within 15 s who else took it.
+const RECENT: Duration = Duration::from_secs(60);
+const MAX_RECENT: usize = 1 << 14;
 
 /// About what one request for `work` takes on the wire.
 pub fn wire_bytes(work: &Work) -> u64 {
@@ -112,12 +118,21 @@ pub struct Write {
     bytes: u64,
 }
 
-impl Write {
-    /// The store has kept one of them. Returns a topic that should go on in chapters of some size.
+#[derive(Default)]
+pub struct Writes {
+    /// The bytes of each payer's that are under way.
+    open: Map<Payer, u64>,
+    /// The latest records, in order of arrival, each with who has paid for how many bytes.
+    recent: VecDeque<(Stamp, Payer, u64)>,
+}
+
+impl Writes {
+    /// The store has kept one record. Returns a topic that should go on in chapters of some size.
     pub fn charge(
-        &self,
+        &mut self,
         now: Instant,
         ledger: &mut Ledger,
+        &Write { payer, .. }: &Write,
         wrote: Wrote,
     ) -> Option<(TopicId, u64)> {
         let disk = match wrote.added {
@@ -125,29 +140,41 @@ impl Write {
             Added::Arrival => RECORD_OVERHEAD,
             Added::Nothing => return None,
         };
+        let old = self.recent.partition_point(|it| wrote.arrived - it.0 > RECENT);
+        self.recent.drain(..old.max(usize::from(self.recent.len() == MAX_RECENT)));
+        self.recent.push_back((wrote.arrived, payer, disk));
         let allowances = ledger.allowances_mut();
-        allowances.charge(now, self.payer, Usage { disk, ..Usage::default() });
-        allowances.on_stored(now, self.payer, [(wrote.topic, disk)])
+        allowances.charge(now, payer, Usage { disk, ..Usage::default() });
+        allowances.on_stored(now, payer, [(wrote.topic, disk)])
     }
-}
 
-/// The bytes of each payer's writes that are under way.
-#[derive(Default)]
-pub struct Writes(Map<Payer, u64>);
+    /// Charges our part of what repair adds to so many `copies`.
+    pub fn charge_for_repair(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        arrived: Stamp,
+        copies: usize,
+    ) {
+        if let Ok(at) = self.recent.binary_search_by_key(&arrived, |it| it.0) {
+            let (_, payer, paid) = self.recent[at];
+            let disk = paid * COPIES as u64 / copies as u64 - paid;
+            ledger.allowances_mut().charge(now, payer, Usage { disk, ..Usage::default() });
+        }
+    }
 
-impl Writes {
     pub fn begin(&mut self, write: &Write) {
-        *self.0.entry(write.payer).or_default() += write.bytes;
+        *self.open.entry(write.payer).or_default() += write.bytes;
     }
 
     pub fn end(&mut self, write: &Write) {
-        self.0[&write.payer] -= write.bytes;
-        if self.0[&write.payer] == 0 {
-            self.0.swap_remove(&write.payer);
+        self.open[&write.payer] -= write.bytes;
+        if self.open[&write.payer] == 0 {
+            self.open.swap_remove(&write.payer);
         }
     }
 
     fn with_those_under_way(&self, payer: Payer, bytes: u64) -> u64 {
-        bytes + self.0.get(&payer).filter(|_| bytes > 0).unwrap_or(&0)
+        bytes + self.open.get(&payer).filter(|_| bytes > 0).unwrap_or(&0)
     }
 }

@@ -219,8 +219,13 @@ impl Disk {
             }
         }
         let log = self.log();
-        let is_survey =
-            matches!(query, Query::Summary { .. } | Query::List { .. } | Query::Published { .. });
+        let is_survey = matches!(
+            query,
+            Query::Summary { .. }
+                | Query::List { .. }
+                | Query::Published { .. }
+                | Query::Arrived { .. }
+        );
         let pool = if is_survey { &log.surveyor } else { &log.readers };
         pool.send((ticket, query)).expect(ALIVE);
     }

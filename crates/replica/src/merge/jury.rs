@@ -1,4 +1,5 @@
-//! Telling a message that a group's readers have passed without it. Its copy counts as new.
+//! Telling a message that a group's readers have passed without it. Its copy counts as new,
+//! though a source has [settled](crate::settling) it: that one may lie, or have served apart.
 //!
 //! A keeper that is ready holds every acknowledged message, or has seen three others hold it. So if
 //! all of a group but two lack one, and have lost nothing, that group did not acknowledge it. If they
@@ -80,7 +81,6 @@ impl Merge {
         let lacks = |it: Bench| it.members.and(self.alive).but(holders).len() >= it.needed;
         let juries = self.juries.iter().filter(|it| it.span.contains(copy.record.topic().prefix()));
         latest < self.whole_until
-            || copy.is_from_apart && holders.len() == 1
             || juries.take_while(|it| lacks(it.sound)).any(|it| lacks(it.ready))
     }
 }

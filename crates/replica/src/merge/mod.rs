@@ -25,6 +25,7 @@ use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SH
 use crate::port::weigh;
 use crate::relief;
 use crate::retries::Doubt;
+use crate::settling::Shown;
 use crate::{Action, Occasion};
 use claims::Claims;
 pub(crate) use claims::Contents;
@@ -84,10 +85,8 @@ pub(crate) struct Merge {
     pub recount: Option<Recount>,
     /// If it is only after retries: the first arrival to ask about.
     review: Option<Stamp>,
-    /// When the entries that it was given were published, by the arrival clock. Zero if that is not known.
-    named_at: Stamp,
-    /// Some of those came [too late](Merge::leave_overdue), and were left for a comparison.
-    pub has_overdue: bool,
+    /// See [`Merge::after_loss`].
+    checks_dates: bool,
     /// About the messages that we hold, and that a source has had published later.
     pub doubt: Option<Doubt>,
 }
@@ -115,14 +114,17 @@ impl Merge {
         merge
     }
 
-    /// A merge of only these entries, each from the store named with it.
-    pub fn of_entries(cx: &Context, epoch: Epoch, entries: BTreeMap<Entry, NodeId>) -> Self {
-        let ids: Set<_> = entries.values().copied().collect();
-        let sources = ids.iter().map(|&id| Source { id, vouches: false, losses: None });
-        let mut merge = Self::idle(cx, epoch, sources);
-        let held = entries
-            .into_iter()
-            .map(|(it, id)| ((it, Stamp(0)), ids.get_index_of(&id).into_iter().collect()));
+    /// A merge of only these entries, each with the arrival that its holder `id` has named.
+    pub fn of_entries(
+        cx: &Context,
+        epoch: Epoch,
+        id: NodeId,
+        entries: BTreeMap<Entry, Stamp>,
+    ) -> Self {
+        let mut merge = Self::idle(cx, epoch, [Source { id, vouches: false, losses: None }]);
+        let from = merge.alive;
+        let held = (entries.into_iter())
+            .map(|(entry, arrived)| ((entry, Shown { arrived, is_settled: false }), from));
         for batch in held.collect::<Vec<_>>().chunks(MAX_ENTRIES) {
             merge.push(Step::Check(batch.to_vec()));
         }
@@ -154,8 +156,7 @@ impl Merge {
             thrift: None,
             recount: None,
             review: None,
-            named_at: Stamp(0),
-            has_overdue: false,
+            checks_dates: false,
             doubt: None,
         }
     }
@@ -163,6 +164,12 @@ impl Merge {
     /// Has it end by asking what the sources have let expire, before the merge or during it.
     pub fn with_expired(self) -> Self {
         Self { last_step: Some(Step::Expired), ..self }
+    }
+
+    /// For a store that may have been one of the only two honest holders with a message's true date. It
+    /// lists what three others hold, and does not count one that a liar has given an older date.
+    pub fn after_loss(self) -> Self {
+        Self { checks_dates: true, ..self }
     }
 
     pub fn is_over(&self) -> bool {
@@ -378,6 +385,7 @@ impl Merge {
             learned,
             recount,
             is_wary: self.review.is_some(),
+            checks_dates: self.checks_dates,
         };
         let next = match step {
             Step::Compare { sent, shift, salt, .. } => {
@@ -418,13 +426,15 @@ impl Merge {
                 let claimant =
                     reply.as_ref().map(|it| it.0).filter(|at| self.claims.by.contains(*at));
                 let is_claimed = claimant.is_some();
-                let occasion = |it: &Aged, latest| match self.review {
+                let occasion = |it: &Aged, listed: Shown| match self.review {
                     Some(_) => Occasion::Retry,
-                    None if is_claimed || self.is_unread(it, latest, holders) => Occasion::News,
+                    None if !listed.is_settled && !it.is_settled => Occasion::Unsettled,
+                    None if is_claimed || self.is_unread(it, listed.arrived, holders) => {
+                        Occasion::News
+                    }
                     None => Occasion::Lacking,
                 };
                 let mut next = after_fetch(entries, holders, reply, occasion);
-                self.leave_overdue(&mut next);
                 if let Some(at) = claimant {
                     self.claims.screen(self.sources[at].id, &mut next);
                 }
@@ -454,11 +464,11 @@ fn after_fetch(
     mut entries: Vec<Listed>,
     mut from: Sources,
     reply: Option<(usize, Reply)>,
-    occasion: impl Fn(&Aged, Stamp) -> Occasion,
+    occasion: impl Fn(&Aged, Shown) -> Occasion,
 ) -> Vec<Step> {
     let mut next = Vec::new();
     if let Some((at, Reply::Records { records, more, .. })) = reply {
-        let dated = |it: Aged| latest(&entries, &it).map(|latest| (it, latest));
+        let dated = |it: Aged| listed(&entries, &it).map(|listed| (it, listed));
         let records: Vec<_> = records.into_iter().filter_map(dated).collect();
         let sent: Set<_> =
             records.iter().map(|(it, _)| (it.record.topic(), it.record.id())).collect();
@@ -468,7 +478,7 @@ fn after_fetch(
         }
         if !records.is_empty() {
             let records: Vec<_> =
-                records.into_iter().map(|(it, at)| (occasion(&it, at), it, at)).collect();
+                records.into_iter().map(|(it, at)| (occasion(&it, at), it, at.arrived)).collect();
             next.push(Step::Store { count: records.len(), records });
         }
     }
@@ -478,8 +488,8 @@ fn after_fetch(
     next
 }
 
-/// The latest arrival of a record that is among `entries`.
-fn latest(entries: &[Listed], Aged { record, .. }: &Aged) -> Option<Stamp> {
+/// What was listed of a record that is among `entries`.
+fn listed(entries: &[Listed], Aged { record, .. }: &Aged) -> Option<Shown> {
     let entry = Entry { topic: record.topic(), key: record.key() };
     Some(entries[entries.binary_search_by_key(&entry, |it| it.0).ok()?].1)
 }
@@ -503,7 +513,7 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
                 && entries.iter().all(inside)
         }
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
-            records.len() <= MAX_FETCH && records.iter().all(|aged| latest(entries, aged).is_some())
+            records.len() <= MAX_FETCH && records.iter().all(|aged| listed(entries, aged).is_some())
         }
         (Step::Fetch { .. }, Reply::Busy) | (Step::Expired, Reply::Expired(_)) => true,
         _ => false,

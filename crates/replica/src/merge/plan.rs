@@ -9,6 +9,7 @@ use store::{Bucket, Entry};
 use super::{Claims, Recount, Source, Squeeze, Thrift};
 use crate::Occasion;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
+use crate::settling::{CLOSE, Shown, Stretch, most_close};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
 const SMALL: u64 = 256;
@@ -67,9 +68,9 @@ impl FromIterator<usize> for Sources {
     }
 }
 
-/// A message that sources have listed, and its latest arrival at any of them. A retry arrives anew
-/// only where it is sent, and its copies must not go by the try before.
-pub(super) type Listed = (Entry, Stamp);
+/// A message that sources have listed, with its latest arrival at any of them, and whether they show it to be
+/// settled. A retry arrives anew only where it is sent, and its copies must not go by the try before.
+pub(super) type Listed = (Entry, Shown);
 
 /// `missing` is an estimate, for the backlog.
 #[derive(Debug)]
@@ -171,6 +172,8 @@ pub(super) struct Planner<'a> {
     pub recount: Option<&'a mut Recount>,
     /// An arrival takes two sources' word.
     pub is_wary: bool,
+    /// See [`Merge::after_loss`](super::Merge::after_loss).
+    pub checks_dates: bool,
 }
 
 impl Planner<'_> {
@@ -227,7 +230,8 @@ impl Planner<'_> {
                 buckets.iter().filter(|(_, other)| *other == bucket).map(|(at, _)| *at).collect()
             };
             let mut differing: Vec<_> = (buckets.iter())
-                .filter(|(_, bucket)| Some(*bucket) != own && !self.is_safe(alike(*bucket)))
+                .filter(|(_, bucket)| Some(*bucket) != own)
+                .filter(|(_, bucket)| self.checks_dates || !self.is_safe(alike(*bucket)))
                 .filter(|(at, bucket)| !self.memo.holds(shift, self.sources[*at].id, bucket))
                 .collect();
             let holders: Sources = differing.iter().map(|(at, _)| *at).collect();
@@ -286,27 +290,38 @@ impl Planner<'_> {
         let cut = pages.iter().filter(|(.., more)| *more);
         let last = cut.filter_map(|(_, entries, _)| Some(entries.last()?.0)).min();
         let from = pages.iter().map(|(at, ..)| *at).collect();
-        let mut holders = BTreeMap::<Entry, ([Stamp; 2], Sources)>::new();
+        let mut lines = Vec::new();
         for (at, entries, _) in pages {
-            for (entry, arrived) in
-                entries.into_iter().filter(|it| last.is_none_or(|last| it.0 <= last))
-            {
-                let ([latest, next], holders) = holders.entry(entry).or_default();
-                *next = arrived.min(*latest).max(*next);
-                (*latest, *holders) = (arrived.max(*latest), holders.with(at));
-            }
+            let complete = entries.into_iter().filter(|it| last.is_none_or(|last| it.0 <= last));
+            lines.extend(complete.map(|(entry, shown)| (entry, at, shown)));
         }
-        let missing = missing.saturating_sub(holders.len() as u64);
-        holders.retain(|_, (_, holders)| self.claims.wants(*holders) && !self.is_safe(*holders));
-        holders.retain(|_, it| !self.thrift.is_some_and(|thrift| thrift.passes_over(it.1)));
-        let rank = usize::from(self.is_wary);
-        let needed =
-            holders.into_iter().map(|(it, (latest, by))| ((it, latest[rank]), by)).collect();
+        lines.sort_by_key(|it| it.0);
+        let messages = lines.chunk_by(|a, b| a.0 == b.0);
+        let missing = missing.saturating_sub(messages.clone().count() as u64);
+        let needed = messages.filter_map(|lines| self.needed(lines)).collect();
         let mut steps = if bare { fetches(needed) } else { vec![Step::Check(needed)] };
         if last.is_some() {
             steps.push(Step::List { sent, after: last, from, bare, missing });
         }
         steps
+    }
+
+    /// Takes the sources' `lines` on one message. Returns it with its holders, unless we can do without it.
+    fn needed(&self, lines: &[(Entry, usize, Shown)]) -> Option<(Listed, Sources)> {
+        let arrivals = lines.iter().map(|it| it.2.arrived);
+        let [latest, next] = arrivals
+            .clone()
+            .fold([Stamp(0); 2], |[latest, next], at| [at.max(latest), at.min(latest).max(next)]);
+        let holders: Sources = lines.iter().map(|it| it.1).collect();
+        let counted =
+            lines.iter().filter(|it| !self.checks_dates || latest - it.2.arrived <= CLOSE);
+        let is_needed = self.claims.wants(holders)
+            && !self.is_safe(counted.map(|it| it.1).collect())
+            && !self.thrift.is_some_and(|thrift| thrift.passes_over(holders));
+        let is_settled = lines.iter().any(|it| it.2.is_settled)
+            || most_close(arrivals.map(Stretch::at), None) >= COPIES;
+        let arrived = if self.is_wary { next } else { latest };
+        is_needed.then_some(((lines[0].0, Shown { arrived, is_settled }), holders))
     }
 }
 

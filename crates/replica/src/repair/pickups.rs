@@ -1,36 +1,57 @@
-//! Single messages that fellows' audits have found short of copies.
+//! Fetching single messages that fellows name: strays, those that cannot settle, and those that audits
+//! have found short of copies. That waits for no comparison, which may be long.
 
 use std::collections::BTreeMap;
 
-use base::NodeId;
+use base::{NodeId, Stamp};
 use store::Entry;
 
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::merge::{Memo, Merge};
+use crate::note::MAX_ENTRIES;
 
-/// Under way from one fellow at once.
-const MAX_EACH: usize = 64;
+/// Waiting for one fellow at once.
+const MAX_EACH: usize = 8 * MAX_ENTRIES;
+
+/// By holder, so that a slow one holds up no other.
+#[derive(Debug, Default)]
+pub(crate) struct Pickups(BTreeMap<NodeId, Queue>);
 
 #[derive(Debug, Default)]
-pub(crate) struct Pickups(BTreeMap<(NodeId, Entry), Merge>);
+struct Queue {
+    waiting: BTreeMap<Entry, Stamp>,
+    merge: Option<Merge>,
+}
 
 impl Pickups {
-    pub fn add(&mut self, cx: &Context, epoch: Epoch, holder: NodeId, entry: Entry) {
-        if self.0.keys().filter(|(id, _)| *id == holder).count() < MAX_EACH {
-            let merge = || Merge::of_entries(cx, epoch, [(entry, holder)].into());
-            self.0.entry((holder, entry)).or_insert_with(merge);
-        }
+    /// The copy is dated no earlier than `arrived`. Returns whether there was room for it.
+    pub fn add(&mut self, holder: NodeId, entry: Entry, arrived: Stamp) -> bool {
+        let waiting = &mut self.0.entry(holder).or_default().waiting;
+        let fits = waiting.len() < MAX_EACH;
+        waiting.extend(fits.then_some((entry, arrived)));
+        fits
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn merges(&mut self) -> impl Iterator<Item = &mut Merge> {
-        self.0.values_mut()
+        self.0.values_mut().flat_map(|it| &mut it.merge)
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
-        self.0.retain(|_, merge| {
-            merge.advance(cx, &Memo::default());
-            !merge.is_over()
+    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.0.retain(|holder, Queue { waiting, merge }| {
+            loop {
+                merge.iter_mut().for_each(|it| it.advance(cx, &Memo::default()));
+                if merge.as_ref().is_some_and(|it| !it.is_over()) {
+                    return true;
+                } else if waiting.is_empty() || !cx.fellows.linked.contains(holder) {
+                    return false;
+                }
+                *merge = Some(Merge::of_entries(cx, epoch, *holder, std::mem::take(waiting)));
+            }
         });
     }
 }

@@ -1,13 +1,14 @@
 //! Who should hold what, for audits.
 
-use base::{NodeId, Now, Span};
+use base::{NodeId, Now, Span, Stamp};
 use store::Entry;
 
 use super::Replica;
 use crate::Holding;
 use crate::merge::Merge;
-use crate::note::{Health, Role};
+use crate::note::Role;
 use crate::repair::is_acting_home;
+use crate::settling::ready_at;
 use crate::share::{Share, State};
 
 impl Replica {
@@ -17,7 +18,7 @@ impl Replica {
     }
 
     /// Where the arrival clock of our last life ended, if we know.
-    pub fn left_off(&self) -> Option<base::Stamp> {
+    pub fn left_off(&self) -> Option<Stamp> {
         self.cx.left_off.map(store::in_range)
     }
 
@@ -74,13 +75,11 @@ impl Replica {
     /// no comparison, which may be long, or may not see the difference.
     pub fn pick_up(&mut self, now: Now, holder: NodeId, entry: Entry) {
         self.cx.now = now;
-        let position = entry.topic.prefix();
-        if let Some(Share { memory, state: State::Ready(repair), .. }) =
-            self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
+        if let Some((memory, repair)) = ready_at(&mut self.shares, &entry)
             && memory.keepers.contains(&holder)
-            && matches!(self.cx.health, Health::Able | Health::Crowded(_))
+            && self.cx.can_copy()
         {
-            repair.pickups.add(&self.cx, memory.epoch, holder, entry);
+            repair.pickups.add(holder, entry, Stamp(0));
             self.advance();
         }
     }

@@ -16,6 +16,7 @@ use crate::port::{Port, Saves, Throttle};
 use crate::recovery::Recovery;
 use crate::retries::Outages;
 use crate::serve::Server;
+use crate::settling::Settling;
 use crate::share::{Share, State};
 use crate::{Action, Intact, PROOF_LIFE, Setup};
 
@@ -30,7 +31,7 @@ impl Replica {
         };
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         recovery.outset.lossy |= intact == Intact::Refuted;
-        let Saved { memories, seen, anchor, roll, generation, seals, heirs, .. } =
+        let Saved { memories, seen, anchor, roll, generation, seals, heirs, watermark, .. } =
             saved.unwrap_or_default();
         let intact = !matches!(intact, Intact::Unknown | Intact::Refuted) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
@@ -55,6 +56,7 @@ impl Replica {
         let mut replica = Self {
             shares: shares.collect(),
             server: Server::new(config.repair_rate),
+            settling: Settling::new(&watermark, condition.last_arrival),
             heart: Heart::new(condition.last_arrival),
             condition,
             recovery,
@@ -94,6 +96,7 @@ impl Replica {
             },
         };
         replica.follow(directory);
+        replica.settling.resume(&replica.cx, watermark);
         replica.shares.iter_mut().for_each(|share| share.carry_on(now.instant));
         replica.advance();
         replica
@@ -130,6 +133,7 @@ impl Replica {
             generation: *generation,
             seals: lives.seals(),
             heirs: heirs.clone(),
+            watermark: self.settling.watermark(),
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

@@ -7,9 +7,9 @@ mod notes;
 
 use std::time::Duration;
 
-use base::{Instant, NodeId, Now, Stamp};
+use base::{COPIES, Instant, NodeId, Now, Stamp};
 use membership::{Directory, Heirs};
-use store::{Answer, Condition, Entry, StoreError};
+use store::{Answer, Came, Condition, Entry, StoreError};
 
 use crate::clock::{Clock, MAX_LAG, Reading};
 use crate::context::Context;
@@ -17,8 +17,10 @@ use crate::generation::Generation;
 use crate::heart::Heart;
 use crate::note::{Health, Role};
 use crate::recovery::Recovery;
+use crate::repair::is_small;
 use crate::serve::Server;
-use crate::share::{self, Share, State};
+use crate::settling::{Named, Settling, ready_at};
+use crate::share::{self, Share};
 use crate::terms::recorded_round;
 use crate::{Action, Arrival, PROOF_LIFE, Report, heirs, report, vote, whole};
 
@@ -31,6 +33,7 @@ pub struct Replica {
     cx: Context,
     shares: Vec<Share>,
     server: Server,
+    settling: Settling,
     heart: Heart,
     condition: Condition,
     recovery: Recovery,
@@ -70,6 +73,7 @@ impl Replica {
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
+            self.settling.on_regrouping(&mut self.cx, &self.shares);
         }
         self.cx.wants_changed = true;
         // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
@@ -168,6 +172,7 @@ impl Replica {
         self.cx.now = now;
         self.cx.outcasts.swap_remove(&peer);
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
+        self.settling.link_down(&self.cx, &peer);
         if self.cx.knows(&peer) {
             self.server.link_down(&peer);
             homes::pickups(&mut self.shares).for_each(|merge| merge.lose(&peer));
@@ -183,33 +188,34 @@ impl Replica {
         }
         if self.server.awaits(ticket) {
             let clock = self.clock.read(now.instant).time;
-            let is_from_apart = |it: &_| whole::is_from_apart(&self.shares, it, clock);
-            self.server.answered(&mut self.cx, clock, ticket, result, is_from_apart);
+            let is_settled = |entry: &_, arrived| self.settling.is_settled(entry, arrived);
+            self.server.answered(&mut self.cx, clock, ticket, result, is_settled);
         } else {
             self.on_local(ticket, result.map(Some));
         }
         self.advance();
     }
 
-    /// A publish is on disk.
-    pub fn stored(&mut self, now: Now, entry: Entry) {
-        self.name_to_homes(now, entry, false);
-    }
-
-    /// Has the homes fetch a message that we hold, and that they may have refused.
-    pub fn spread(&mut self, now: Now, entry: Entry) {
-        self.name_to_homes(now, entry, true);
-    }
-
-    fn name_to_homes(&mut self, now: Now, entry: Entry, even_as_home: bool) {
+    /// A publish or a copy has given a message a new arrival, which is on disk. Call it in their order.
+    pub fn stored(&mut self, now: Now, entry: Entry, arrived: Stamp) {
         self.cx.now = now;
-        let position = entry.topic.prefix();
-        if let Some(Share { memory, state: State::Ready(repair), .. }) =
-            self.shares.iter_mut().find(|share| share.memory.epoch.span.contains(position))
-            && (even_as_home || repair.role() == Role::Spare)
-        {
-            repair.name_to_homes(&mut self.cx, memory, entry);
-        }
+        let cx = &self.cx;
+        // A small home takes its own publishes, and the spare that stands in needs no fourth copy.
+        let is_stray = Came::of(arrived) == Came::Published
+            && ready_at(&mut self.shares, &entry).is_some_and(|(memory, repair)| {
+                repair.role() == Role::Spare
+                    && !(memory.keepers[..COPIES].contains(&cx.me)
+                        && cx.health == Health::Able
+                        && is_small(cx, memory, &cx.me))
+            });
+        self.settling.on_stored(&mut self.cx, &self.shares, Named { entry, arrived, is_stray });
+    }
+
+    /// Has the homes fetch a message that `arrived` here, and that they may have refused.
+    pub fn spread(&mut self, now: Now, entry: Entry, arrived: Stamp) {
+        self.cx.now = now;
+        let stray = Named { entry, arrived, is_stray: true };
+        self.settling.on_stored(&mut self.cx, &self.shares, stray);
     }
 
     /// The oldest `count` unfinished copies are synced to disk, or have all failed.
@@ -249,6 +255,7 @@ impl Replica {
             self.cx.lives.sure_round = sure;
             self.cx.saves.request();
         }
+        self.settling.tick(&mut self.cx, &self.shares);
         vote::cast(&mut self.cx, &self.shares);
         vote::review_departure(&mut self.cx, &self.shares);
         self.advance();
@@ -278,6 +285,10 @@ impl Replica {
     }
 
     fn on_local(&mut self, id: u64, result: Result<Option<Answer>, StoreError>) {
+        if self.settling.awaits(id) {
+            let clock = self.clock.read(self.cx.now.instant).time;
+            return self.settling.on_local(&mut self.cx, clock, id, result.ok().flatten());
+        }
         if let Some(merge) =
             self.shares.iter_mut().flat_map(Share::merges).find(|merge| merge.awaits(id))
         {
@@ -300,6 +311,7 @@ impl Replica {
         cx.clock_in_use = self.clock.is_in_use();
         let clock = self.clock.read(cx.now.instant).time;
         cx.ceiling = Generation::ceiling(clock);
+        self.settling.advance(cx, &mut self.shares);
         let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);

@@ -22,13 +22,11 @@ impl Replica {
         self.cx.now = now;
         match note.0 {
             Body::Beat(beat) => self.on_beat(peer, *beat),
-            Body::Strays { epoch, entries } => {
-                if let Some(Share { memory, state: State::Ready(repair), .. }) =
-                    self.shares.iter_mut().find(|share| share.is_in(&epoch))
-                {
-                    repair.on_strays(&self.cx, memory, peer, entries);
-                }
+            Body::Arrivals { id, named, runs } => {
+                self.settling.on_arrivals(&self.cx, (peer, id), named, runs)
             }
+            Body::Words { id, words } => self.settling.on_words(&self.cx, peer, id, words),
+            Body::Again(all) => self.settling.on_again(&self.cx, &mut self.shares, peer, all),
             Body::Ask { id, epoch, question } => self.on_ask(peer, id, epoch, question),
             Body::Reply { id, losses, reply } => self.on_reply(peer, id, losses, reply),
         }

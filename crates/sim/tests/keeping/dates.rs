@@ -75,7 +75,6 @@ fn antedating(seed: u64) -> Duration {
 /// A new store's count begins at the lowest that it hears, and stays there while a fellow is unheard.
 /// Holders take turns, so it takes a few networks to be sure that the wild one is asked.
 #[test]
-#[should_panic(expected = "would expire early")]
 fn a_newcomer_dates_no_copy_by_one_fellows_wild_count() {
     let early: Vec<_> = (0..12).filter(|&seed| antedating(seed) > 2 * MAX_AHEAD).collect();
     assert!(early.is_empty(), "a copy would expire early in {early:?}");

@@ -6,6 +6,7 @@ mod copies;
 mod dates;
 mod full;
 mod laggards;
+mod settling;
 mod stops;
 
 use std::time::Duration;

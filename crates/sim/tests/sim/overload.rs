@@ -134,7 +134,9 @@ fn crowd_a_small_home(allowances: bool) {
     world.run_for(30 * SECOND);
     assert_eq!(outcomes(&mut world, user), [Ok(()); 1500]);
     let used = world.status(small).store.unwrap().log.bytes;
-    assert!((ROOM / 2..ROOM * 85 / 100).contains(&used), "{used}");
+    // The user runs no store, so its allowance ends long before its topic crowds the home.
+    let expected = if allowances { ROOM / 50..ROOM / 20 } else { ROOM / 2..ROOM * 85 / 100 };
+    assert!(expected.contains(&used), "{used}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Pages, cursors and streams miss nothing and come to an end, whatever they meet.
 
 mod anchors;
+mod antedated;
 mod hiding;
 mod hindered;
 mod minorities;

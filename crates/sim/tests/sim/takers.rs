@@ -319,7 +319,6 @@ impl Filter for Sparing {
 }
 
 #[test]
-#[should_panic(expected = "repair has copied more than its allowance")]
 fn a_taker_that_leaves_its_copies_to_repair_gets_under_five_percent_of_any_disk() {
     let mut world = network(3, None, &[60]);
     let (taker, stores) = (world.relays()[0], world.stores());
@@ -342,7 +341,6 @@ fn a_taker_that_leaves_its_copies_to_repair_gets_under_five_percent_of_any_disk(
 
 /// The small home refuses its messages, and then copies them from the spares that took them.
 #[test]
-#[should_panic(expected = "repair has copied more than its allowance")]
 fn a_taker_gets_under_five_percent_of_a_small_disk_among_large_ones() {
     let mut world = unstarted(lossy(1, 8, 1), &[60]);
     (1..8).for_each(|large| world.log_mut(Node(large)).max_bytes = 10 * DISK);

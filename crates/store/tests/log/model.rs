@@ -117,6 +117,10 @@ impl Model {
             Query::List { span, sent, after, limit } => {
                 self.list((*span, sent, *after), *limit, |_| true)
             }
+            Query::Arrived { span, since, after, limit } => {
+                let is_wanted = |at| at >= *since && Came::of(at) != Came::Backdated;
+                self.list((*span, &(Stamp(0)..Stamp::MAX), *after), *limit, is_wanted)
+            }
             Query::Published { span, sent, since, after, limit } => {
                 let is_wanted = |at| at >= *since && Came::of(at) == Came::Published;
                 self.list((*span, sent, *after), *limit, is_wanted)

@@ -242,6 +242,7 @@ impl Run {
         let (span, since) = (Span::ALL, self.now - 3 * self.pace);
         let after = self.sent.last().map(entry).filter(|_| self.sent.len().is_multiple_of(2));
         self.check(&Query::Published { span, sent: ALWAYS, since, after, limit: 5 });
+        self.check(&Query::Arrived { span, since, after, limit: 5 });
         // Random bounds seldom cut a page among late messages.
         let (topic, had) =
             (self.topics[0].id(), Had { through: Key::MAX, by: since, backdated_by: since });

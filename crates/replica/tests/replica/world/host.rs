@@ -170,6 +170,10 @@ impl World {
                     records.map(|record| Entry { topic: record.topic(), key: record.key() }),
                 );
             }
+            for Append { record, arrived, .. } in &appends {
+                let entry = Entry { topic: record.topic(), key: record.key() };
+                self.call(host, |replica, now| replica.stored(now, entry, *arrived));
+            }
             publishes.iter().for_each(|publish| self.on_written(host, *publish));
         }
         let copies = appends.len() - publishes.len();

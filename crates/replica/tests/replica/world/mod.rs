@@ -310,9 +310,10 @@ impl World {
                 self.post(delay, host, Input::Query(ticket, query));
             }
             Action::Copy { record, age, stored_at, occasion, .. } => {
-                let is_news = occasion == replica::Occasion::News;
+                let is_news =
+                    matches!(occasion, replica::Occasion::News | replica::Occasion::Unsettled);
                 self.copies.push((Entry { topic: record.topic(), key: record.key() }, is_news));
-                let arrived = self.now().wall - age;
+                let arrived = base::Stamp((self.now().wall - age).0 | 7);
                 self.enqueue(
                     host,
                     Job::Append(Append { record, arrived, stored_at, copy: true }, None),
@@ -323,7 +324,7 @@ impl World {
             Action::Pardon(peer) => _ = self.votes.remove(&(host, self.index(&peer))),
             Action::Reconcile(peer) => self.reconcile(host, self.index(&peer)),
             Action::NoteClock(clock) => self.hosts[host].data.clock = Some((clock, self.instant)),
-            Action::Overtaken | Action::Expired(..) => {}
+            Action::Overtaken | Action::Underpaid { .. } | Action::Expired(..) => {}
             Action::Changed => self.dial(host),
         }
     }

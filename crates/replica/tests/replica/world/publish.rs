@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Draft, GROUP, Instant, NodeId, Record};
+use base::{COPIES, Draft, GROUP, Instant, NodeId, Record, Stamp};
 use membership::View;
 use replica::{Access, PROOF_LIFE, Terms};
 use store::{Append, Entry};
@@ -86,16 +86,14 @@ impl World {
         if self.admits(host, publish) {
             let (stored_at, record) = (self.now().wall, self.publishes[publish].record.clone());
             let clock = &mut self.life(host).clock;
-            *clock = stored_at.max(*clock + Duration::from_micros(1));
+            // Its last three bits say that it was published.
+            *clock = Stamp(stored_at.0.max(clock.0 + 1).next_multiple_of(8));
             let append = Append { record, arrived: *clock, stored_at, copy: false };
             self.enqueue(host, Job::Append(append, Some(publish)));
         }
     }
 
     pub(super) fn on_written(&mut self, keeper: usize, publish: usize) {
-        let record = &self.publishes[publish].record;
-        let entry = Entry { topic: record.topic(), key: record.key() };
-        self.call(keeper, |replica, now| replica.stored(now, entry));
         if self.admits(keeper, publish) {
             let delay = self.latency(0);
             let position = self.publishes[publish].record.topic().prefix();

@@ -85,7 +85,6 @@ impl Filter for Starved {
 
 /// Too few keepers say that they lack it, and no home is sure that it held everything.
 #[test]
-#[should_panic(expected = "only history has it")]
 fn a_cursor_gets_a_failed_publish_that_spreads_while_two_keepers_are_starved() {
     let mut world = World::new(Settings::default());
     let (keepers, reader) = (keepers(&world), world.relays()[0]);

@@ -1,8 +1,9 @@
 //! A message that reaches one keeper well before the others reaches every stream all the same.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use base::{Instant, Now, Record};
+use base::{Instant, Now, Record, codec};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Command, Core, Frame, Input, Start};
@@ -241,16 +242,14 @@ fn so_does_one_that_first_spreads_after_half_a_retention() {
     assert_eq!(is_given_after(66), [true; 2], "only history has it");
 }
 
-/// The others could lack an acknowledged message of that age, because it has expired there.
+/// The others could lack an acknowledged message of that age too, because it has expired there.
 #[test]
-#[should_panic(expected = "only history has it")]
-fn so_does_one_that_first_spreads_just_before_it_expires() {
+fn readers_get_a_failed_publish_that_first_spreads_just_before_it_expires() {
     assert_eq!(is_given_after(75), [true; 2], "only history has it");
 }
 
 /// A keeper without a mark is read from 13 s before the others, and a stream drops only what it has given.
 #[test]
-#[should_panic(expected = "give what came before them")]
 fn a_new_stream_gives_no_earlier_message_after_two_stores_restart() {
     let mut world = World::running(Settings::default());
     let ([reader, writer, _], topics) = (world.relays().try_into().unwrap(), (0..40).map(topic));
@@ -287,16 +286,33 @@ impl Filter for Deaf {
     }
 }
 
+/// Gets no long record from a fellow, until it restarts.
+struct Unrepaired(bool);
+
+impl Filter for Unrepaired {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        let is_long =
+            |note| format!("{note:?}").contains("Records") && codec::encode(note).len() > 1000;
+        if !matches!(&input, Input::Frame { frame: Frame::Replica(it), .. } if self.0 && is_long(it))
+        {
+            pass.inward(input);
+        }
+    }
+}
+
 /// Its keeper never loses a link. The publish reaches no other, and the cursor is read from the others.
 #[test]
-#[should_panic(expected = "only history has it")]
 fn a_cursor_gets_one_whose_keeper_was_never_cut_off_though_both_other_homes_lose_their_disks() {
     let mut world = World::new(Settings::default());
     let (keepers, [reader, writer, _]) = (keepers(&world), world.relays().try_into().unwrap());
     let is_long = |work: &Work| matches!(work, Work::Store(it) if it.bytes() > 1000);
     for keeper in keepers {
         let deaf = if keeper == keepers[1] { Work::is_read } else { is_long };
-        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Deaf(deaf));
+        let is_first = AtomicBool::new(true);
+        let build = move |setup, now| {
+            let core = filter(Box::new(Core::new(setup, now)), Deaf(deaf));
+            filter(core, Unrepaired(is_first.swap(false, Relaxed)))
+        };
         world.set_build(keeper, Arc::new(build));
     }
     world.nodes().for_each(|node| world.start(node));

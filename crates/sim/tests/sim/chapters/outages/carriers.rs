@@ -202,7 +202,6 @@ impl Filter for Antedating {
 
 /// One honest keeper had it in time, while it was cut off.
 #[test]
-#[should_panic(expected = "only history has it")]
 fn a_failed_publish_is_carried_home_though_a_liar_says_that_it_had_it_in_time_too() {
     let (mut closed, (failed, cut)) = Closed::after(small_chapters(45), |world, chapter| {
         let keepers = world.setup(Node(0)).directory.group(chapter.prefix()).keepers.clone();

@@ -1,0 +1,227 @@
+//! Lists of arrivals, and the answers to them.
+//!
+//! Two busy homes have the same messages, so a long list names whole *runs* of them by a digest. A run
+//! that the other does not share is split, and at last its copies are named one by one.
+
+use std::time::Duration;
+
+use base::{COPIES, Map, NodeId, Set, Stamp, codec, short_hash};
+use membership::View;
+use serde::{Deserialize, Serialize};
+use store::Entry;
+
+use super::Settling;
+use super::answers::Answering;
+use super::inquiry::Panel;
+use super::rule::{Shown, Stretch, Word};
+use crate::context::Context;
+use crate::note::{Body, MAX_ENTRIES};
+
+/// The copies in a run, by how many runs with one of them have differed.
+const RUN_LENGTHS: [usize; 2] = [1024, 8];
+/// A run is sent within this time, so that its arrivals are close too.
+const RUN_TIME: Duration = Duration::from_secs(2);
+/// One whose arrivals at both keepers lie further apart leaves too little room for a third keeper's.
+const MAX_SPREAD: Duration = Duration::from_secs(7);
+/// So many names fit into a packet.
+const FEW: usize = 24;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Named {
+    pub entry: Entry,
+    pub arrived: Stamp,
+    /// The sender took it in a home's place.
+    pub is_stray: bool,
+}
+
+/// All the [unshown](Settling::unshown) copies that were sent in some time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    sent: Stretch,
+    arrived: Stretch,
+    digest: [u8; 16],
+}
+
+/// A list that has yet to be answered: the copies of each name, and then of each run.
+#[derive(Debug, Default)]
+pub(super) struct Sent {
+    id: u64,
+    named: Vec<Entry>,
+    runs: Vec<Vec<Entry>>,
+}
+
+impl Settling {
+    /// A fellow has one list at a time, so a slow one gets fewer and longer ones.
+    pub(super) fn send_lists<'a>(
+        &mut self,
+        cx: &mut Context,
+        panel: impl Fn(View) -> Option<&'a Panel>,
+    ) {
+        let (now, mut due) = (cx.now.instant, Map::<View, u8>::default());
+        for it in self.marks.open.values().filter(|it| it.is_due(now)) {
+            *due.entry(it.view).or_default() |=
+                panel(it.view).map_or(0, |to| it.calls_for(now, to));
+        }
+        let due = due.into_iter().filter_map(|(view, mask)| Some(panel(view)?.members(mask)));
+        let due: Set<_> = due.flatten().filter(|id| !self.lists.contains_key(id)).collect();
+        for peer in due {
+            let rides = self.marks.open.values().map(|it| {
+                panel(it.view)
+                    .is_some_and(|to| to.members(it.rides_to(now, to)).any(|id| id == peer))
+            });
+            self.send_list(cx, peer, rides.collect());
+        }
+    }
+
+    /// `rides` says of each open copy, in order, whether the list is for it.
+    fn send_list(&mut self, cx: &mut Context, peer: NodeId, mut rides: Vec<bool>) {
+        let (open, mut unshown) = (&self.marks.open, self.unshown(cx, &peer));
+        let length = |at: &usize| {
+            let splits = open[*at].splits[self.place_of(cx, &peer, open[*at].view)?];
+            RUN_LENGTHS.get(usize::from(splits)).copied()
+        };
+        let fits_a_run = |at: &usize| !open[*at].is_stray && length(at).is_some();
+        unshown.retain(|at| !rides[*at] || fits_a_run(at));
+        let is_long = unshown.iter().filter(|at| rides[**at]).count() > FEW;
+        let (mut runs, mut rest) = (Vec::new(), &unshown[..]);
+        while is_long
+            && runs.len() < MAX_ENTRIES
+            && let Some(first) = rest.iter().position(|at| rides[*at])
+        {
+            rest = &rest[first..];
+            let end = self.sent_at(rest[0]) + RUN_TIME;
+            let most = rest.iter().take(length(&rest[0]).unwrap_or(1));
+            let most = most.take_while(|at| self.sent_at(**at) <= end).count();
+            let count = rest[..most].iter().rposition(|at| rides[*at]).unwrap_or(0) + 1;
+            let last = self.sent_at(rest[count - 1]);
+            runs.extend(rest.split_off(..rest.partition_point(|at| self.sent_at(*at) <= last)));
+        }
+        unshown.iter().filter(|_| is_long).for_each(|at| rides[*at] = false);
+
+        let riders = open.iter().zip(rides).filter(|it| it.1).take(MAX_ENTRIES);
+        let named = riders.map(|((&entry, it), _)| Named {
+            entry,
+            arrived: it.arrived,
+            is_stray: it.is_stray,
+        });
+        let (id, named) = (cx.port.next_id(), named.collect::<Vec<_>>());
+        let sent = Sent {
+            id,
+            named: named.iter().map(|it| it.entry).collect(),
+            runs: runs.iter().map(|run| self.entries(run)).collect(),
+        };
+        let runs = runs.into_iter().map(|run| self.run(run)).collect();
+        cx.port.send(peer, Body::Arrivals { id, named, runs });
+        for entry in sent.entries() {
+            self.shared_with(cx, &peer, entry).into_iter().for_each(|(at, it)| it.on_asked(at));
+        }
+        self.lists.insert(peer, sent);
+    }
+
+    pub fn on_arrivals(
+        &mut self,
+        cx: &Context,
+        (peer, id): (NodeId, u64),
+        named: Vec<Named>,
+        runs: Vec<Run>,
+    ) {
+        let is_sound = named.len().max(runs.len()) <= MAX_ENTRIES
+            && runs.is_sorted_by(|a, b| a.sent.last() < b.sent.first);
+        if !is_sound || !cx.knows(&peer) {
+            return;
+        }
+        let answering = Answering::new(id, named, |&Named { entry, arrived, .. }| {
+            if let Some((at, own)) = self.shared_with(cx, &peer, &entry) {
+                own.on_word(at, Word::Holds(Shown { arrived, is_settled: false }));
+                return Some(Word::Holds(Shown { arrived: own.arrived, is_settled: false }));
+            }
+            let is_keeper = cx.directory.group(entry.topic.prefix()).keepers.contains(&peer);
+            (!is_keeper).then_some(Word::Unknown)
+        });
+        let unshown = if runs.is_empty() { Vec::new() } else { self.unshown(cx, &peer) };
+        let words = runs.iter().map(|theirs| self.on_run(cx, &peer, &unshown, theirs));
+        let answering = answering.with(words);
+        self.answers.insert(peer, answering);
+    }
+
+    fn on_run(&mut self, cx: &Context, peer: &NodeId, unshown: &[usize], theirs: &Run) -> Word {
+        let first = unshown.partition_point(|at| self.sent_at(*at) < theirs.sent.first);
+        let end = unshown.partition_point(|at| self.sent_at(*at) <= theirs.sent.last());
+        let ours = self.run(&unshown[first..end]);
+        let both = [ours.arrived, theirs.arrived].into_iter().flat_map(|it| [it.first, it.last()]);
+        let both = Stretch::of(both);
+        if ours.digest != theirs.digest || both.last() - both.first > MAX_SPREAD {
+            return Word::Unknown;
+        }
+        for entry in self.entries(&unshown[first..end]) {
+            let shared = self.shared_with(cx, peer, &entry).into_iter();
+            shared.for_each(|(at, it)| it.on_word(at, Word::Within(theirs.arrived)));
+        }
+        Word::Within(ours.arrived)
+    }
+
+    pub fn on_words(&mut self, cx: &Context, peer: NodeId, id: u64, words: Vec<Word>) {
+        if self.lists.get(&peer).is_none_or(|it| it.id != id) {
+            return;
+        }
+        let Sent { named, runs, .. } = self.lists.swap_remove(&peer).unwrap_or_default();
+        let lines = named.iter().map(std::slice::from_ref).chain(runs.iter().map(Vec::as_slice));
+        for (line, entries) in lines.enumerate() {
+            let word = words.get(line).copied().unwrap_or_default();
+            let differs = line >= named.len() && !matches!(word, Word::Within(_));
+            for entry in entries {
+                // A copy that has arrived again since was not what we asked about.
+                match self.shared_with(cx, &peer, entry).filter(|(at, it)| it.has_asked(*at)) {
+                    Some((at, own)) if differs => own.on_split(at),
+                    Some((at, own)) => own.on_word(at, word),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    pub fn link_down(&mut self, cx: &Context, peer: &NodeId) {
+        self.answers.swap_remove(peer);
+        for entry in self.lists.swap_remove(peer).unwrap_or_default().entries() {
+            self.shared_with(cx, peer, entry).into_iter().for_each(|(at, it)| it.on_lost(at));
+        }
+    }
+
+    /// The places of the open copies whose homes include us and `peer`, and that it has not shown, in
+    /// the order of sending. A list tells both sides, so `peer` has the same for us.
+    fn unshown(&self, cx: &Context, peer: &NodeId) -> Vec<usize> {
+        let shared = self.groups.iter().filter_map(|(view, keepers)| {
+            let homes = keepers.get(..COPIES).filter(|homes| homes.contains(&cx.me))?;
+            Some((*view, homes.iter().filter(|id| **id != cx.me).position(|id| id == peer)?))
+        });
+        let shared: Map<_, _> = shared.collect();
+        let unshown = self.marks.open.iter().enumerate().filter(|(_, (_, it))| {
+            shared.get(&it.view).is_some_and(|at| it.words[*at].arrived().is_none())
+        });
+        let mut unshown: Vec<_> = unshown.map(|(at, (it, _))| (it.key, it.topic, at)).collect();
+        unshown.sort();
+        unshown.into_iter().map(|it| it.2).collect()
+    }
+
+    fn run(&self, places: &[usize]) -> Run {
+        Run {
+            sent: Stretch::of(places.iter().map(|at| self.sent_at(*at))),
+            arrived: Stretch::of(places.iter().map(|at| self.marks.open[*at].arrived)),
+            digest: short_hash(&codec::encode(&self.entries(places))),
+        }
+    }
+
+    fn entries(&self, places: &[usize]) -> Vec<Entry> {
+        places.iter().map(|at| self.marks.open.keys()[*at]).collect()
+    }
+
+    fn sent_at(&self, place: usize) -> Stamp {
+        self.marks.open.keys()[place].key.sent_at
+    }
+}
+
+impl Sent {
+    fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.named.iter().chain(self.runs.iter().flatten())
+    }
+}
