@@ -98,10 +98,17 @@ mod tests {
         assert!(is_lent_after(|_| 1) && is_lent_after(|key| 1 + key % 32), "they use up the pool");
     }
 
-    /// No rule can tell a new key at a new address from a new stranger.
-    #[test]
-    #[should_panic(expected = "they use up the pool")]
-    fn so_do_sybils_with_ever_new_addresses() {
-        assert!(is_lent_after(|key| key), "they use up the pool");
+    mod beyond_the_assumptions {
+        use super::*;
+
+        /// No rule can tell a new key at a new address from an honest stranger. Each gets what that stranger
+        /// would, and the pool is finite.
+        ///
+        /// What holds: `sybils_that_serve_under_ever_new_keys_leave_a_stranger_a_loan`.
+        #[test]
+        #[should_panic(expected = "they use up the pool")]
+        fn sybils_that_serve_from_ever_new_addresses_leave_a_stranger_a_loan() {
+            assert!(is_lent_after(|key| key), "they use up the pool");
+        }
     }
 }

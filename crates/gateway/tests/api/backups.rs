@@ -345,16 +345,6 @@ async fn only_an_admin_with_the_nodes_files_can_end_that_wait() {
     assert_eq!([publish(&node, &ada).await, publish(&node, &token).await], [201; 2]);
 }
 
-/// Those kept no record of it, so it looks like one that the operator has just written.
-#[tokio::test]
-#[should_panic(expected = "the replaced token works again")]
-async fn an_admin_token_that_an_earlier_release_replaced_stays_out() {
-    let (mut node, old) = (Node::with(|config, _| config.token = None), "0".repeat(64));
-    fs::write(node.home.path().join("admin.token"), &old).unwrap();
-    node.restart();
-    assert_eq!(read(&node, &old).await, 401, "the replaced token works again");
-}
-
 #[tokio::test]
 async fn a_revocation_has_room_set_aside_and_bars_its_user_even_if_it_cannot_be_saved() {
     let mut node = Node::start();
@@ -397,5 +387,22 @@ async fn the_backup_that_is_made_for_an_upgrade_revives_no_token() {
         }
         node.restart();
         assert_eq!(read(&node, "eve's").await, 503);
+    }
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// Releases before 0.2.0 kept no record of a replaced token. A restored one thus looks like one that
+    /// the operator has just written by hand, which must work.
+    ///
+    /// What holds: `an_admin_token_that_was_replaced_does_not_come_back`.
+    #[tokio::test]
+    #[should_panic(expected = "the replaced token works again")]
+    async fn an_admin_token_that_an_earlier_release_replaced_stays_out() {
+        let (mut node, old) = (Node::with(|config, _| config.token = None), "0".repeat(64));
+        fs::write(node.home.path().join("admin.token"), &old).unwrap();
+        node.restart();
+        assert_eq!(read(&node, &old).await, 401, "the replaced token works again");
     }
 }

@@ -152,16 +152,6 @@ fn any_number_of_takers_get_a_quarter_and_leave_givers_their_share() {
     }
 }
 
-/// Each has a gift of its own, and what is stored cannot be taken back.
-#[test]
-#[should_panic(expected = "they have used up the pool")]
-fn any_number_of_takers_that_founders_invite_leave_a_newcomer_a_gift() {
-    let mut store = Store::among(3);
-    (100..300).for_each(|taker| _ = store.flood(operator(taker), DISK));
-    let (taken, _) = store.flood(operator(300), DISK);
-    assert!(taken > BUDGET / 1000, "they have used up the pool: {taken}");
-}
-
 #[test]
 fn a_guest_that_takes_all_it_can_leaves_its_hosts_other_guests_some() {
     for (usage, host) in [(DISK, 100), (ANSWERS, 100), (LINKS, 100), (DISK, 0)] {
@@ -338,4 +328,29 @@ fn what_is_charged_and_then_sent_bit_by_bit_counts_once() {
     (0..20).for_each(|_| store.allowances.on_sent(store.now, CHUNK / 10));
     let budgets = store.allowances.budgets(store.now);
     assert_eq!((budgets.traffic.used, budgets.upkeep_bytes), (CHUNK, CHUNK));
+}
+
+#[test]
+fn ten_takers_that_founders_invite_leave_a_newcomer_a_gift() {
+    let mut store = Store::among(3);
+    (100..110).for_each(|taker| _ = store.flood(operator(taker), DISK));
+    assert!(store.flood(operator(300), DISK).0 > BUDGET / 1000);
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// Each taker comes as a newcomer, and is owed the same gift. The pool is finite, and what is stored
+    /// cannot be taken back.
+    ///
+    /// What holds: `any_number_of_takers_get_a_quarter_and_leave_givers_their_share` and
+    /// `ten_takers_that_founders_invite_leave_a_newcomer_a_gift`.
+    #[test]
+    #[should_panic(expected = "they have used up the pool")]
+    fn any_number_of_takers_that_founders_invite_leave_a_newcomer_a_gift() {
+        let mut store = Store::among(3);
+        (100..300).for_each(|taker| _ = store.flood(operator(taker), DISK));
+        let (taken, _) = store.flood(operator(300), DISK);
+        assert!(taken > BUDGET / 1000, "they have used up the pool: {taken}");
+    }
 }

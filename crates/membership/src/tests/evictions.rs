@@ -159,16 +159,36 @@ fn an_eviction_outlasts_voters_that_are_revoked_before_others_see_it() {
     assert!(!network.lists(3), "the dead store is listed again");
 }
 
-/// Nothing shows when a record was signed, and one from before the revocation must reach every node.
 #[test]
-#[should_panic(expected = "it has added a listing")]
-fn no_listed_store_can_bring_in_what_a_revoked_operator_signs() {
+fn a_listing_that_is_brought_in_for_a_revoked_operator_adds_no_store() {
     let mut network = running(World::new(6, 1), 5);
     network.revoke(5).unwrap();
     let listing = network.world.listing(5, 0, 1, true);
     network.act(1, |gossip, now| gossip.originate(now, listing));
     network.run(WHILE);
-    let added = network.directory(0).ever_listed(&network.world.id(5));
-    assert!(added.is_none_or(|it| !it.live), "it is a store");
-    assert!(added.is_none(), "it has added a listing");
+    for directory in (0..5).map(|n| network.directory(n)) {
+        assert!(directory.live_store(&network.world.id(5)).is_none());
+        assert_eq!(directory.len(), 5);
+    }
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// Nothing shows when a listing was signed. One from before the revocation must reach every node, even
+    /// if the revoker never saw it, since its store may hold messages.
+    ///
+    /// What holds: `a_listing_that_is_brought_in_for_a_revoked_operator_adds_no_store`.
+    #[test]
+    #[should_panic(expected = "it has added a listing")]
+    fn no_listed_store_can_bring_in_what_a_revoked_operator_signs() {
+        let mut network = running(World::new(6, 1), 5);
+        network.revoke(5).unwrap();
+        let listing = network.world.listing(5, 0, 1, true);
+        network.act(1, |gossip, now| gossip.originate(now, listing));
+        network.run(WHILE);
+        let added = network.directory(0).ever_listed(&network.world.id(5));
+        assert!(added.is_none_or(|it| !it.live), "it is a store");
+        assert!(added.is_none(), "it has added a listing");
+    }
 }

@@ -25,19 +25,6 @@ fn founders(directory: &Directory, stores: &[NodeId]) -> usize {
     founders.collect::<BTreeSet<_>>().len()
 }
 
-/// The two rare stores would have to hold a copy of all that the other 58 hold.
-#[test]
-#[should_panic(expected = "its homes are under one founder")]
-fn the_homes_of_every_group_are_under_two_founders_however_few_stores_the_others_have() {
-    let directory = lopsided(60, 2);
-    for group in directory.groups() {
-        assert!(
-            founders(&directory, &group.keepers[..COPIES]) > 1,
-            "its homes are under one founder"
-        );
-    }
-}
-
 #[test]
 fn the_homes_of_a_group_are_under_two_founders_if_its_keepers_are() {
     for (stores, rare) in [(8, 2), (60, 12)] {
@@ -46,6 +33,26 @@ fn the_homes_of_a_group_are_under_two_founders_if_its_keepers_are() {
             let count = |keepers| founders(&directory, keepers).min(2);
             assert_eq!(count(&group.keepers[..COPIES]), count(&group.keepers));
             assert!(stores > 8 || count(&group.keepers) == 2);
+        }
+    }
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// The two rare stores would have to hold a copy of all that the other 58 hold. The network could then
+    /// store no more than those two can.
+    ///
+    /// What holds: `the_homes_of_a_group_are_under_two_founders_if_its_keepers_are`.
+    #[test]
+    #[should_panic(expected = "its homes are under one founder")]
+    fn the_homes_of_every_group_are_under_two_founders_however_few_stores_the_others_have() {
+        let directory = lopsided(60, 2);
+        for group in directory.groups() {
+            assert!(
+                founders(&directory, &group.keepers[..COPIES]) > 1,
+                "its homes are under one founder"
+            );
         }
     }
 }

@@ -236,16 +236,6 @@ fn three_ready_keepers_take_publishes_if_none_of_them_was_fenced() {
     }
 }
 
-/// Any rule that let it write would give a hole after two lost disks.
-#[test]
-#[should_panic(expected = "it refuses publishes")]
-fn three_ready_keepers_take_publishes_though_one_of_them_was_fenced() {
-    for (stores, seed) in SMALL_NETWORKS {
-        let (mut world, relay) = with_three_left(stores, seed, 20);
-        assert!(serves(&mut world, relay), "it refuses publishes");
-    }
-}
-
 #[test]
 fn a_fenced_keeper_that_returns_to_two_says_for_whom_it_waits() {
     let remedies: [fn(&mut World); 2] =
@@ -414,4 +404,22 @@ fn a_second_keeper_is_given_up_on_a_second_operators_word() {
     assert!(named == [false, true] && reason.contains("give-up"), "{reason}");
     assert!(world.give_up(Node(1), Node(4)));
     assert_that_it_serves_at_once(&mut world, sent);
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// Only two fellows can save its return, and both may yet lose their disks. The others would then serve
+    /// without it, and their pages would lack what the three had acknowledged.
+    ///
+    /// What holds: `three_ready_keepers_take_publishes_if_none_of_them_was_fenced` and
+    /// `a_fenced_keeper_that_returns_to_two_says_for_whom_it_waits`.
+    #[test]
+    #[should_panic(expected = "it refuses publishes")]
+    fn three_running_keepers_take_publishes_though_one_of_them_was_fenced() {
+        for (stores, seed) in SMALL_NETWORKS {
+            let (mut world, relay) = with_three_left(stores, seed, 20);
+            assert!(serves(&mut world, relay), "it refuses publishes");
+        }
+    }
 }

@@ -295,15 +295,6 @@ fn full_stores_stay_ready_after_give_up_though_one_of_them_is_leaving() {
     }
 }
 
-/// Those four are ready, and would not be after the vote.
-#[test]
-#[should_panic(expected = "it is still listed")]
-fn a_dead_store_is_voted_out_though_nobody_has_room_for_its_share() {
-    let (mut world, ..) = with_dead_among_full(0, 1);
-    assert!(world.status(Node(0)).stores == 4, "it is still listed");
-    assert_eq!(world.settle(120 * SECOND), Ok(()));
-}
-
 /// The three that are left were ready until it came.
 #[test]
 #[should_panic(expected = "cannot catch up: the store is full")]
@@ -328,4 +319,20 @@ fn they_are_ready_again_once_three_larger_stores_have_joined() {
         world.give_up(store, dead[1]);
     }
     assert_eq!(world.settle(120 * SECOND), Ok(()));
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// The next group is ready only with three copies of what the dead store held, and there is no room for
+    /// them. So the vote would stop four stores that serve while it stays listed.
+    ///
+    /// What holds: `replacements_take_the_serials_of_dead_stores_among_full_ones`.
+    #[test]
+    #[should_panic(expected = "it is still listed")]
+    fn a_dead_store_is_voted_out_though_nobody_has_room_for_its_share() {
+        let (mut world, ..) = with_dead_among_full(0, 1);
+        assert!(world.status(Node(0)).stores == 4, "it is still listed");
+        assert_eq!(world.settle(120 * SECOND), Ok(()));
+    }
 }

@@ -58,7 +58,7 @@ fn island_in(world: World) -> (World, Cut) {
     island_of(world, &ISLAND)
 }
 
-fn island_of(mut world: World, island: &[Node]) -> (World, Cut) {
+pub fn island_of(mut world: World, island: &[Node]) -> (World, Cut) {
     let old: Vec<_> = island.iter().map(|&store| world.disk(store).snapshot()).collect();
     for _ in 0..12 {
         let store = world.add(Role::Store);
@@ -246,7 +246,7 @@ fn streams_at_the_island_get_what_the_rest_acknowledged_meanwhile() {
 }
 
 /// Whether a cursor from the island misses any of that. It goes on at the rest, after `then`.
-fn island_cursor_misses(
+pub fn island_cursor_misses(
     (mut world, cut): (World, Cut),
     then: impl FnOnce(&mut World, Cut),
 ) -> Option<bool> {
@@ -274,13 +274,13 @@ fn island_cursor_misses(
     Some(readers.into_iter().any(misses))
 }
 
-fn meet(world: &mut World, cut: Cut) {
+pub fn meet(world: &mut World, cut: Cut) {
     world.heal(cut);
     world.run_for(90 * SECOND);
 }
 
 #[test]
-fn so_do_their_cursors_before_or_after_the_meeting() {
+fn a_cursor_from_three_restored_stores_misses_nothing_before_or_after_the_meeting() {
     for vote_out_after in [VOTED_OUT.0, 3600 * SECOND] {
         let island = |seed| {
             let mut settings = lossy(seed, 3);
@@ -292,30 +292,6 @@ fn so_do_their_cursors_before_or_after_the_meeting() {
     let mut settings = lossy(3, 3);
     settings.replica.vote_out_after = VOTED_OUT.0;
     assert_eq!(island_cursor_misses(with_an_island(settings), |_, _| {}), Some(false));
-}
-
-/// A keeper that was down cannot say that the network has had five stores all along.
-#[test]
-#[should_panic(expected = "3 of 3 seeds")]
-fn they_do_so_though_all_the_rest_have_restarted_since() {
-    let restart = |world: &mut World, cut| {
-        meet(world, cut);
-        joined(world).into_iter().for_each(|store| world.kill(store));
-        joined(world).into_iter().for_each(|store| world.start(store));
-        world.run_for(30 * SECOND);
-    };
-    assert_none(3, |seed| island_cursor_misses(with_an_island(lossy(seed, 3)), restart));
-}
-
-/// Its cursors are like any other network's, so the rest cannot tell where they were made.
-#[test]
-#[should_panic(expected = "3 of 3 seeds")]
-fn they_do_so_from_an_island_of_five() {
-    assert_none(3, |seed| {
-        let world = filled(lossy(seed, 5));
-        let island = world.stores();
-        island_cursor_misses(island_of(world, &island), meet)
-    });
 }
 
 /// It grows from three stores to five, and then has four for a while. One of those is paused meanwhile.
@@ -536,34 +512,9 @@ fn nor_if_they_hold_more_than_their_allowances() {
 
 /// The keepers remember that these three once served the span together.
 #[test]
-fn nor_if_they_are_all_of_one_family() {
+fn pages_have_no_hole_while_slow_former_keepers_of_one_family_hand_over() {
     assert_none(4, |seed| {
         page_is_short_within(meeting_in(of_families(lossy(seed, 3), 1), 10_000)?, 333)
-    });
-}
-
-/// Three of one family join the island and take it over, so the rest never knew them as keepers.
-#[test]
-#[should_panic(expected = "of 3 seeds")]
-fn nor_if_they_took_over_while_apart() {
-    assert_none(3, |seed| {
-        let (mut world, cut) = with_an_island(lossy(seed, 3));
-        let (mut founder, mut admit) = (invitations(seed).0.founder(0).clone(), families(seed, 1));
-        let own = [0, 1, 2].map(|n| trickler(&mut world, 10_000, |id| admit(&mut founder, n, id)));
-        world.heal(cut);
-        let cut = world.partition(&[ISLAND, own].concat(), Blocks::Both);
-        for store in own {
-            world.setup_mut(store).bootstrap = vec![ISLAND[0].address()];
-            world.start(store);
-            world.run_for(10 * SECOND);
-        }
-        assert!(ISLAND.iter().all(|&store| leave(&mut world, store)));
-        let publish = |n| world.publish(own[0], &topic(n % TOPICS), &[0; 5000]).unwrap().0;
-        let sent: Vec<_> = (0..2000).map(publish).collect();
-        world.heal(cut);
-        world.run_for(90 * SECOND);
-        let of_topic = |n| sent.iter().copied().skip(n).step_by(TOPICS).collect::<Vec<_>>();
-        Some((0..TOPICS).any(|n| has_hole(&mut world, &topic(n), &of_topic(n))))
     });
 }
 

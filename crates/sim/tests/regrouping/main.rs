@@ -2,6 +2,7 @@
 //!
 //! Each test whose name begins with `control` is the one before it, without the fault.
 
+mod beyond_the_assumptions;
 mod formers;
 mod heirs;
 mod leavers;
@@ -589,14 +590,6 @@ fn two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left() {
         assert_eq!(world.status(Node(0)).stores, operators.len() - 2, "{operators}");
         assert!(refused(&mut world) == 0 && !has_hole(&mut world, &topic(0), &[id]), "{operators}");
     }
-}
-
-/// Two operators that vote three out look like two that take the network over.
-#[test]
-#[should_panic(expected = "they are still listed")]
-fn so_are_three() {
-    let (mut world, _) = with_given_up(0, "aabcde", 3, 3);
-    assert!(world.status(Node(0)).stores == 3, "they are still listed");
 }
 
 #[test]

@@ -160,25 +160,6 @@ fn an_honest_user_cut_off_with_adversaries_hears_of_no_debt() {
     assert!(debts.is_empty() && others.len() > 5_000, "{} and {}", debts.len(), others.len());
 }
 
-/// Most neighbours' word is taken, or a cheat would not hear of its own debt.
-#[test]
-#[should_panic(expected = "an honest user is told of a debt")]
-fn an_honest_user_hears_of_no_debt_though_most_neighbours_lie() {
-    let mut world = World::new(lossy(1, 5, 1));
-    let lie = Lapse::Refuses(Refusal::OverQuota);
-    let liars = [0, 1, 2].map(|store| start_lapsing(&mut world, Node(store), lie));
-    (3..6).for_each(|honest| world.start(Node(honest)));
-    world.settle(60 * SECOND).unwrap();
-    let user = world.relays()[0];
-    offer(&mut world, &[user], 20, 10 * SECOND);
-    assert!(outcomes(&mut world, user).iter().all(Result::is_ok));
-    liars.iter().for_each(|switch| switch.set(true));
-    offer(&mut world, &[user], 20, 20 * SECOND);
-    let ends = outcomes(&mut world, user);
-    let told = ends.iter().filter(|end| end.is_err_and(Refusal::is_for_debt)).count();
-    assert!(told == 0, "an honest user is told of a debt {told} times");
-}
-
 /// How the publishes end of a member that is given them from its first start, so far from the stores.
 fn ends_of_a_new_member(mut settings: Settings, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
     let seed = settings.seed;
@@ -435,5 +416,31 @@ fn a_non_signer_left_with_relays_that_serve_nobody_hears_of_its_debt() {
         [&honest[..2], &honest[4..9]].concat().into_iter().for_each(|store| world.kill(store));
         let (lost, all) = unreachable(&mut world, 10);
         assert!(lost > all / 10, "{seed}: {lost} of {all}");
+    }
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// A cheat among honest neighbours gets the same frames. Most neighbours' word must be taken, or it
+    /// would not hear of its own debt.
+    ///
+    /// What holds: `an_honest_user_cut_off_with_adversaries_hears_of_no_debt`.
+    #[test]
+    #[should_panic(expected = "an honest user is told of a debt")]
+    fn an_honest_user_hears_of_no_debt_though_most_neighbours_lie() {
+        let mut world = World::new(lossy(1, 5, 1));
+        let lie = Lapse::Refuses(Refusal::OverQuota);
+        let liars = [0, 1, 2].map(|store| start_lapsing(&mut world, Node(store), lie));
+        (3..6).for_each(|honest| world.start(Node(honest)));
+        world.settle(60 * SECOND).unwrap();
+        let user = world.relays()[0];
+        offer(&mut world, &[user], 20, 10 * SECOND);
+        assert!(outcomes(&mut world, user).iter().all(Result::is_ok));
+        liars.iter().for_each(|switch| switch.set(true));
+        offer(&mut world, &[user], 20, 20 * SECOND);
+        let ends = outcomes(&mut world, user);
+        let told = ends.iter().filter(|end| end.is_err_and(Refusal::is_for_debt)).count();
+        assert!(told == 0, "an honest user is told of a debt {told} times");
     }
 }

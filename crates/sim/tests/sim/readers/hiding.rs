@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use base::{Now, Set};
+use base::{MessageId, Now, Set};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Core, Frame, Input, Start};
@@ -255,21 +255,8 @@ fn a_store_that_has_lost_its_disk_gets_everything_though_it_cannot_reach_one_fel
     }
 }
 
-/// All are honest, but the four that are up would say the same if one were hiding a message.
-#[test]
-#[should_panic(expected = "it needs an operator")]
-fn a_store_that_loses_its_disk_just_after_a_fellow_died_needs_no_operator() {
-    let (mut world, [_, emptied, dead, ..], [reader, writer]) = five(1, None);
-    publish(&mut world, writer, 10);
-    [dead, emptied].into_iter().for_each(|store| world.kill(store));
-    world.swap_disk(emptied, Disk::default());
-    world.start(emptied);
-    world.run_for(120 * SECOND);
-    world.history(reader, &topic(0)).expect("it needs an operator");
-}
-
 /// The second home goes back to a backup of a moment ago, while the third is down.
-fn read_beside_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) {
+fn with_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) -> (World, MessageId) {
     let mut world = beside_a_bare_liar();
     let ([_, restored, down, ..], relays) = (keepers(&world), world.relays());
     publish(&mut world, relays[0], 1);
@@ -280,7 +267,12 @@ fn read_beside_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) {
     restore(&mut world, restored, backup);
     world.start(restored);
     world.run_for(20 * SECOND);
-    let page = world.page(relays[1], &topic(0), Start::Latest, 50);
+    (world, hidden)
+}
+
+fn read_beside_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) {
+    let (mut world, hidden) = with_a_restored_home(restore);
+    let page = world.page(world.relays()[1], &topic(0), Start::Latest, 50);
     let has_it = page.map_or(true, |page| ids(&page.messages).contains(&hidden));
     assert!(has_it, "messages that a complete page lacks");
 }
@@ -290,9 +282,42 @@ fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_folder_that_is_a_mome
     read_beside_a_restored_home(World::restore_folder);
 }
 
-/// Its machine has restarted too, so nobody can tell that from a power cut.
 #[test]
-#[should_panic(expected = "messages that a complete page lacks")]
-fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_disk_that_is_a_moment_old() {
-    read_beside_a_restored_home(World::swap_disk);
+fn what_a_liar_hid_beside_a_rolled_back_disk_is_served_once_the_third_home_is_back() {
+    let (mut world, hidden) = with_a_restored_home(World::swap_disk);
+    world.start(keepers(&world)[2]);
+    world.run_for(20 * SECOND);
+    let page = world.page(world.relays()[1], &topic(0), Start::Latest, 50).unwrap();
+    assert!(ids(&page.messages).contains(&hidden));
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// All are honest, but the four that are up would say the same if the last home were hiding a message.
+    /// Serving the page here would give that run a hole.
+    ///
+    /// What holds: `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
+    #[test]
+    #[should_panic(expected = "it needs an operator")]
+    fn a_store_that_loses_its_disk_just_after_a_fellow_died_needs_no_operator() {
+        let (mut world, [_, emptied, dead, ..], [reader, writer]) = five(1, None);
+        publish(&mut world, writer, 10);
+        [dead, emptied].into_iter().for_each(|store| world.kill(store));
+        world.swap_disk(emptied, Disk::default());
+        world.start(emptied);
+        world.run_for(120 * SECOND);
+        world.history(reader, &topic(0)).expect("it needs an operator");
+    }
+
+    /// The liar, the old disk and the absent store are all three holders. The old disk is what a power cut
+    /// could have left, so refusing here would refuse after every power cut beside a dead store.
+    ///
+    /// What holds: `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_folder_that_is_a_moment_old`
+    /// and `what_a_liar_hid_beside_a_rolled_back_disk_is_served_once_the_third_home_is_back`.
+    #[test]
+    #[should_panic(expected = "messages that a complete page lacks")]
+    fn a_liar_hides_nothing_beside_a_disk_rolled_back_at_a_reboot_while_the_third_home_is_down() {
+        read_beside_a_restored_home(World::swap_disk);
+    }
 }

@@ -34,21 +34,6 @@ fn a_partial_page_among_old_stamps_gives_a_cursor_that_hears_of_no_expiry() {
     assert_not_told(&mut world, page.newer);
 }
 
-/// The reader cannot tell which of them lies.
-#[test]
-#[should_panic(expected = "it says expired")]
-fn one_of_only_two_keepers_in_reach_makes_no_cursor_expire() {
-    let retention = 60 * SECOND;
-    let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
-    let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
-    world.set_build(Node(0), Arc::new(build));
-    start_all(&mut world);
-    world.run_for(100 * SECOND);
-    let cursor = latest(&mut world);
-    world.kill(Node(1));
-    assert_not_told(&mut world, cursor);
-}
-
 #[test]
 fn one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry() {
     let mourner: sim::Build = Arc::new(|it, now| filter(Box::new(Core::new(it, now)), Mourner));
@@ -104,4 +89,26 @@ fn nor_do_many_steps_of_the_arrival_clock() {
     (0..8).for_each(|_| step(&mut world));
     world.run_until(given + retention - 400 * SECOND);
     assert_not_told(&mut world, cursor);
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// Of two keepers that disagree, the reader cannot tell which lies. A needless warning is a lesser harm
+    /// than a hidden expiry.
+    ///
+    /// What holds: `one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry`.
+    #[test]
+    #[should_panic(expected = "it says expired")]
+    fn a_liar_among_only_two_keepers_in_reach_makes_no_cursor_expire() {
+        let retention = 60 * SECOND;
+        let mut world = World::new(Settings { stores: 3, retention, ..Settings::default() });
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Mourner);
+        world.set_build(Node(0), Arc::new(build));
+        start_all(&mut world);
+        world.run_for(100 * SECOND);
+        let cursor = latest(&mut world);
+        world.kill(Node(1));
+        assert_not_told(&mut world, cursor);
+    }
 }
