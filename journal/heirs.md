@@ -41,4 +41,6 @@ The second started 60 newcomers and hoped, and passed without the fix. It now pi
 
 **Cost.** Such newcomers also wait in a span whose heirs were not among the forgotten, since only a generation is kept.
 
-**What is left.** What a store forgot, or never noted, under an earlier release has left no trace.
+The first two releases noted no heirs, so a store that is upgraded from one counts all until then as forgotten (`…that_an_earlier_release_did_not_note`, which failed without that).
+
+**What is left.** A store that has run 04958a8 cannot tell what it had forgotten by then, or never noted.

@@ -1,7 +1,7 @@
 //! The layouts in which earlier releases saved a store's memory.
 
 use base::{NodeId, Span, Stamp, codec};
-use membership::Directory;
+use membership::{Directory, Heirs};
 use serde::Deserialize;
 
 use crate::generation::Generation;
@@ -106,7 +106,10 @@ impl Saved {
         let generation = Generation::age_of(directory);
         let memories = memories.into_iter().map(|it| it.number(directory, generation));
         let memories = memories.map(|it| it.leave_behind(gone)).collect();
-        Some(Self { memories, seen, witness, mended, anchor, roll, generation, ..Self::upgraded() })
+        // Neither noted whom a store had handed over to.
+        let heirs = vec![Heirs::forgotten(generation.previous().into())];
+        let rest = Self { generation, heirs, ..Self::upgraded() };
+        Some(Self { memories, seen, witness, mended, anchor, roll, ..rest })
     }
 
     fn decode_third(body: &[u8]) -> Option<Self> {

@@ -1,6 +1,6 @@
 //! Stores that have missed a handover, whose heirs the old keepers can no longer name.
 
-use base::Span;
+use base::{Span, codec};
 use membership::{Directory, Group, Heirs};
 use replica::Access;
 
@@ -79,4 +79,27 @@ fn an_operator_can_give_forgotten_heirs_up() {
     span.world.call(span.newcomers[0], |it, now| assert!(it.give_up(now, Heirs::FORGOTTEN)));
     span.world.run(secs(3.0));
     assert_eq!(span.serving(), span.newcomers.len());
+}
+
+/// The first three start again on what the first release would have saved.
+fn upgrade(world: &mut World) {
+    for host in 0..3 {
+        world.kill(host);
+        let (id, data) = (world.hosts[host].id, &mut world.hosts[host].data);
+        let (settled, sound, none) = (2u8, 3u8, Vec::<u8>::new());
+        let memory = |it: &Group| {
+            ((it.span, it.view, 0u64), it.keepers.to_vec(), &none, settled, sound, &none)
+        };
+        let memories: Vec<_> = data.directory.groups_of(&id).map(memory).collect();
+        data.saved = Some(codec::encode(&(1u8, memories, &none, true, (0u64, 0u64), None::<u8>)));
+        world.start(host);
+    }
+    world.until_ready(secs(6.0));
+}
+
+#[test]
+fn newcomers_wait_for_heirs_that_an_earlier_release_did_not_note() {
+    for seed in 0..3 {
+        Orphaned::new((seed, 600.0), 30, upgrade).assert_that_the_heirs_end_the_wait();
+    }
 }
