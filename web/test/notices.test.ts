@@ -43,7 +43,11 @@ test("the chat page still tells of expiry once the message before it has been le
     subscribe: (_: string, options: SubscribeOptions) => stream(options),
     history: () => Promise.resolve({ messages: all.slice(-200), older: "older" }),
   };
-  const saved = { allUnsent: [] } as unknown as Saved;
+  const saved = {
+    allUnsent: [],
+    readTo: () => "cursor",
+    shown: () => ({ ids: [], from: "" }),
+  } as unknown as Saved;
   const channel = new Channel(client as unknown as Client, saved, "topic", () => undefined);
   await setImmediate();
   assert.equal(channel.messages.length, 200);

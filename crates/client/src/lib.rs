@@ -10,6 +10,7 @@
 
 mod admin;
 mod backoff;
+mod chat;
 mod client;
 mod clock;
 pub mod connection;

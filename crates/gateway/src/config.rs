@@ -126,6 +126,9 @@ pub struct Blocked {
     pub topics: BTreeSet<String>,
     /// Nodes whose messages are left out.
     pub origins: BTreeSet<NodeId>,
+    /// Accounts and single messages that are left out of rooms.
+    pub accounts: BTreeSet<rooms::AccountId>,
+    pub messages: BTreeSet<rooms::RecordId>,
 }
 
 /// PEM files.

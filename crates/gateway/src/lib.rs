@@ -3,7 +3,7 @@
 //! | module | job |
 //! |---|---|
 //! | `port` | the boundary with the shell's event loop |
-//! | `service` | everything that does not depend on the protocol: users, limits, subscriptions |
+//! | `service` | everything that does not depend on the protocol: users, limits, subscriptions, rooms |
 //! | `http` | HTTP, server-sent events and WebSocket over that service |
 //! | `irc` | IRCv3 over the same service |
 //! | `door`, `listener`, `tcp`, `tls`, `workers` | connections, sockets, TLS and threads |
@@ -30,6 +30,7 @@ pub use config::{Blocked, Config, DefaultQuota, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 pub use reload::Reloader;
+pub use service::chat;
 pub use service::{Trail, revocations_topic, token_with_pass, vouch_for_new_key};
 
 use door::Door;

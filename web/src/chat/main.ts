@@ -1,12 +1,17 @@
-// The chat page's frame: the list of channels, the composer and the keys.
+// The chat page's frame: the lists of rooms and channels, the composer and the keys.
 
 import { hasCode, isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
 import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
-import { isSignedIn } from "../page/session.ts";
+import { HOME, isSignedIn } from "../page/session.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
+import { Account } from "../rooms/account.ts";
+import { roomList } from "../rooms/list.ts";
+import { RoomPane } from "../rooms/pane.ts";
+import { showAddRoom } from "../rooms/settings.ts";
+import { signUp } from "../rooms/sign-up.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
 import { Saved } from "./saved.ts";
@@ -23,6 +28,9 @@ let drawPending = true;
 /** The channel whose draft is in the composer. */
 let drafting: Channel | undefined;
 
+const linked = new URLSearchParams(location.hash.slice(1));
+const [signUpCode, roomLink] = [linked.get("signup"), linked.get("join")];
+if (signUpCode) await signUp(signUpCode);
 const hint = "Chat with the token that this node's operator gave you.";
 const [client, token] = await signIn(hint, async (endpoint) => {
   const onLink = (reason?: LedgerpostError) => {
@@ -35,7 +43,10 @@ const [client, token] = await signIn(hint, async (endpoint) => {
 const saved = new Saved(await Vault.open(token), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
+const account = new Account({ url: HOME, token }, saved, changed);
+const roomPane = new RoomPane(account);
 
+const rooms = h("ul", { class: "rooms", "aria-label": "Rooms" });
 const list = h("ul");
 const header = h("header", "bar");
 const notice = h("div", { role: "status" });
@@ -54,6 +65,19 @@ const joiner = h("input", {
   oninput: () => joiner.setCustomValidity(""),
 });
 const { user, node } = client.identity;
+const channelPane = h(
+  "main",
+  {},
+  header,
+  notice,
+  transcript.element,
+  h(
+    "form",
+    { class: "composer", onsubmit: submitted(send) },
+    composer,
+    h("button", "primary", "Send"),
+  ),
+);
 const page = h(
   "div",
   "chat",
@@ -61,6 +85,7 @@ const page = h(
     "nav",
     { id: "channels", "aria-label": "Channels" },
     h("div", "bar", brand("Ledgerpost")),
+    rooms,
     list,
     h(
       "form",
@@ -75,19 +100,7 @@ const page = h(
       signOutButton(hasUnsent),
     ),
   ),
-  h(
-    "main",
-    {},
-    header,
-    notice,
-    transcript.element,
-    h(
-      "form",
-      { class: "composer", onsubmit: submitted(send) },
-      composer,
-      h("button", "primary", "Send"),
-    ),
-  ),
+  channelPane,
 );
 
 document.body.replaceChildren(page);
@@ -97,9 +110,10 @@ addEventListener("beforeunload", (event) => {
   if (isSignedIn() && hasUnsent()) event.preventDefault();
 });
 draw();
+if (roomLink) showAddRoom(account, roomLink);
 
 function hasUnsent(): boolean {
-  return channels.all.some(({ unsent }) => unsent.length > 0);
+  return account.hasUnsent || channels.all.some(({ unsent }) => unsent.length > 0);
 }
 
 /** Redraws once a frame, however many messages arrive. */
@@ -110,6 +124,35 @@ function changed(): void {
 
 function draw(): void {
   drawPending = false;
+  const room = account.current;
+  const pane = room ? roomPane.element : channelPane;
+  if (!pane.isConnected) {
+    page.lastChild?.replaceWith(pane);
+    roomPane.hide();
+    composer.focus();
+  }
+  if (room) roomPane.show(room, menuButton(channels.all));
+  else drawChannel();
+  render(list, channels.all.map(entry));
+  render(
+    rooms,
+    roomList(account, () => showMenu(false)),
+  );
+}
+
+/** It counts the unread messages of the channels that are `elsewhere`. */
+function menuButton(elsewhere: Channel[]): Element {
+  const expanded = String(page.classList.contains("menu-open"));
+  const hasNews = account.news.size > 0 || !!account.me?.invitations.length;
+  const label = ["Channels", badge(elsewhere) || (hasNews && h("span", "mark", "new"))];
+  return button(label, () => showMenu(expanded === "false"), {
+    class: "menu",
+    "aria-controls": "channels",
+    "aria-expanded": expanded,
+  });
+}
+
+function drawChannel(): void {
   const { current } = channels;
   transcript.show(current);
   if (drafting !== current) {
@@ -117,17 +160,10 @@ function draw(): void {
     composer.value = saved.draft(current.topic);
     composer.placeholder = `Message #${current.topic}`;
   }
-  render(list, channels.all.map(entry));
   const state = status(current);
-  const elsewhere = channels.all.filter((channel) => channel !== current);
-  const expanded = String(page.classList.contains("menu-open"));
   render(
     header,
-    button(["Channels", badge(elsewhere)], () => showMenu(expanded === "false"), {
-      class: "menu",
-      "aria-controls": "channels",
-      "aria-expanded": expanded,
-    }),
+    menuButton(channels.all.filter((channel) => channel !== current)),
     h("h1", {}, name(current)),
     h("span", `dot ${state === "Live" ? "good" : "warn"}`, state),
     button("Leave", leave, { class: "quiet" }),
@@ -182,17 +218,18 @@ function entry(channel: Channel): Element {
     badge([channel]),
   ];
   const open = () => {
+    account.open();
     channels.open(channel);
     showMenu(false);
   };
-  const attributes = { "aria-current": String(channel === channels.current) };
+  const attributes = { "aria-current": String(channel === channels.current && !account.current) };
   return h("li", { "data-key": topic }, button(label, open, attributes));
 }
 
 /** On a narrow screen, the list of channels covers the messages. */
 function showMenu(open: boolean): void {
   page.classList.toggle("menu-open", open);
-  (open ? list.querySelector<HTMLElement>("[aria-current=true]") : composer)?.focus();
+  page.querySelector<HTMLElement>(open ? "[aria-current=true]" : "main textarea")?.focus();
   changed();
 }
 
@@ -200,6 +237,7 @@ function join(): void {
   joiner.setCustomValidity(channels.join(joiner.value) ?? "");
   if (!joiner.reportValidity()) return;
   joiner.value = "";
+  account.open();
   showMenu(false);
   draw();
 }
@@ -234,7 +272,9 @@ function type(event: KeyboardEvent): void {
 }
 
 function shortcut(event: KeyboardEvent): void {
+  if (document.querySelector("dialog")) return;
   if (event.altKey && (event.key === "ArrowUp" || event.key === "ArrowDown")) {
+    account.open();
     channels.step(event.key === "ArrowUp" ? -1 : 1);
     draw();
   } else if ((event.ctrlKey || event.metaKey) && event.key === "k") {

@@ -8,11 +8,11 @@ import type { Outgoing } from "./sender.ts";
 import { textOf } from "./text.ts";
 
 /** A sender's messages this close together stand under one heading. */
-const RUN_MS = 5 * 60_000;
+export const RUN_MS = 5 * 60_000;
 /** As many as the style sheet has. */
 const HUES = 6;
 
-const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
+export const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
 /** Rows are built once for each form that they take, since a busy channel is redrawn often. */
 const built = new WeakMap<Message, { form: string; row: Element }>();
 
@@ -91,16 +91,23 @@ function row(key: string, state: string, head: Child, content: Child[]): Element
 
 /** Another node may call its users anything, so their node stands beside their name. */
 function heading({ sender, origin, verified, time }: Said, me: Hello): Child {
-  const hue = [...sender, ...origin].reduce((sum, char) => sum + char.charCodeAt(0), 0) % HUES;
   return h(
     "header",
     {},
-    h("span", { class: `avatar hue-${hue}`, "aria-hidden": "true" }, [...sender][0]),
+    avatar(sender, origin),
     h("bdi", "sender", sender),
     verified ? origin !== me.node && nodeName(origin, me) : unverified(),
-    h("time", { datetime: time.toISOString(), title: time.toLocaleString() }, timeOfDay(time)),
+    clock(time),
   );
 }
+
+export function avatar(name: string, id: string): Element {
+  const hue = [...name, ...id].reduce((sum, char) => sum + char.charCodeAt(0), 0) % HUES;
+  return h("span", { class: `avatar hue-${hue}`, "aria-hidden": "true" }, [...name][0]);
+}
+
+export const clock = (time: Date) =>
+  h("time", { datetime: time.toISOString(), title: time.toLocaleString() }, timeOfDay(time));
 
 /** Eight digits can be matched by trying keys, so a node that looks like another is written out. */
 function nodeName(origin: string, me: Hello): Element {

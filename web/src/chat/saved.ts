@@ -79,6 +79,35 @@ export class Saved {
     this.vault.setForTab(`draft #${topic}`, text);
   }
 
+  /** The room that this tab shows. Empty if it shows a channel. */
+  get openRoom(): string {
+    return sessionStorage.getItem(this.vault.key("room")) ?? "";
+  }
+
+  set openRoom(room: string) {
+    this.vault.setForTab("room", room);
+  }
+
+  draftIn(room: string): string {
+    return sessionStorage.getItem(this.vault.key(`draft ${room}`)) ?? "";
+  }
+
+  setDraftIn(room: string, text: string): void {
+    this.vault.setForTab(`draft ${room}`, text);
+  }
+
+  /** This tab's messages to a room that are not acknowledged. */
+  unsentIn(room: string): Pick<Unsent, "key" | "text">[] {
+    return JSON.parse(sessionStorage.getItem(this.vault.key(UNSENT + room)) ?? "[]") as Unsent[];
+  }
+
+  setUnsentIn(room: string, unsent: Pick<Unsent, "key" | "text">[]): void {
+    this.vault.setForTab(
+      UNSENT + room,
+      unsent.length ? JSON.stringify(unsent, ["key", "text"]) : "",
+    );
+  }
+
   /** The cursor up to which a channel has been read. */
   readTo(topic: string): string | undefined {
     return this.vault.get(`read #${topic}`);

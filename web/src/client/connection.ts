@@ -92,7 +92,10 @@ export class Connection {
     private readonly onSilence?: (isSilent: boolean) => void,
   ) {
     checkToken(endpoint.token);
-    const url = locate(endpoint, "ws?notices=true&cursors=true").href.replace(/^http/, "ws");
+    const url = locate(endpoint, endpoint.socket ?? "ws?notices=true&cursors=true").href.replace(
+      /^http/,
+      "ws",
+    );
     this.socket = new WebSocket(url, [PROTOCOL, `bearer.${endpoint.token}`]);
     this.socket.onclose = this.socket.onerror = () => this.close();
     this.closed = new Promise((resolve) => (this.onClosed = resolve));

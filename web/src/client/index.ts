@@ -5,3 +5,4 @@ export { LedgerpostError, type ErrorCode } from "./error.ts";
 export type { PublishOptions } from "./outbox.ts";
 export type { SubscribeOptions, Subscription } from "./subscription.ts";
 export type * from "./types.ts";
+export * from "./rooms.ts";

@@ -4,6 +4,8 @@ export interface Endpoint {
   /** Such as `http://127.0.0.1:7700`. */
   url: string | URL;
   token: string;
+  /** The path of the WebSocket under `/v1/`, unless it is the one for topics. */
+  socket?: string;
 }
 
 /** Who the node takes a connection for. */

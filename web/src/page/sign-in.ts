@@ -48,6 +48,12 @@ export async function signIn<T>(
   }
 }
 
+/** Has the next `signIn` take `token`, as if a link had brought it. */
+export function offerToken(token: string, remember: boolean): void {
+  history.replaceState(null, "", `#token=${token}`);
+  if (remember) localStorage.setItem(KEY, token);
+}
+
 /**
  * If `error` says that `token` is no good, clears what a sign-out would, but for that token alone:
  * nobody was asked, so another account's tabs lose nothing. Returns whether it was remembered.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod binary;
+mod chat;
 mod cors;
 mod error;
 mod events;
@@ -50,6 +51,9 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/topics/{topic}/events", get(events::subscribe))
         .route(updates::PATH, post(updates::updates))
         .route("/v1/ws", get(socket::upgrade))
+        .route("/v1/chat", get(chat::upgrade))
+        .route("/v1/chat/sign_up", post(chat::sign_up))
+        .route("/v1/chat/{call}", post(chat::call))
         .route("/v1/health", get(admin::health))
         .route("/v1/status", get(admin::status))
         .route("/v1/peers", get(admin::peers))

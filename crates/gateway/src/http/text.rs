@@ -124,7 +124,7 @@ pub fn answer(tag: Tag, outcome: &Outcome) -> String {
     }
 }
 
-fn frame(kind: &str, tag: Tag, fields: impl Serialize) -> String {
+pub fn frame(kind: &str, tag: Tag, fields: impl Serialize) -> String {
     #[derive(Serialize)]
     struct Outgoing<'a, T> {
         #[serde(rename = "type")]

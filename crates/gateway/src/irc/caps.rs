@@ -12,15 +12,17 @@ pub enum Cap {
     EchoMessage,
     LabeledResponse,
     MessageTags,
+    Redaction,
     Sasl,
     ServerTime,
     StandardReplies,
 }
 
-const OFFERED: [(Cap, &str); 9] = [
+const OFFERED: [(Cap, &str); 10] = [
     (Cap::Batch, "batch"),
     (Cap::Notify, "cap-notify"),
     (Cap::ChatHistory, "draft/chathistory"),
+    (Cap::Redaction, "draft/message-redaction"),
     (Cap::EchoMessage, "echo-message"),
     (Cap::LabeledResponse, "labeled-response"),
     (Cap::MessageTags, "message-tags"),

@@ -61,6 +61,8 @@ impl Client {
 
     fn join_one(&mut self, name: &str, batch: Batch, out: &mut Output) {
         match Channel::parse(name) {
+            // A client that joins all its channels again is put in its rooms anyway.
+            None if name.starts_with(super::rooms::PREFIX) => {}
             None => out.reply(numeric::NO_SUCH_CHANNEL, &[name, CHANNEL_RULE]),
             Some(channel) if self.channels.position(&channel).is_some() => {}
             Some(_) if self.channels.seats.len() == MAX_CHANNELS => {

@@ -12,6 +12,7 @@ use super::history::{Edge, Query};
 use super::input::Command;
 use super::output::Output;
 use super::publish::Publish;
+use super::rooms::Rooms;
 use super::{Goodbye, info};
 use crate::service::{Outcome, Session};
 
@@ -22,6 +23,7 @@ const MAX_QUERIES: usize = 4;
 pub struct Client {
     pub session: Session,
     pub(super) channels: Channels,
+    pub(super) rooms: Rooms,
     /// Unanswered, in the order of their commands and so of their tags.
     pub(super) publishes: VecDeque<Publish>,
     pub(super) queries: VecDeque<Query>,
@@ -35,15 +37,27 @@ impl Client {
         session.resume_for_client();
         session.give_whole_pages();
         let (channels, publishes, queries, edges, last_tag) = Default::default();
-        Self { session, channels, publishes, queries, edges, last_tag }
+        Self {
+            rooms: Rooms::new(session.caller()),
+            session,
+            channels,
+            publishes,
+            queries,
+            edges,
+            last_tag,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.publishes.is_empty() && self.queries.is_empty() && !self.channels.is_joining()
+        self.publishes.is_empty()
+            && self.queries.is_empty()
+            && !self.channels.is_joining()
+            && !self.rooms.is_busy()
     }
 
     pub fn may_start(&self, command: &Command) -> bool {
         let may_join_in = match &*command.verb {
+            _ if Rooms::takes(command) => false,
             "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
             "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),
             "JOIN" => self.channels.is_joining() && command.params.first() != Some(&"0"),
@@ -61,6 +75,7 @@ impl Client {
             (verb, _) if let Some(flaw) = command.flaw => {
                 out.respond(label, |out| out.reject(verb, flaw));
             }
+            _ if Rooms::takes(command) => self.rooms.obey(command, label, out),
             ("PRIVMSG", params) => self.publish("PRIVMSG", params, label, out),
             ("NOTICE", params) => self.publish("NOTICE", params, label, out),
             ("CHATHISTORY", params) => self.query(params, label, out),

@@ -69,6 +69,7 @@ impl Connection {
                         next = client.session.next_ready();
                     }
                 }
+                event = client.rooms.next() => client.rooms.on_event(event, &mut self.out),
                 () = sleep_until(echo_due.unwrap_or(heard)), if echo_due.is_some() => {
                     client.answer_publishes(&mut self.out);
                 }

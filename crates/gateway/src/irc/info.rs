@@ -8,7 +8,8 @@ use super::{caps, numeric};
 
 const VERSION: &str = concat!("ledgerpost-", env!("CARGO_PKG_VERSION"));
 const MOTD: [&str; 3] = [
-    "Channels are shared by the whole network. Anyone who knows a channel's name can read it.",
+    "Channels are shared by the whole network. Anyone who knows a channel's name can read it. \
+     For rooms with members and moderators: /msg RoomServ help",
     "Nobody sees who is in a channel. A nick like ada|1f2e3d4c is ada of node 1f2e3d4c.",
     "To read what you missed: /quote CHATHISTORY LATEST #channel * 50",
 ];
@@ -21,7 +22,7 @@ pub fn welcome(out: &mut Output) {
     out.reply(numeric::MY_INFO, &[&server, VERSION, "i", "t"]);
     let support = format!(
         "CASEMAPPING=ascii CHANLIMIT=#:{MAX_CHANNELS} CHANMODES=,,,t CHANNELLEN={MAX_CHANNEL} \
-         CHANTYPES=# CHATHISTORY={MAX_MESSAGES} CLIENTTAGDENY=* MSGREFTYPES=msgid,timestamp \
+         CHANTYPES=#& CHATHISTORY={MAX_MESSAGES} CLIENTTAGDENY=* MSGREFTYPES=msgid,timestamp \
          NETWORK=Ledgerpost NICKLEN={MAX_NICK} PREFIX= TARGMAX=JOIN:,PART:,PRIVMSG:1,NOTICE:1 \
          UTF8ONLY"
     );
@@ -106,7 +107,7 @@ fn whois(target: &str, out: &mut Output) {
 
 /// Every user is invisible, and nobody can set a channel's topic.
 fn mode(target: &str, modes: &[&str], out: &mut Output) {
-    match (target.starts_with('#'), modes) {
+    match (target.starts_with(['#', '&']), modes) {
         (true, []) => out.reply(numeric::CHANNEL_MODE_IS, &[target, "+t"]),
         (true, ["b" | "+b"]) => out.reply(numeric::END_OF_BAN_LIST, &[target, "End of ban list"]),
         (true, _) => no_operators(target, out),

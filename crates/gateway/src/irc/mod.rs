@@ -6,7 +6,7 @@
 //! | `input`, `output`, `numeric` | lines from the client, and lines to it |
 //! | `caps`, `guest` | negotiation and login |
 //! | `client` | a logged-in client: which command may start, and where each outcome goes |
-//! | `channels`, `publish`, `history`, `info` | its commands |
+//! | `channels`, `publish`, `history`, `info`, `rooms` | its commands |
 //! | `names`, `post` | topics, senders and messages in IRC's terms |
 
 mod caps;
@@ -22,6 +22,7 @@ mod numeric;
 mod output;
 mod post;
 mod publish;
+mod rooms;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;

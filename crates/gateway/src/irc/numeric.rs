@@ -15,6 +15,7 @@ pub const LIST: &str = "322";
 pub const LIST_END: &str = "323";
 pub const CHANNEL_MODE_IS: &str = "324";
 pub const NO_TOPIC: &str = "331";
+pub const TOPIC: &str = "332";
 pub const WHO_REPLY: &str = "352";
 pub const NAMES_REPLY: &str = "353";
 pub const END_OF_NAMES: &str = "366";

@@ -79,6 +79,12 @@ impl Output {
         write_line(&mut self.text, &source, verb, params);
     }
 
+    /// A notice to the client from a service of this node.
+    pub fn notice_from(&mut self, service: &str, text: &str) {
+        let source = format!("{service}!service@{}", self.server);
+        write_line(&mut self.text, &source, "NOTICE", &[&self.nick, text]);
+    }
+
     pub fn source(&self) -> String {
         names::source(&self.nick, Some(&self.node), &self.node)
     }

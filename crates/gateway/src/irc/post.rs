@@ -1,6 +1,6 @@
 //! A message as `PRIVMSG` lines. No payload can end a line, overrun one or make a client act.
 
-use base::{Message, NodeId};
+use base::{Message, NodeId, Stamp};
 
 use super::caps::{Cap, Caps};
 use super::{MAX_LINE, names};
@@ -27,10 +27,21 @@ impl Post {
     pub fn new(topic: &str, message: &Message, here: &NodeId) -> Self {
         let source =
             names::source(&message.sender, message.verified.then_some(&message.origin), here);
-        let start = [":", &source, " PRIVMSG #", topic, " :"].concat();
+        let (channel, key) = (["#", topic].concat(), message.key);
+        Self::of(&source, &channel, &message.payload, key.sent_at, names::msgid(key))
+    }
+
+    pub(super) fn of(
+        source: &str,
+        channel: &str,
+        payload: &[u8],
+        at: Stamp,
+        msgid: String,
+    ) -> Self {
+        let start = [":", source, " PRIVMSG ", channel, " :"].concat();
         let note = |note: String| [&start, "[", &note, "]\r\n"].concat();
-        let lines = match str::from_utf8(&message.payload) {
-            Err(_) => vec![note(format!("{} bytes of binary data", message.payload.len()))],
+        let lines = match str::from_utf8(payload) {
+            Err(_) => vec![note(format!("{} bytes of binary data", payload.len()))],
             Ok(text) if text.trim_matches(['\r', '\n']).is_empty() => vec![note("empty".into())],
             Ok(text) => match wrap(&start, text) {
                 (lines, "") => lines,
@@ -40,7 +51,7 @@ impl Post {
                 }
             },
         };
-        Self { time: names::time(message.key.sent_at), msgid: names::msgid(message.key), lines }
+        Self { time: names::time(at), msgid, lines }
     }
 
     /// Roughly the bytes that it takes, or that it is written as.

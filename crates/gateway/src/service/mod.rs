@@ -7,6 +7,7 @@ mod activity;
 mod admin_marks;
 mod brake;
 mod charges;
+pub mod chat;
 pub mod clock;
 mod continuity;
 mod focus;
@@ -82,6 +83,7 @@ const KEYS_FOLDER: &str = "idempotency";
 pub struct Service {
     pub id: NodeId,
     pub users: Users,
+    pub chat: chat::Chat,
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
     blocked: Arc<ArcSwap<Blocked>>,
@@ -123,7 +125,7 @@ struct Usage {
 impl Service {
     /// Users share `connections` among them.
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
-        let topics = Topics::open(&host)?;
+        let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(&host));
         let pools = Pools::new(config, connections);
         let trails = Trails::open(host.data.join(trails::FOLDER));
         let max_backlog = limits::bytes(config.max_backlog);
@@ -138,6 +140,7 @@ impl Service {
             topics,
             users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,
             blocked,
+            chat,
             hub: Hub::new(switch.clone(), trails.clone()),
             trails,
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
@@ -155,7 +158,9 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
+        self.resume_chat();
         tokio::join!(
+            self.users.expire_devices(),
             self.hub.run(),
             self.trails.run(),
             self.switch.expire_reads(),

@@ -10,17 +10,20 @@ use super::limits::{Pool, Pools, RateLimit, Share};
 use super::mailbox::Mailbox;
 use super::usage::Usage;
 use super::user_file::Account;
+use super::users::Device;
 use crate::Config;
 
 pub struct User {
     pub name: String,
     pub is_admin: bool,
+    /// `None` for the user's own token.
+    pub(super) device: Option<Device>,
     /// See [`Account::key`].
     pub(super) key: String,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
-    pub(super) rate: Option<RateLimit>,
+    pub(super) rate: Option<Arc<RateLimit>>,
     pub(super) usage: Arc<Usage>,
     pub(super) subscriptions: Arc<Share>,
     pub(super) in_flight: Arc<Share>,
@@ -51,10 +54,14 @@ impl User {
         Arc::new(Self {
             name: profile.name.clone(),
             is_admin,
+            device: None,
             key: account.key().to_owned(),
             number: MADE.fetch_add(1, Relaxed) + 1,
             connections: share(&pools.connections, config.user_connections.get().max(rate)),
-            rate: profile.rate.zip(profile.burst).map(|(rate, burst)| RateLimit::new(rate, burst)),
+            rate: profile
+                .rate
+                .zip(profile.burst)
+                .map(|(rate, burst)| RateLimit::new(rate, burst).into()),
             usage,
             subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
             in_flight: share(&pools.in_flight, pools.in_flight.quarter()),
@@ -67,9 +74,32 @@ impl User {
         })
     }
 
+    /// The same user, with the same shares, on a `device` that has a token of its own.
+    pub(super) fn on(&self, device: Device) -> Arc<Self> {
+        Arc::new(Self {
+            name: self.name.clone(),
+            is_admin: false,
+            device: Some(device),
+            key: self.key.clone(),
+            number: self.number,
+            connections: self.connections.clone(),
+            rate: self.rate.clone(),
+            usage: self.usage.clone(),
+            subscriptions: self.subscriptions.clone(),
+            in_flight: self.in_flight.clone(),
+            backlogs: self.backlogs.clone(),
+            buffers: self.buffers.clone(),
+            streams: self.streams.clone(),
+            recent_page: AtomicUsize::new(0),
+            is_revoked: AtomicBool::new(false),
+            mailboxes: Mutex::default(),
+        })
+    }
+
     /// A token is shown once, and the connection may go on for long. So each request asks this.
     pub fn check(&self) -> Result<(), Refusal> {
-        if self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
+        let has_expired = self.device.as_ref().is_some_and(Device::has_expired);
+        if has_expired || self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
     }
 
     /// Arranges for `mailbox` to be closed when this user is revoked.
@@ -93,5 +123,5 @@ impl User {
 }
 
 fn revoked() -> Refusal {
-    Refusal::new(Code::Unauthorized, "the token has been revoked; ask the operator")
+    Refusal::new(Code::Unauthorized, "the token has been revoked, or has expired; ask the operator")
 }

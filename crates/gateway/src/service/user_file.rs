@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::KEYS_FOLDER;
 use super::mark::{Mark, Reached};
-use super::users::Profile;
+use super::users::{Device, Profile};
 use super::witness::{self, Admin, Witness};
 use crate::{Token, json};
 
@@ -37,6 +37,9 @@ pub struct Account {
     /// Earlier releases filed all under the user's name, and their users' stays there.
     #[serde(default)]
     pub has_own_keys: bool,
+    /// By the hashes of their tokens.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub devices: BTreeMap<String, Device>,
 }
 
 impl Account {
@@ -344,7 +347,12 @@ mod tests {
 
     fn account(name: &str) -> Account {
         let profile = Profile { name: name.into(), ..Profile::default() };
-        Account { profile, token_hash: format!("{:064x}", fastrand::u64(..)), has_own_keys: true }
+        Account {
+            profile,
+            token_hash: format!("{:064x}", fastrand::u64(..)),
+            has_own_keys: true,
+            devices: BTreeMap::new(),
+        }
     }
 
     fn names(file: &UserFile) -> Vec<String> {

@@ -1,5 +1,7 @@
 //! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
 
+mod devices;
+
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -14,6 +16,8 @@ use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+pub use devices::Device;
 
 use super::admin_marks::AdminMarks;
 use super::continuity::Continuity;
@@ -140,7 +144,10 @@ impl Users {
             state,
             by_token_hash,
         };
-        users.note_revocations(&users.state.lock().file);
+        let state = users.state.lock();
+        state.file.accounts().for_each(|account| users.admit_devices(&state.file, account));
+        users.note_revocations(&state.file);
+        drop(state);
         Ok(users)
     }
 
@@ -223,7 +230,9 @@ impl Users {
             let Some(user) = self.by_token_hash.read().get(token_hash).cloned() else { continue };
             tracing::warn!(user.name, "a restored token was revoked since, and stays revoked");
             user.revoke();
-            if user.is_admin {
+            if user.device.is_some() {
+                self.by_token_hash.write().remove(token_hash);
+            } else if user.is_admin {
                 match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
                     Ok(admin_hash) => self.set_admin(state, admin_hash),
                     Err(error) => tracing::error!("{error:#}"),
@@ -283,8 +292,12 @@ impl Users {
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
         let token = Token::generate();
-        let account =
-            Account { profile: profile.clone(), token_hash: hash(&token.0), has_own_keys: true };
+        let account = Account {
+            profile: profile.clone(),
+            token_hash: hash(&token.0),
+            has_own_keys: true,
+            devices: BTreeMap::new(),
+        };
         file.put(account.clone()).map_err(unsaved)?;
         let usage =
             Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
@@ -319,6 +332,7 @@ impl Users {
         let account = named(file, name)?;
         let token_hash = account.token_hash.clone();
         self.by_token_hash.read()[&token_hash].revoke();
+        self.end_tokens(account.devices.keys());
         file.remove(account).map_err(|error| {
             unsaved(format!("{error}; the token is refused until a restart, so revoke it again"))
         })?;
@@ -347,7 +361,7 @@ impl Users {
     pub(super) fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
         let (users, now): (Vec<_>, _) =
-            (self.by_token_hash.read().values().cloned().collect(), clock::wall_clock());
+            (self.by_key().into_values().collect(), clock::wall_clock());
         users.iter().for_each(|user| state.usage_changed |= user.usage.roll(now));
         self.commons.gather(users.iter().map(|user| &*user.usage));
         if !last && (!state.usage_changed || Instant::now() < state.next_usage_save) {
@@ -395,7 +409,12 @@ impl Config {
 /// The admin stays the same user when the token is replaced.
 fn admin(name: &str, token_hash: &str) -> Account {
     let profile = Profile { name: name.into(), ..Profile::default() };
-    Account { profile, token_hash: token_hash.into(), has_own_keys: false }
+    Account {
+        profile,
+        token_hash: token_hash.into(),
+        has_own_keys: false,
+        devices: BTreeMap::new(),
+    }
 }
 
 /// Returns the admin token's hash. One that was replaced has come back from a backup, and stays revoked.

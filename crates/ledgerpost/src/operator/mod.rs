@@ -11,6 +11,7 @@ mod leave;
 mod peers;
 mod publish;
 mod revoke;
+mod room;
 mod statement;
 mod status;
 mod tail;
@@ -56,6 +57,8 @@ pub enum Command {
     Tail(tail::Args),
     /// Prints a topic's stored messages, oldest first.
     History(history::Args),
+    /// Uses an account and its rooms: chats, invites and moderates.
+    Room(room::Args),
     /// Exports a link's signed totals, or verifies them offline.
     Statement(statement::Args),
     /// Checks a node's files, disk, clock and reachability.
@@ -88,6 +91,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Publish(args) => publish::run(args).await,
         Command::Tail(args) => tail::run(args).await,
         Command::History(args) => history::run(args).await,
+        Command::Room(args) => room::run(args).await,
         Command::Statement(args) => statement::run(args).await,
         Command::Doctor(args) => doctor::run(args).await,
     }

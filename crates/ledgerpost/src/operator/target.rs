@@ -59,6 +59,15 @@ impl Target {
         Ok(Endpoint::new(&api, &token)?)
     }
 
+    /// For a call that needs no token, so that an address is enough.
+    pub fn guest(&self) -> Result<Endpoint> {
+        let api = self.api.clone().or_else(|| variable("LEDGERPOST_API"));
+        match api.filter(|_| self.config.is_none() && self.dir.is_none()) {
+            Some(api) => Ok(Endpoint::new(&api, "none")?),
+            None => self.endpoint(),
+        }
+    }
+
     pub fn config_path(&self) -> Result<PathBuf> {
         if let Some(dir) = &self.dir {
             let mut cluster = Manifest::load(dir)?;

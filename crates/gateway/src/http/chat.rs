@@ -1,0 +1,137 @@
+//! Accounts and rooms over HTTP, and over a WebSocket of their own. Both carry the same calls.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::Uri;
+use axum::response::Response;
+use client::Refusal;
+use client::wire::{CONNECTION, HEARTBEAT, Tag};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde_json::{Map, Value};
+use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
+
+use super::error::Result;
+use super::framing::{self, Framed, Message};
+use super::{extract, text};
+use crate::service::chat::Call;
+use crate::service::{Service, Session, clock, invalid};
+
+/// Holds the longest message with every byte escaped, and the export of an account in the most rooms.
+const MAX_BODY: usize = 1 << 20;
+const MAX_SIGN_UP: usize = 4 << 10;
+/// A WebSocket is not read while so many of its calls are unanswered.
+const MAX_CALLS: usize = 64;
+
+type Fields = Map<String, Value>;
+
+pub async fn call(session: Session, uri: Uri, body: Body) -> Result<Json<Value>> {
+    let _memory = session.lease(extract::most_bytes(&body, MAX_BODY))?;
+    let call = read_call(&uri, body, MAX_BODY).await?;
+    Ok(Json(session.caller().call(call).await?))
+}
+
+/// The one call that needs no token.
+pub async fn sign_up(
+    State(service): State<Arc<Service>>,
+    uri: Uri,
+    body: Body,
+) -> Result<Json<Value>> {
+    let Call::SignUp { code, name } = read_call(&uri, body, MAX_SIGN_UP).await? else {
+        unreachable!("the path names the call")
+    };
+    // A client that leaves must not leave half a user.
+    let task = tokio::spawn(async move { service.sign_up(code, name).await });
+    Ok(Json(task.await.expect("the task is not cancelled while its runtime runs")?))
+}
+
+async fn read_call(uri: &Uri, body: Body, most: usize) -> Result<Call> {
+    if uri.query().is_some() {
+        return Err(invalid("this call takes its fields in a JSON body, and no parameter").into());
+    }
+    let body = extract::body(body, most).await?;
+    let mut fields = if body.is_empty() {
+        Fields::new()
+    } else {
+        serde_json::from_slice(&body).map_err(invalid)?
+    };
+    fields.insert("type".into(), extract::path_name(uri)?.into());
+    Ok(serde_json::from_value(fields.into()).map_err(invalid)?)
+}
+
+pub async fn upgrade(mut session: Session, request: Request) -> Result<Response> {
+    let response = framing::handshake(&request, &[text::PROTOCOL])
+        .map_err(|problem| invalid(format!("this path takes a WebSocket: {problem}")))?;
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        let Ok(upgraded) = upgrade.await else { return };
+        let mut socket = Framed::new(upgraded, session.buffer_lease()).await;
+        if let Ok(Some(refusal)) = Box::pin(converse(&mut socket, &mut session)).await {
+            _ = socket.feed(Data::Text, text::frame("error", CONNECTION, refusal)).await;
+        }
+        _ = socket.close(None).await;
+    });
+    Ok(response)
+}
+
+/// Returns why the node ends the connection, unless the client has.
+async fn converse(
+    socket: &mut Framed,
+    session: &mut Session,
+) -> std::result::Result<Option<Refusal>, framing::Error> {
+    let (mut calls, mut heartbeat) = (FuturesUnordered::new(), tokio::time::interval(HEARTBEAT));
+    heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    heartbeat.reset();
+    let hello = |session: &Session, tag| text::hello(tag, &session.hello(clock::wall_clock()));
+    let mut next = Some(hello(session, CONNECTION));
+    loop {
+        if let Some(frame) = next {
+            socket.feed(Data::Text, frame).await?;
+            socket.flush().await?;
+        }
+        next = tokio::select! {
+            biased;
+            // The session has no requests, so all that it can bring is the end of its token.
+            Err(refusal) = session.next() => return Ok(Some(refusal)),
+            _ = heartbeat.tick() => Some(hello(session, CONNECTION)),
+            Some(frame) = calls.next() => Some(frame),
+            message = socket.receive(), if calls.len() < MAX_CALLS => match message {
+                None | Some(Ok(Message::Close(_))) => return Ok(None),
+                Some(Err(refusal)) => return Ok(Some(refusal)),
+                Some(Ok(Message::Binary(_))) => return Ok(Some(invalid("this path takes only text"))),
+                Some(Ok(Message::Text(frame))) => match parse(&frame) {
+                    (tag, Ok(None)) => Some(hello(session, tag)),
+                    (tag, Ok(Some(call))) => {
+                        let answer = session.caller().call(call);
+                        calls.push(async move { answer_frame(tag, answer.await) });
+                        None
+                    }
+                    (tag, Err(refusal)) => Some(answer_frame(tag, Err(refusal))),
+                },
+                Some(Ok(_)) => None,
+            },
+        };
+    }
+}
+
+/// The call is `None` for a request for a greeting.
+fn parse(frame: &str) -> (Tag, std::result::Result<Option<Call>, Refusal>) {
+    let mut fields: Fields = serde_json::from_str(frame).unwrap_or_default();
+    match fields.remove("tag").and_then(|tag| serde_json::from_value(tag).ok()) {
+        None | Some(CONNECTION) => {
+            (CONNECTION, Err(invalid("send a JSON object with a tag from 1 up")))
+        }
+        Some(tag) if fields.get("type").is_some_and(|it| it == "hello") => (tag, Ok(None)),
+        Some(tag) => (tag, serde_json::from_value(fields.into()).map(Some).map_err(invalid)),
+    }
+}
+
+fn answer_frame(tag: Tag, answer: std::result::Result<Value, Refusal>) -> String {
+    answer.map_or_else(
+        |refusal| text::frame("error", tag, refusal),
+        |it| text::frame("answer", tag, it),
+    )
+}

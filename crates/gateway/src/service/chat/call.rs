@@ -1,0 +1,226 @@
+//! All that a user can ask of accounts and rooms. HTTP and the WebSocket read a call from JSON, and the
+//! command line and IRC from words, so each has every call.
+
+use std::time::Duration;
+
+use client::{Code, Refusal};
+use rooms::Kind;
+use rooms::record::Role;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::service::users::Device;
+
+// The flags are choices that belong to one call, and no switches: each is off because it takes more
+// away, or gives less, than was asked for. See journal/rooms-in-the-node.md.
+#[derive(Clone, Serialize, Deserialize, clap::Subcommand)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Call {
+    /// Shows your account, its rooms and its invitations.
+    Me {},
+    /// Sets the name that others see.
+    Rename { name: String },
+    /// Makes a room, with you as its owner.
+    Create {
+        name: String,
+        /// private, public or announcements [default: private]
+        #[arg(long, value_parser = word::<Kind>)]
+        kind: Option<Kind>,
+        #[arg(long)]
+        description: Option<String>,
+    },
+    /// Joins a room by a link.
+    Join { link: String },
+    /// Accepts an invitation, or a request for direct messages.
+    Accept { invitation: String },
+    /// Declines one. Its sender is not told.
+    Decline { invitation: String },
+    /// Opens direct messages with an account, which gets a request.
+    Direct { who: String },
+    /// Leaves a room.
+    Leave { room: String },
+    /// Sends a message, and waits until three stores hold it.
+    Send {
+        room: String,
+        text: String,
+        /// A retry with the same key and text is the same message.
+        #[arg(long)]
+        key: Option<String>,
+    },
+    /// Readies a private room for a message that is being typed.
+    #[command(hide = true)]
+    Typing { room: String },
+    /// Shows a room's latest messages, oldest first.
+    Messages {
+        room: String,
+        /// The `older` of the page that follows.
+        #[arg(long)]
+        before: Option<String>,
+        /// 1 to 500 [default: 50]
+        #[arg(long)]
+        limit: Option<usize>,
+        /// Shows what the node has, without asking the network for the rest.
+        #[arg(long)]
+        #[serde(default)]
+        partial: bool,
+    },
+    /// Shows what is new in all your rooms since a cursor, or without one gives a cursor.
+    Updates {
+        #[arg(long)]
+        after: Option<u64>,
+        /// Waits up to 8 s for something new.
+        #[arg(long)]
+        #[serde(default)]
+        wait: bool,
+    },
+    /// Lists a room's members, and who is banned.
+    Members {
+        room: String,
+        /// The `next` of the part before.
+        #[arg(long)]
+        after: Option<String>,
+    },
+    /// Changes a room's name, its description, or whether it hears uninvited nodes.
+    Describe {
+        room: String,
+        #[arg(long)]
+        name: Option<String>,
+        #[arg(long)]
+        description: Option<String>,
+        #[arg(long)]
+        open: Option<bool>,
+    },
+    /// Invites an account, on any node.
+    Invite { room: String, who: String },
+    /// Makes a link by which people can join.
+    Link { room: String },
+    /// Closes all links to a private room.
+    CloseLinks {
+        room: String,
+        /// Also puts out all whom they have admitted.
+        #[arg(long)]
+        #[serde(default)]
+        undo: bool,
+    },
+    /// Makes a member an owner, a moderator or a plain member.
+    SetRole {
+        room: String,
+        who: String,
+        #[arg(value_parser = word::<Role>)]
+        role: Role,
+    },
+    /// Removes somebody, and closes a private room's links.
+    Remove {
+        room: String,
+        who: String,
+        /// Keeps them out until they are unbanned.
+        #[arg(long)]
+        #[serde(default)]
+        ban: bool,
+        /// Deletes all their messages.
+        #[arg(long)]
+        #[serde(default)]
+        purge: bool,
+        /// Undoes all that they did as a moderator or an owner.
+        #[arg(long)]
+        #[serde(default)]
+        undo: bool,
+    },
+    /// Lifts a ban.
+    Unban { room: String, who: String },
+    /// Deletes a message.
+    Delete { room: String, message: String },
+    /// Deletes all of a person's messages.
+    Purge { room: String, who: String },
+    /// Hides a person's messages and invitations from you.
+    Ignore { who: String },
+    /// Shows them again.
+    Unignore { who: String },
+    /// Lists your devices' tokens.
+    Devices {},
+    /// Makes a token for another device, and shows it once.
+    AddDevice {
+        name: String,
+        #[arg(long)]
+        #[serde(default)]
+        read_only: bool,
+        /// Limits it to this room. It may be repeated.
+        #[arg(long = "room", value_name = "ROOM")]
+        rooms: Option<Vec<String>>,
+        /// Such as 12h.
+        #[arg(long, value_parser = humantime::parse_duration)]
+        #[serde(default, with = "humantime_serde")]
+        expires_in: Option<Duration>,
+    },
+    /// Ends a device's token and its connections.
+    RevokeDevice { name: String },
+    /// Shows your account's secret key and rooms. Whoever has that text is you.
+    Export {},
+    /// Takes an exported account in place of yours, which must be in no room.
+    Import { account: String },
+    /// Makes a code with which people can sign up. For the admin.
+    SignUpLink {
+        /// How many may use it [default: 1]
+        #[arg(long)]
+        uses: Option<u32>,
+        /// [default: 7d]
+        #[arg(long, value_parser = humantime::parse_duration)]
+        #[serde(default, with = "humantime_serde")]
+        expires_in: Option<Duration>,
+    },
+    /// Ends all such codes. For the admin.
+    CloseSignUps {},
+    /// Makes a user by such a code, and shows its token once. It needs no token.
+    SignUp { code: String, name: String },
+    /// Exports the accounts that a revoked user had, or that an import replaced. For the admin.
+    Recover { user: String },
+}
+
+/// Reads a word as JSON would name it.
+fn word<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+impl Call {
+    /// Roughly the memory that it takes.
+    pub(super) fn size(&self) -> usize {
+        base::codec::encoded_len(self)
+    }
+
+    /// Whether a `device` may make it. Which rooms it may name is checked as they are looked up.
+    pub(super) fn check(&self, device: &Device) -> Result<(), Refusal> {
+        use Call::*;
+        let is_allowed = match self {
+            Me {} | Messages { .. } | Updates { .. } | Members { .. } => true,
+            // These would lead to a token without the limits, or to the account's key.
+            Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
+                !device.read_only && device.rooms.is_none() && device.expires.is_none()
+            }
+            Rename { .. }
+            | Create { .. }
+            | Join { .. }
+            | Accept { .. }
+            | Decline { .. }
+            | Direct { .. }
+            | Ignore { .. }
+            | Unignore { .. }
+            | SignUpLink { .. }
+            | CloseSignUps {}
+            | SignUp { .. }
+            | Recover { .. } => !device.read_only && device.rooms.is_none(),
+            Leave { .. }
+            | Send { .. }
+            | Typing { .. }
+            | Describe { .. }
+            | Invite { .. }
+            | Link { .. }
+            | CloseLinks { .. }
+            | SetRole { .. }
+            | Remove { .. }
+            | Unban { .. }
+            | Delete { .. }
+            | Purge { .. } => !device.read_only,
+        };
+        is_allowed.then_some(()).ok_or_else(|| Refusal::new(Code::Forbidden, Device::LIMITED))
+    }
+}

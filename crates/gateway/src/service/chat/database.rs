@@ -1,0 +1,92 @@
+//! What the two SQLite files share: how they are opened, their transactions, and the driver's rows.
+
+use std::fs::OpenOptions;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rooms::Saved;
+use rusqlite::{Connection, Params, Row};
+
+const FORMAT: u32 = 1;
+
+pub struct Database(Connection);
+
+impl Database {
+    /// Creates it if it is missing, so that only its owner can read it.
+    pub fn open(path: &Path, schema: &str) -> Result<Self> {
+        let open = || {
+            if !path.try_exists()? {
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+                durable::sync_name(path)?;
+            }
+            let connection = Connection::open(path)?;
+            connection.set_prepared_statement_cache_capacity(32);
+            let format: u32 =
+                connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            ensure!(format <= FORMAT, "a later release has written it");
+            connection.execute_batch(schema)?;
+            connection.execute_batch(
+                "CREATE TABLE IF NOT EXISTS saved (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
+            )?;
+            if format < FORMAT {
+                connection.pragma_update(None, "user_version", FORMAT)?;
+            }
+            Ok(Self(connection))
+        };
+        open().with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// Returns how many rows it changed. It is on the disk after the next [`commit`](Self::commit).
+    pub fn write(&self, sql: &str, params: impl Params) -> Result<usize> {
+        if self.0.is_autocommit() {
+            self.0.execute_batch("BEGIN")?;
+        }
+        Ok(self.0.prepare_cached(sql)?.execute(params)?)
+    }
+
+    pub fn commit(&self) -> Result<()> {
+        if self.0.is_autocommit() { Ok(()) } else { Ok(self.0.execute_batch("COMMIT")?) }
+    }
+
+    /// Gives each row to `visit`, for as long as that returns true.
+    pub fn scan(
+        &self,
+        sql: &str,
+        params: impl Params,
+        mut visit: impl FnMut(&Row) -> Result<bool>,
+    ) -> Result<()> {
+        let mut statement = self.0.prepare_cached(sql)?;
+        let mut rows = statement.query(params)?;
+        while let Some(row) = rows.next()?
+            && visit(row)?
+        {}
+        Ok(())
+    }
+
+    pub fn all<T>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.0.prepare_cached(sql)?.query_and_then(params, read)?.collect()
+    }
+
+    pub fn saved(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        self.all("SELECT key, value FROM saved", [], |row| Ok(row.try_into()?))
+    }
+
+    pub fn save(&self, Saved { key, value, .. }: Saved) -> Result<()> {
+        match value {
+            Some(value) => self.write("REPLACE INTO saved VALUES (?, ?)", (key, value)),
+            None => self.write("DELETE FROM saved WHERE key = ?", [key]),
+        }
+        .map(drop)
+    }
+}
+
+/// SQLite's integers are signed.
+pub fn integer(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}

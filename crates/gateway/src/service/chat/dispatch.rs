@@ -1,0 +1,305 @@
+//! What each call does in the engine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Code, Refusal};
+use rooms::record::About;
+use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId, Scope};
+use serde_json::{Value, json};
+
+use super::engine::Engine;
+use super::names::find;
+use super::{Call, Errand, Reply, answer};
+use crate::Token;
+use crate::service::users::Device;
+use crate::service::{User, clock, invalid};
+
+const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Who makes a call.
+pub struct Asker {
+    pub user: Arc<User>,
+    pub account: AccountId,
+}
+
+/// A call that waits for the driver.
+pub struct Pending {
+    asker: Asker,
+    call: Call,
+    room: Option<RoomId>,
+    reply: Reply,
+}
+
+/// A refusal ends one call, and a failure of the disk ends the engine.
+pub enum Failure {
+    Refused(Refusal),
+    Disk(anyhow::Error),
+}
+
+enum Step {
+    Answer(Value),
+    Ask(Request),
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<Error<Refusal>> for Failure {
+    fn from(error: Error<Refusal>) -> Self {
+        use Error::*;
+        let code = match error {
+            Network(refusal) => return refusal.into(),
+            NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
+            NotMember | Closed | Banned | Role | Uninvited => Code::Forbidden,
+            AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
+                Code::Invalid
+            }
+            TooLong => Code::TooLarge,
+            Busy => Code::Overloaded,
+            Stale => Code::Unavailable,
+        };
+        Refusal::new(code, error.to_string()).into()
+    }
+}
+
+pub fn no_sign_up() -> Refusal {
+    Refusal::new(Code::Forbidden, "that sign-up link is used up or has expired; ask the operator")
+}
+
+impl Engine {
+    pub(super) fn dispatch(&mut self, Errand { user, call, reply }: Errand) -> anyhow::Result<()> {
+        // Its client has been told that it failed, or has left.
+        if reply.is_closed() {
+            return Ok(());
+        }
+        let (asker, request) = match self.begin(user, &call) {
+            Ok((Some(asker), Step::Ask(request))) => (asker, request),
+            Ok((_, Step::Answer(value))) => return self.answer(reply, Ok(value)),
+            Ok((None, Step::Ask(_))) => unreachable!("only an account asks the driver"),
+            Err(failure) => return self.answer(reply, Err(failure)),
+        };
+        let room = if let Request::In(room, _) = request { Some(room) } else { None };
+        self.requests += 1;
+        self.driver.request(clock::now(), self.requests, asker.account, request);
+        self.pending.insert(self.requests, Pending { asker, call, room, reply });
+        Ok(())
+    }
+
+    /// Takes the driver's answer.
+    pub fn conclude(
+        &mut self,
+        number: u64,
+        done: Result<Done, Error<Refusal>>,
+    ) -> anyhow::Result<()> {
+        let Pending { asker, call, room, reply } =
+            self.pending.remove(&number).expect("it was asked");
+        let result = done.map_err(Failure::from).and_then(|done| {
+            Ok(match (done, call, room) {
+                (_, Call::Messages { before, limit, .. }, Some(room)) => {
+                    json!(self.page(&asker, room, before.as_deref(), limit)?)
+                }
+                (Done::Sent(id), _, Some(room)) => {
+                    let kept = self.timeline.list(room, Scope::Message(id))?.pop();
+                    kept.map_or(json!({ "id": id }), |it| json!(answer::Message::new(room, it)))
+                }
+                (Done::Joined(room), ..) => json!({ "room": room }),
+                (Done::Link(link), ..) => json!({ "link": link.to_string() }),
+                _ => json!({}),
+            })
+        });
+        self.answer(reply, result)
+    }
+
+    fn answer(&mut self, reply: Reply, result: Result<Value, Failure>) -> anyhow::Result<()> {
+        let result = match result {
+            Ok(value) => Ok(value),
+            Err(Failure::Refused(refusal)) => Err(refusal),
+            Err(Failure::Disk(error)) => return Err(error),
+        };
+        self.answers.push((reply, result));
+        Ok(())
+    }
+
+    fn begin(
+        &mut self,
+        user: Option<Arc<User>>,
+        call: &Call,
+    ) -> Result<(Option<Asker>, Step), Failure> {
+        user.iter().try_for_each(|user| user.check())?;
+        if let Some(value) = self.administer(user.as_ref().is_some_and(|it| it.is_admin), call)? {
+            return Ok((None, Step::Answer(value)));
+        }
+        let user = user.expect("only a sign-up has none");
+        let account = match self.accounts.get(&user.key) {
+            Some(account) => *account,
+            None => {
+                let account = self.driver.create_account(user.name.clone())?;
+                self.adopt(account, &user).map(|()| account)?
+            }
+        };
+        if self.service.blocked.load().accounts.contains(&account)
+            && !matches!(call, Call::Export {})
+        {
+            return Err(Refusal::new(
+                Code::Forbidden,
+                "this node's operator has blocked your account",
+            )
+            .into());
+        }
+        let asker = Asker { user, account };
+        self.step(&asker, call.clone()).map(|step| (Some(asker), step))
+    }
+
+    /// Answers the calls that need no account.
+    fn administer(&self, is_admin: bool, call: &Call) -> Result<Option<Value>, Failure> {
+        let now = clock::wall_clock();
+        match call {
+            Call::SignUp { name, .. } if !rooms::record::is_name(name) => {
+                return Err(Error::Name.into());
+            }
+            Call::SignUp { code, .. } => {
+                self.registry.use_sign_up(code, now)?.then_some(()).ok_or_else(no_sign_up)?
+            }
+            Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
+                return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
+            }
+            Call::SignUpLink { uses, expires_in } => {
+                let (code, expires) = (Token::generate(), now + expires_in.unwrap_or(SIGN_UP_LIFE));
+                self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires)?;
+                return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
+            }
+            Call::CloseSignUps {} => self.registry.close_sign_ups()?,
+            Call::Recover { user } => {
+                return Ok(Some(json!({ "accounts": self.registry.retired(user)? })));
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(json!({})))
+    }
+
+    fn step(&mut self, asker: &Asker, call: Call) -> Result<Step, Failure> {
+        let me = asker.account;
+        let answer = |value| Ok(Step::Answer(value));
+        let in_room =
+            |room: &str, action| Ok(Step::Ask(Request::In(self.find_room(asker, room)?, action)));
+        let to = |room: &str, who: &str, action: &dyn Fn(AccountId) -> Action| {
+            in_room(room, action(self.find_account(asker, who)?))
+        };
+        let invitation =
+            |name: &str| find("invitation", name, self.driver.invitations(me).map(|it| it.0.id));
+        match call {
+            Call::Me {} => return answer(json!(self.me(asker))),
+            Call::Updates { after, .. } => return answer(json!(self.updates(asker, after)?)),
+            Call::Members { room, after } => {
+                return answer(json!(self.members(asker, self.find_room(asker, &room)?, after)?));
+            }
+            Call::Messages { room, before, limit, partial: true } => {
+                let room = self.find_room(asker, &room)?;
+                return answer(json!(self.page(asker, room, before.as_deref(), limit)?));
+            }
+            Call::Export {} => {
+                return answer(
+                    json!({ "account": self.account(asker).export(self.driver.network()) }),
+                );
+            }
+            Call::AddDevice { name, read_only, rooms, expires_in } => {
+                let ids =
+                    |names: Vec<String>| names.iter().map(|it| self.find_room(asker, it)).collect();
+                let expires = expires_in.map(|life| clock::wall_clock() + life);
+                return answer(json!(Device {
+                    name,
+                    read_only,
+                    rooms: rooms.map(ids).transpose()?,
+                    expires
+                }));
+            }
+
+            Call::Create { kind: Some(Kind::Direct), .. } => {
+                return Err(invalid("a direct room is opened with `direct`").into());
+            }
+            Call::Create { name, kind, description } => {
+                let about =
+                    About { name, description: description.unwrap_or_default(), open: false };
+                return Ok(Step::Ask(Request::Create(kind.unwrap_or(Kind::Private), about)));
+            }
+            Call::Join { link } => {
+                // The chat page puts its own address in front.
+                let link = link.rsplit('=').next().unwrap_or_default();
+                return Ok(Step::Ask(Request::Join(link.parse().map_err(invalid)?)));
+            }
+            Call::Accept { invitation: name } => {
+                return Ok(Step::Ask(Request::Accept(invitation(&name)?)));
+            }
+            Call::Direct { who } => {
+                return Ok(Step::Ask(Request::Direct(self.find_account(asker, &who)?)));
+            }
+
+            Call::Messages { room, .. } => return in_room(&room, Action::CatchUp),
+            Call::Send { room, text, key } => {
+                return in_room(&room, Action::Send { text, key: key.map(Vec::from) });
+            }
+            Call::Typing { room } => return in_room(&room, Action::Typing),
+            Call::Leave { room } => return in_room(&room, Action::Leave),
+            Call::Describe { room, name, description, open } => {
+                return in_room(&room, Action::Describe { name, description, open });
+            }
+            Call::Link { room } => return in_room(&room, Action::MakeLink),
+            Call::CloseLinks { room, undo } => return in_room(&room, Action::CloseLinks { undo }),
+            Call::Delete { room, message } => {
+                return in_room(&room, Action::Delete(message.parse().map_err(invalid)?));
+            }
+            Call::Invite { room, who } => return to(&room, &who, &Action::Invite),
+            Call::SetRole { room, who, role } => {
+                return to(&room, &who, &|who| Action::SetRole(who, role));
+            }
+            Call::Remove { room, who, ban, purge, undo } => {
+                return to(&room, &who, &|who| Action::Remove { who, ban, purge, undo });
+            }
+            Call::Unban { room, who } => return to(&room, &who, &Action::Unban),
+            Call::Purge { room, who } => return to(&room, &who, &Action::Purge),
+
+            Call::Rename { name } => self.driver.rename(me, name)?,
+            Call::Decline { invitation: name } => {
+                let invitation = invitation(&name)?;
+                self.driver.decline(me, invitation)?;
+            }
+            Call::Ignore { who } => {
+                self.driver.ignore(me, self.find_account(asker, &who)?, true)?
+            }
+            Call::Unignore { who } => {
+                self.driver.ignore(me, self.find_account(asker, &who)?, false)?
+            }
+            Call::Import { account } => self.import(asker, &account)?,
+            Call::Devices {}
+            | Call::RevokeDevice { .. }
+            | Call::SignUpLink { .. }
+            | Call::CloseSignUps {}
+            | Call::SignUp { .. }
+            | Call::Recover { .. } => unreachable!("it has been answered"),
+        }
+        answer(json!({}))
+    }
+
+    fn import(&mut self, asker: &Asker, text: &str) -> Result<(), Failure> {
+        let account = Account::import(text, self.driver.network()).map_err(invalid)?;
+        if !self.account(asker).rooms.is_empty() {
+            return Err(invalid(
+                "your present account is in rooms; leave them, or import as another user",
+            )
+            .into());
+        }
+        let id = self.driver.add_account(account)?;
+        self.retire(asker.account)?;
+        Ok(self.adopt(id, &asker.user)?)
+    }
+}

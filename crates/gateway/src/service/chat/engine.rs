@@ -1,0 +1,278 @@
+//! The thread that owns the driver and its databases.
+//!
+//! Each round takes what has come, carries out what the driver then asks, commits, and only then
+//! answers. If the disk fails, all that is in memory is dropped and loaded again.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use client::{Code, Refusal};
+use mesh::Command;
+use rooms::{AccountId, Output, RoomId, Ticket};
+use serde_json::Value;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, timeout_at};
+
+use super::dispatch::Pending;
+use super::registry::{Owner, Registry};
+use super::timeline::Timeline;
+use super::uplink::{Driver, Uplink, network};
+use super::{Errand, Reply};
+use crate::service::mailbox::Mail;
+use crate::service::{Service, User, clock};
+
+/// How often revocations, blocks and the driver's timers are looked at.
+const TICK: Duration = Duration::from_millis(500);
+/// The pause after a failure of the disk.
+const REST: Duration = Duration::from_secs(2);
+const ERRANDS_A_ROUND: usize = 256;
+
+pub struct Engine {
+    pub service: Arc<Service>,
+    pub driver: Driver,
+    pub registry: Registry,
+    pub timeline: Timeline,
+    uplink: Uplink,
+    /// Each with its user, once that has been looked up.
+    owners: HashMap<AccountId, (Owner, Option<Arc<User>>)>,
+    /// By the keys of their users.
+    pub accounts: HashMap<String, AccountId>,
+    /// The timeline's numbers at which these last changed, if they have since the start.
+    pub room_changes: HashMap<RoomId, u64>,
+    pub account_changes: HashMap<AccountId, u64>,
+    /// The calls that the driver has yet to answer, and how many it has been given.
+    pub pending: HashMap<u64, Pending>,
+    pub requests: u64,
+    /// What waits for the commit: answers, and who has news.
+    pub answers: Vec<(Reply, Result<Value, Refusal>)>,
+    rooms_with_news: BTreeSet<RoomId>,
+    accounts_with_news: BTreeSet<AccountId>,
+}
+
+/// The thread ends when the sender is dropped.
+pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHandle<()>) {
+    let (sender, mut errands) = unbounded_channel();
+    let work = async move {
+        while let Err(error) =
+            async { Engine::open(service.clone()).await?.run(&mut errands).await }.await
+        {
+            tracing::error!("rooms are out of service: {error:#}");
+            let refusal = Refusal::new(
+                Code::Unavailable,
+                "this node cannot serve rooms now; tell its operator",
+            );
+            let retry_at = Instant::now() + REST;
+            while let Ok(errand) = timeout_at(retry_at, errands.recv()).await {
+                let Some(Errand { reply, .. }) = errand else { return };
+                _ = reply.send(Err(refusal.clone()));
+            }
+        }
+    };
+    let thread = std::thread::Builder::new().name("rooms".into()).spawn(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        runtime.expect("a runtime without IO needs nothing of the system").block_on(work)
+    });
+    (sender, thread.expect("the system has room for a thread"))
+}
+
+impl Engine {
+    async fn open(service: Arc<Service>) -> Result<Self> {
+        let mesh::Reply::Membership(membership) = service.ask(Command::Membership).await? else {
+            bail!("the core has not told its membership");
+        };
+        let (now, mut seed) = (clock::now(), [0; 32]);
+        aws_lc_rs::rand::fill(&mut seed).expect("the system supplies randomness");
+        let registry = Registry::open(&service.chat.registry)?;
+        let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
+        let timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
+        let saved = [registry.0.saved()?, timeline.database.saved().with_context(remedy)?].concat();
+        let mut engine = Self {
+            driver: Driver::open(network(&service, *membership), now, seed, saved)
+                .with_context(remedy)?,
+            uplink: Uplink::new(service.clone()),
+            service,
+            registry,
+            timeline,
+            owners: HashMap::new(),
+            accounts: HashMap::new(),
+            room_changes: HashMap::new(),
+            account_changes: HashMap::new(),
+            pending: HashMap::new(),
+            requests: 0,
+            answers: Vec::new(),
+            rooms_with_news: BTreeSet::new(),
+            accounts_with_news: BTreeSet::new(),
+        };
+        engine
+            .registry
+            .owners()?
+            .into_iter()
+            .for_each(|(account, owner)| engine.seat(account, owner, None));
+        Ok(engine)
+    }
+
+    async fn run(mut self, errands: &mut UnboundedReceiver<Errand>) -> Result<()> {
+        let (mut next_tick, mut batch) = (Instant::now(), Vec::new());
+        loop {
+            if Instant::now() >= next_tick {
+                next_tick = Instant::now() + TICK;
+                self.tick()?;
+            }
+            // Calls see all that follows from what has come.
+            self.drain()?;
+            batch.drain(..).try_for_each(|errand| self.dispatch(errand))?;
+            self.drain()?;
+            self.commit()?;
+            let mailbox = self.uplink.line.mailbox.clone();
+            tokio::select! {
+                mail = mailbox.take() => self.read(mail?),
+                count = errands.recv_many(&mut batch, ERRANDS_A_ROUND) => if count == 0 {
+                    return Ok(());
+                },
+                () = tokio::time::sleep_until(next_tick) => {}
+            }
+        }
+    }
+
+    /// Makes an account that the driver has just been given that of `user`.
+    pub fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
+        let owner = Owner { key: user.key.clone(), name: user.name.clone() };
+        self.registry.add_owner(account, &owner)?;
+        self.seat(account, owner, Some(user.clone()));
+        Ok(())
+    }
+
+    /// Stops serving an account, and keeps its key for the operator to hand back.
+    pub fn retire(&mut self, id: AccountId) -> Result<()> {
+        let Some((owner, _)) = self.owners.remove(&id) else { return Ok(()) };
+        let export = self.driver.account(id).map(|account| account.export(self.driver.network()));
+        self.registry.retire(id, &owner.name, &export.unwrap_or_default())?;
+        self.accounts.remove(&owner.key);
+        self.driver.drop_account(id);
+        Ok(())
+    }
+
+    fn seat(&mut self, account: AccountId, owner: Owner, user: Option<Arc<User>>) {
+        self.accounts.insert(owner.key.clone(), account);
+        self.owners.insert(account, (owner, user));
+        self.accounts_with_news.insert(account);
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        self.uplink.ask_for_membership();
+        let crate::Blocked { accounts, messages, origins: nodes, .. } =
+            (**self.service.blocked.load()).clone();
+        self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
+        // One token may have ended, or the user may be gone.
+        if self.owners.values().any(|(_, user)| user.as_ref().is_none_or(|it| it.check().is_err()))
+        {
+            let mut users = self.service.users.by_key();
+            self.owners.values_mut().for_each(|(owner, user)| *user = users.remove(&owner.key));
+            let orphans = self.owners.iter().filter(|(_, (_, user))| user.is_none());
+            orphans
+                .map(|(id, _)| *id)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .try_for_each(|id| self.retire(id))?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, mail: Mail) {
+        for (number, reply) in mail.replies() {
+            let readers = self.uplink.ticket(number).map(|it| self.readers(it)).unwrap_or_default();
+            self.uplink.on_reply(&mut self.driver, number, &readers, reply);
+        }
+    }
+
+    fn user(&self, account: AccountId) -> Option<Arc<User>> {
+        self.owners.get(&account)?.1.clone()
+    }
+
+    fn readers(&self, ticket: Ticket) -> Vec<Arc<User>> {
+        self.driver.readers(ticket).into_iter().filter_map(|account| self.user(account)).collect()
+    }
+
+    fn drain(&mut self) -> Result<()> {
+        loop {
+            let outputs = self.driver.poll(clock::now());
+            if outputs.is_empty() {
+                return Ok(());
+            }
+            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+        }
+    }
+
+    fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
+        match output {
+            Output::Publish { ticket, payer, topic, payload } => {
+                let gone =
+                    || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
+                let payer = self.user(payer).ok_or_else(gone);
+                if let Err(refusal) =
+                    payer.and_then(|it| self.uplink.publish(ticket, it, topic, &payload))
+                {
+                    self.driver.on_published(ticket, Err(refusal));
+                }
+            }
+            Output::Read { ticket, topic, after } => {
+                if let Err(refusal) =
+                    self.uplink.read(ticket, &self.readers(ticket), topic, after.as_deref())
+                {
+                    self.driver.on_page(ticket, Err(refusal));
+                }
+            }
+            Output::Follow { ticket, topic, after } => {
+                if self.uplink.follow(ticket, &self.readers(ticket), topic, &after).is_err() {
+                    self.driver.on_stream_end(ticket);
+                }
+            }
+            Output::Unfollow(ticket) => self.uplink.unfollow(ticket),
+            Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
+            Output::Save(row) => self.timeline.database.save(row)?,
+            Output::Keep(room, message) => {
+                let is_news =
+                    self.timeline.keep(room, &message, self.driver.shows(room, &message))?;
+                self.rooms_with_news.extend(is_news.then_some(room));
+            }
+            Output::Review(room, scope) => {
+                let is_news =
+                    self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
+                self.rooms_with_news.extend(is_news.then_some(room));
+            }
+            Output::List(ticket, room, scope) => {
+                self.driver.on_listed(ticket, Ok(self.timeline.list(room, scope)?));
+            }
+            Output::Expire(room, before) => self.timeline.expire(room, before)?,
+            Output::RoomChanged(room) => {
+                self.room_changes.insert(room, self.timeline.next_number());
+                self.rooms_with_news.insert(room);
+            }
+            Output::AccountChanged(account) => {
+                self.account_changes.insert(account, self.timeline.next_number());
+                self.accounts_with_news.insert(account);
+            }
+            Output::Answer(call, result) => self.conclude(call, result)?,
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        // Accounts go first: a room that the timeline lacks is read again.
+        self.registry.0.commit()?;
+        self.timeline.commit()?;
+        self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
+        while let Some(room) = self.rooms_with_news.pop_first() {
+            self.accounts_with_news.extend(self.driver.joined(room));
+        }
+        while let Some(account) = self.accounts_with_news.pop_first() {
+            if let Some((owner, _)) = self.owners.get(&account) {
+                self.service.chat.bell(&owner.key).send_replace(true);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! Accounts and rooms, for every protocol. `docs/rooms.md` describes them for users.
+//!
+//! A protocol turns what its client says into a [`Call`], and gives that to a [`Caller`]. One thread
+//! owns the driver and its databases. It starts with the node's first account.
+//!
+//! | module | job |
+//! |---|---|
+//! | `call`, `answer`, `words` | what users ask, and what they are told |
+//! | `engine` | the thread: feeds the driver, and carries out what that asks |
+//! | `dispatch`, `queries`, `names` | what each call does there |
+//! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
+//! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
+
+pub mod answer;
+mod call;
+mod database;
+mod dispatch;
+mod engine;
+mod names;
+mod queries;
+mod registry;
+mod timeline;
+mod uplink;
+mod words;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use client::{Code, Refusal};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+pub use call::Call;
+pub use names::handle;
+pub use words::lines;
+
+use super::session::REQUEST_COST;
+use super::users::Device;
+use super::{DEADLINE, Profile, Service, Session, User, Users, clock, invalid, too_late};
+use crate::{Host, Token};
+use answer::Updates;
+
+/// The longest that `updates` waits for news.
+const LONG_POLL: Duration = Duration::from_secs(8);
+/// A sign-up needs no token, so only this many are worked on at once.
+const MAX_SIGN_UPS: usize = 4;
+/// The name of the token that a sign-up gives.
+const FIRST_DEVICE: &str = "first";
+
+pub struct Chat {
+    registry: PathBuf,
+    timeline: PathBuf,
+    engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
+    /// By the keys of users. Each rings when its user may have news, and says if they have an account.
+    bells: Mutex<HashMap<String, watch::Sender<bool>>>,
+    sign_ups: Semaphore,
+}
+
+/// A call on its way to the engine. Only a sign-up has no user.
+struct Errand {
+    user: Option<Arc<User>>,
+    call: Call,
+    reply: Reply,
+}
+
+type Reply = oneshot::Sender<Result<Value, Refusal>>;
+
+impl Chat {
+    pub(super) fn new(host: &Host) -> Self {
+        Self {
+            registry: host.home.join(registry::FILE),
+            timeline: host.data.join(timeline::FILE),
+            engine: Mutex::default(),
+            bells: Mutex::default(),
+            sign_ups: Semaphore::new(MAX_SIGN_UPS),
+        }
+    }
+
+    /// Waits for the engine to close its databases, as the node stops.
+    pub fn close(&self) {
+        let Some((errands, thread)) = self.engine.lock().take() else { return };
+        drop(errands);
+        _ = thread.join();
+    }
+
+    fn bell(&self, user_key: &str) -> watch::Sender<bool> {
+        self.bells.lock().entry(user_key.to_owned()).or_default().clone()
+    }
+}
+
+impl Service {
+    /// Rooms must be read and renewed though none of their users is here.
+    pub(super) fn resume_chat(self: &Arc<Self>) {
+        if self.chat.registry.exists() {
+            self.errands();
+        }
+    }
+
+    /// Makes a user with an account, for one who has the code of a sign-up link.
+    pub async fn sign_up(self: &Arc<Self>, code: String, name: String) -> Result<Value, Refusal> {
+        let busy = |_| self.shed(Code::Overloaded, "too many people are signing up; retry shortly");
+        let _turn = self.chat.sign_ups.try_acquire().map_err(busy)?;
+        if self.chat.engine.lock().is_none() {
+            return Err(dispatch::no_sign_up());
+        }
+        let user = handle(&name, &Token::generate().0);
+        self.run_errand(None, Call::SignUp { code, name: name.clone() }).await?;
+        // The user's own token is dropped, so that they can revoke each one that they have.
+        let token = self.with_users(move |users| {
+            let (profile, _) = users.create(Profile { name: user, ..Profile::default() })?;
+            users.add_device(&profile.name, Device::unlimited(FIRST_DEVICE))
+        });
+        let token = token.await?;
+        let user = self.authenticate(&token.0)?;
+        self.run_errand(Some(user.clone()), Call::Rename { name }).await?;
+        Ok(json!({ "user": user.name, "token": token }))
+    }
+
+    fn errands(self: &Arc<Self>) -> mpsc::UnboundedSender<Errand> {
+        self.chat.engine.lock().get_or_insert_with(|| engine::start(self.clone())).0.clone()
+    }
+
+    async fn run_errand(
+        self: &Arc<Self>,
+        user: Option<Arc<User>>,
+        call: Call,
+    ) -> Result<Value, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.errands().send(Errand { user, call, reply });
+        tokio::time::timeout(DEADLINE, answer)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or_else(too_late)?
+    }
+
+    /// Runs `work` where waiting for the disk holds up no connection.
+    async fn with_users<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Users) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let service = self.clone();
+        tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())?
+    }
+}
+
+/// Makes calls with one token.
+#[derive(Clone)]
+pub struct Caller {
+    service: Arc<Service>,
+    user: Arc<User>,
+}
+
+impl Session {
+    pub fn caller(&self) -> Caller {
+        Caller { service: self.service.clone(), user: self.user.clone() }
+    }
+}
+
+impl Caller {
+    /// Answers a client's call, which counts in its user's rate.
+    pub async fn call(self, call: Call) -> Result<Value, Refusal> {
+        let Self { service, user } = &self;
+        if user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(Instant::now()), 1)) {
+            return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
+        }
+        let busy = || service.shed(Code::Overloaded, "this user has too many unanswered calls");
+        let _memory = user.in_flight.take(REQUEST_COST + call.size()).ok_or_else(busy)?;
+        user.check()?;
+        user.device.iter().try_for_each(|device| call.check(device))?;
+        let owner = user.name.clone();
+        match call {
+            Call::Updates { after: Some(after), wait: true } => {
+                let news = tokio::time::timeout(LONG_POLL, self.clone().await_updates(after)).await;
+                // A later cursor spares the next call what this one has looked through.
+                let none = || self.ask(Call::Updates { after: Some(after), wait: false });
+                if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
+            }
+            Call::SignUp { code, name } => service.sign_up(code, name).await,
+            Call::Devices {} => {
+                let devices = service.with_users(move |users| users.devices(&owner)).await?;
+                Ok(
+                    json!({ "devices": devices.iter().map(answer::Device::from).collect::<Vec<_>>() }),
+                )
+            }
+            Call::AddDevice { .. } => {
+                let device = self.ask(call).await?;
+                let token =
+                    service.with_users(move |users| users.add_device(&owner, device)).await?;
+                Ok(json!({ "token": token }))
+            }
+            Call::RevokeDevice { name } => {
+                service.with_users(move |users| users.revoke_device(&owner, &name)).await?;
+                service.await_revocations().await;
+                Ok(json!({}))
+            }
+            call => self.ask(call).await,
+        }
+    }
+
+    /// A call that a protocol makes for its own needs.
+    pub async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T, Refusal> {
+        let answer = self.service.run_errand(Some(self.user.clone()), call).await?;
+        serde_json::from_value(answer).map_err(invalid)
+    }
+
+    /// Waits until the user has an account. Any call would make one.
+    pub async fn await_account(&self) {
+        _ = self.service.chat.bell(&self.user.key).subscribe().wait_for(|has_one| *has_one).await;
+    }
+
+    /// Waits until there is news after the cursor `after`.
+    pub async fn await_updates(self, mut after: u64) -> Result<Updates, Refusal> {
+        let mut bell = self.service.chat.bell(&self.user.key).subscribe();
+        loop {
+            bell.mark_unchanged();
+            let updates: Updates =
+                self.ask(Call::Updates { after: Some(after), wait: false }).await?;
+            if !updates.is_empty() {
+                return Ok(updates);
+            }
+            after = updates.cursor;
+            if !updates.more {
+                _ = bell.changed().await;
+            }
+        }
+    }
+}

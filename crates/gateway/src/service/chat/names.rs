@@ -1,0 +1,78 @@
+//! How people name rooms, accounts and invitations where they type: by the start of an id.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use client::{Code, Refusal};
+use rooms::{AccountId, RoomId};
+
+use super::dispatch::Asker;
+use super::engine::Engine;
+use crate::service::invalid;
+
+const SHORT: usize = 8;
+const MAX_STEM: usize = 23;
+
+/// Such as `Ada-1f2e3d4c`. It is safe in IRC and as a user's name, and calls take it for the id.
+pub fn handle(name: &str, id: &impl Display) -> String {
+    let words = name.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+    let mut stem = words.collect::<Vec<_>>().join("_");
+    if !stem.starts_with(|first: char| first.is_ascii_alphabetic()) {
+        stem.insert(0, 'x');
+    }
+    format!("{stem:.MAX_STEM$}-{:.SHORT$}", id.to_string())
+}
+
+/// The one of `known` whose id starts as `name` ends. Eight digits can be matched by trying keys, so
+/// a name that fits two is refused.
+pub fn find<T: Display + Ord>(
+    what: &str,
+    name: &str,
+    known: impl Iterator<Item = T>,
+) -> Result<T, Refusal> {
+    let start = name.rsplit(['-', '|']).next().unwrap_or_default().to_ascii_lowercase();
+    let fits = |id: &T| start.len() >= SHORT && id.to_string().starts_with(&start);
+    let mut found: BTreeSet<_> = known.filter(fits).collect();
+    match found.pop_first() {
+        Some(_) if !found.is_empty() => {
+            Err(invalid(format!("that fits more than one {what}; give the whole id")))
+        }
+        Some(id) => Ok(id),
+        None => {
+            Err(Refusal::new(Code::NotFound, format!("you know no such {what}; give its whole id")))
+        }
+    }
+}
+
+impl Engine {
+    pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {
+        let whole = name.parse().ok().filter(|id| self.rooms_of(asker).any(|it| it == *id));
+        whole.map_or_else(|| find("room", name, self.rooms_of(asker)), Ok)
+    }
+
+    /// A short name must be that of somebody in the asker's rooms, or whom they ignore.
+    pub fn find_account(&self, asker: &Asker, name: &str) -> Result<AccountId, Refusal> {
+        let rooms =
+            self.rooms_of(asker).filter_map(|room| self.driver.room(asker.account, room).ok());
+        let known =
+            rooms.flat_map(|room| room.people()).chain(self.account(asker).ignored.iter().copied());
+        name.parse().or_else(|_| find("account", name, known))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handle_is_plain_whatever_the_name_and_finds_only_an_id_that_has_no_double() {
+        assert_eq!(handle("Ada :Love\r\nlace", &"1f2e3d4c5b"), "Ada_Love_lace-1f2e3d4c");
+        assert_eq!(handle("ボブ", &"1f2e3d4c5b"), "x-1f2e3d4c");
+        assert_eq!(handle(&"a".repeat(64), &"1f2e3d4c5b").len(), 32);
+        let find = |name| find("id", name, ["1f2e3d4c00", "1f2e3d4c11", "abcdef0122"].into_iter());
+        assert_eq!(find("&Ada-ABCDEF01").ok(), Some("abcdef0122"));
+        assert_eq!(find("1f2e3d4c1").ok(), Some("1f2e3d4c11"));
+        assert_eq!(find("Ada-1f2e3d4c").unwrap_err().code, Code::Invalid);
+        assert_eq!(find("abc").unwrap_err().code, Code::NotFound);
+    }
+}

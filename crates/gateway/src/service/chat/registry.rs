@@ -1,0 +1,86 @@
+//! What nothing could bring back: accounts' keys, whose they are, and the codes for signing up.
+//!
+//! It lies beside the config, with all else that an operator backs up.
+
+use std::path::Path;
+
+use anyhow::{Result, anyhow};
+use base::Stamp;
+use rooms::AccountId;
+
+use super::database::{Database, integer};
+
+pub const FILE: &str = "accounts.db";
+const SCHEMA: &str = "
+    PRAGMA synchronous = EXTRA;
+    CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
+    CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
+    CREATE TABLE IF NOT EXISTS sign_ups (hash BLOB PRIMARY KEY, uses INTEGER NOT NULL, expires INTEGER NOT NULL);
+";
+/// So many former accounts are kept for each user's name.
+const MAX_RETIRED: u32 = 16;
+
+pub struct Registry(pub Database);
+
+/// The user whose an account is.
+#[derive(Clone)]
+pub struct Owner {
+    /// A later user of the same name has another.
+    pub key: String,
+    pub name: String,
+}
+
+impl Registry {
+    pub fn open(path: &Path) -> Result<Self> {
+        Database::open(path, SCHEMA).map(Self)
+    }
+
+    pub fn owners(&self) -> Result<Vec<(AccountId, Owner)>> {
+        self.0.all("SELECT account, user_key, user FROM owners", [], |row| {
+            let (account, key, name): (String, _, _) = row.try_into()?;
+            Ok((account.parse().map_err(|error| anyhow!("{FILE}: {error}"))?, Owner { key, name }))
+        })
+    }
+
+    pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
+        self.0
+            .write("INSERT INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))
+            .map(drop)
+    }
+
+    /// Keeps the `export` of an account that its user no longer has.
+    pub fn retire(&self, account: AccountId, user: &str, export: &str) -> Result<()> {
+        self.0.write("DELETE FROM owners WHERE account = ?", [account.to_string()])?;
+        self.0.write("INSERT INTO retired VALUES (?, ?)", (user, export))?;
+        let oldest = "DELETE FROM retired WHERE rowid IN
+            (SELECT rowid FROM retired WHERE user = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)";
+        self.0.write(oldest, (user, MAX_RETIRED)).map(drop)
+    }
+
+    /// The latest first.
+    pub fn retired(&self, user: &str) -> Result<Vec<String>> {
+        let sql = "SELECT export FROM retired WHERE user = ? ORDER BY rowid DESC";
+        self.0.all(sql, [user], |row| Ok(row.get(0)?))
+    }
+
+    pub fn add_sign_up(&self, code: &str, uses: u32, expires: Stamp) -> Result<()> {
+        self.0
+            .write("INSERT INTO sign_ups VALUES (?, ?, ?)", (hash(code), uses, integer(expires.0)))
+            .map(drop)
+    }
+
+    /// Returns whether `code` had a use left.
+    pub fn use_sign_up(&self, code: &str, now: Stamp) -> Result<bool> {
+        let sql = "UPDATE sign_ups SET uses = uses - 1 WHERE hash = ? AND uses > 0 AND expires > ?";
+        Ok(self.0.write(sql, (hash(code), integer(now.0)))? > 0)
+    }
+
+    pub fn close_sign_ups(&self) -> Result<()> {
+        self.0.write("DELETE FROM sign_ups", []).map(drop)
+    }
+}
+
+fn hash(code: &str) -> [u8; 32] {
+    blake3::hash(code.as_bytes()).into()
+}

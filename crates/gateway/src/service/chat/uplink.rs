@@ -1,0 +1,225 @@
+//! Carries the driver's publishes, reads and streams to the core, and charges users for them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use base::{Draft, Key, Stamp, Topic};
+use client::Refusal;
+use mesh::{Command, Cursor, Reply, Start};
+use rooms::{Network, Ticket};
+
+use crate::service::focus::Place;
+use crate::service::mailbox::{MESSAGE_OVERHEAD, size};
+use crate::service::switch::Line;
+use crate::service::usage::Kind;
+use crate::service::{Service, User, clock, refused};
+
+pub type Driver = rooms::Driver<Refusal>;
+
+/// The engine starts again from its cursors if it falls this far behind its streams.
+const MAX_BACKLOG: usize = 128 << 20;
+const MAX_READS: usize = 64;
+const MAX_PAGE_BYTES: usize = 512 << 10;
+/// The number of the call for the membership. Tickets start above it.
+const MEMBERSHIP: u64 = 0;
+
+pub struct Uplink {
+    service: Arc<Service>,
+    pub line: Line,
+    /// By the numbers of their tickets.
+    calls: HashMap<u64, (Ticket, Place, Work)>,
+    /// Reads that await their turn. The latest goes first, since after a start a user may be waiting
+    /// for it, and nobody for the thousands before.
+    waiting: Vec<(u64, Command)>,
+    reading: usize,
+}
+
+enum Work {
+    Publish { payer: Arc<User>, sent_at: Stamp, bytes: usize, may_be_kept: bool },
+    Read,
+    Follow,
+}
+
+impl Uplink {
+    pub fn new(service: Arc<Service>) -> Self {
+        let (line, (calls, waiting, reading)) =
+            (service.switch.connect(MAX_BACKLOG), Default::default());
+        Self { service, line, calls, waiting, reading }
+    }
+
+    pub fn ask_for_membership(&self) {
+        self.submit(MEMBERSHIP, Command::Membership);
+    }
+
+    pub fn publish(
+        &mut self,
+        ticket: Ticket,
+        payer: Arc<User>,
+        topic: Topic,
+        payload: &[u8],
+    ) -> Result<(), Refusal> {
+        let (now, place, bytes) =
+            (clock::wall_clock(), topic.id().into(), MESSAGE_OVERHEAD + payload.len());
+        payer.usage.check(Kind::Publish)?;
+        payer.usage.check_at(now, Kind::Publish, place)?;
+        let Service { id, stamper, topics, .. } = &*self.service;
+        let sent_at = stamper.next(now);
+        let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
+        self.submit(ticket.number, Command::Publish(topics.seal_alone(topic, draft)?));
+        payer.usage.add(Kind::Publish, bytes);
+        payer.usage.add_at(now, Kind::Publish, place, bytes as i64);
+        let work = Work::Publish { payer, sent_at, bytes, may_be_kept: false };
+        self.calls.insert(ticket.number, (ticket, place, work));
+        Ok(())
+    }
+
+    pub fn read(
+        &mut self,
+        ticket: Ticket,
+        readers: &[Arc<User>],
+        topic: Topic,
+        after: Option<&str>,
+    ) -> Result<(), Refusal> {
+        let (place, start) = (topic.id().into(), Start::After(cursor(after, &topic)));
+        may_read(readers, place)?;
+        let (limit, max_bytes) = (mesh::MAX_PAGE, MAX_PAGE_BYTES);
+        self.waiting.push((
+            ticket.number,
+            Command::History { topic, start, limit, max_bytes, partial: false },
+        ));
+        self.calls.insert(ticket.number, (ticket, place, Work::Read));
+        self.start_reads();
+        Ok(())
+    }
+
+    pub fn follow(
+        &mut self,
+        ticket: Ticket,
+        readers: &[Arc<User>],
+        topic: Topic,
+        after: &str,
+    ) -> Result<(), Refusal> {
+        let (place, after) = (topic.id().into(), Some(cursor(Some(after), &topic)));
+        may_read(readers, place)?;
+        self.submit(ticket.number, Command::Subscribe { topic, after });
+        self.calls.insert(ticket.number, (ticket, place, Work::Follow));
+        Ok(())
+    }
+
+    pub fn unfollow(&mut self, ticket: Ticket) {
+        if self.calls.remove(&ticket.number).is_some() {
+            self.submit(ticket.number, Command::Unsubscribe);
+        }
+    }
+
+    pub fn ticket(&self, number: u64) -> Option<Ticket> {
+        self.calls.get(&number).map(|(ticket, ..)| *ticket)
+    }
+
+    /// Passes the core's reply to the driver. `readers` are those of its ticket.
+    pub fn on_reply(
+        &mut self,
+        driver: &mut Driver,
+        number: u64,
+        readers: &[Arc<User>],
+        reply: Reply,
+    ) {
+        if let Reply::Membership(membership) = reply {
+            return driver.set_network(network(&self.service, *membership));
+        }
+        let Some(&mut (ticket, place, ref mut work)) = self.calls.get_mut(&number) else { return };
+        match (reply, work) {
+            (
+                Reply::Tried { may_be_kept: may_be },
+                Work::Publish { payer, bytes, may_be_kept, .. },
+            ) => {
+                *may_be_kept |= may_be;
+                return payer.usage.add_request(*bytes);
+            }
+            (Reply::Published(result), Work::Publish { payer, sent_at, bytes, may_be_kept }) => {
+                if result.is_err() && !*may_be_kept {
+                    payer.usage.refund(*bytes);
+                    payer.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(*bytes as i64));
+                }
+                driver.on_published(ticket, result.map(|_| *sent_at).map_err(refused));
+            }
+            (Reply::Page(page), Work::Read) => {
+                let page = page.map_err(refused).map(|page| {
+                    let bytes = MESSAGE_OVERHEAD + page.messages.iter().map(size).sum::<usize>();
+                    for reader in readers {
+                        reader.usage.add_shared(bytes, readers.len());
+                        reader.usage.add_at(
+                            clock::wall_clock(),
+                            Kind::Read,
+                            place,
+                            (bytes / readers.len()) as i64,
+                        );
+                    }
+                    let (newer, more, retention) =
+                        (page.newer.encode(), page.more, page.retention());
+                    rooms::Page { messages: page.messages, newer, more, retention }
+                });
+                driver.on_page(ticket, page);
+                self.reading -= 1;
+                self.start_reads();
+            }
+            (Reply::Event(event), Work::Follow) if may_read(readers, place).is_ok() => {
+                readers
+                    .iter()
+                    .for_each(|it| it.usage.add_shared(size(&event.message), readers.len()));
+                return driver.on_event(ticket, Some(event.message), event.cursor.encode());
+            }
+            (Reply::Subscribed(Ok(cursor)), Work::Follow) => {
+                return driver.on_event(ticket, None, cursor.encode());
+            }
+            (Reply::Event(_) | Reply::Subscribed(Err(_)), Work::Follow) => {
+                self.unfollow(ticket);
+                driver.on_stream_end(ticket);
+            }
+            _ => return,
+        }
+        self.calls.remove(&number);
+    }
+
+    fn start_reads(&mut self) {
+        while self.reading < MAX_READS
+            && let Some((number, read)) = self.waiting.pop()
+        {
+            self.reading += 1;
+            self.submit(number, read);
+        }
+    }
+
+    fn submit(&self, number: u64, command: Command) {
+        self.service.switch.submit([(self.line.call(number), command)]);
+    }
+}
+
+impl Drop for Uplink {
+    fn drop(&mut self) {
+        let streams = self.calls.iter().filter(|(_, (.., work))| matches!(work, Work::Follow));
+        streams.for_each(|(number, _)| self.submit(*number, Command::Unsubscribe));
+    }
+}
+
+pub fn network(service: &Service, membership: mesh::Membership) -> Network {
+    let mesh::Membership { charter, credential, directory } = membership;
+    Network { node: service.id, charter, credential, directory, retention: mesh::RETENTION }
+}
+
+/// A room is read for as long as any of its readers may read.
+fn may_read(readers: &[Arc<User>], place: Place) -> Result<(), Refusal> {
+    let check = |User { usage, .. }: &User| {
+        usage
+            .check(Kind::Read)
+            .and_then(|()| usage.check_at(clock::wall_clock(), Kind::Read, place))
+    };
+    let mut verdicts = readers.iter().map(|reader| check(reader));
+    verdicts.clone().find(Result::is_ok).or_else(|| verdicts.next()).unwrap_or(Ok(()))
+}
+
+/// One that cannot be read costs only a read from the start.
+fn cursor(text: Option<&str>, topic: &Topic) -> Cursor {
+    let saved = text.and_then(|text| Cursor::decode(text, topic.id()).ok());
+    saved.unwrap_or_else(|| Cursor::at(topic.id(), Key::MIN))
+}

@@ -1,0 +1,133 @@
+//! The tokens that a user makes for their devices. They share the user's rate, quota and account, and
+//! are revoked as a user's own is.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Stamp;
+use client::{Code, Refusal};
+use rooms::RoomId;
+use serde::{Deserialize, Serialize};
+
+use super::{Users, hash, named, unsaved};
+use crate::Token;
+use crate::service::usage::Kind;
+use crate::service::user_file::{Account, UserFile};
+use crate::service::{User, clock, invalid};
+
+/// A token makes no request after its time, and its open streams end within this.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DEVICES: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Device {
+    pub name: String,
+    pub read_only: bool,
+    /// If given, it may use no other room, and no topic.
+    pub rooms: Option<Vec<RoomId>>,
+    pub expires: Option<Stamp>,
+}
+
+impl Device {
+    pub const LIMITED: &str = "this device's token does not allow that; use one without limits";
+
+    pub fn unlimited(name: &str) -> Self {
+        Self { name: name.into(), read_only: false, rooms: None, expires: None }
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.expires.is_some_and(|at| at <= clock::wall_clock())
+    }
+
+    /// Whether it may use topics in the way of `kind`.
+    pub fn check_topics(&self, kind: Kind) -> Result<(), Refusal> {
+        let is_allowed = self.rooms.is_none() && !(self.read_only && matches!(kind, Kind::Publish));
+        is_allowed.then_some(()).ok_or_else(|| Refusal::new(Code::Forbidden, Self::LIMITED))
+    }
+}
+
+impl Users {
+    /// May wait for the disk.
+    pub fn devices(&self, user: &str) -> Result<Vec<Device>, Refusal> {
+        Ok(with_live_devices(&self.state.lock().file, user)?.devices.into_values().collect())
+    }
+
+    /// Waits for the disk.
+    pub fn add_device(&self, user: &str, device: Device) -> Result<Token, Refusal> {
+        let file = &mut self.state.lock().file;
+        let mut account = with_live_devices(file, user)?;
+        if !rooms::record::is_name(&device.name)
+            || account.devices.values().any(|it| it.name == device.name)
+        {
+            return Err(invalid("give the device a short name that no other of yours has"));
+        }
+        if account.devices.len() >= MAX_DEVICES {
+            return Err(invalid(format!("a user has at most {MAX_DEVICES} devices; revoke one")));
+        }
+        let token = Token::generate();
+        account.devices.insert(hash(&token.0), device);
+        file.put(account.clone()).map_err(unsaved)?;
+        self.admit_devices(file, &account);
+        Ok(token)
+    }
+
+    /// Ends the device's sessions, and waits for the disk.
+    pub fn revoke_device(&self, user: &str, name: &str) -> Result<(), Refusal> {
+        let file = &mut self.state.lock().file;
+        let devices = named(file, user)?.devices.into_iter();
+        let hashes: Vec<_> =
+            devices.filter(|(_, it)| it.name == name).map(|(hash, _)| hash).collect();
+        if hashes.is_empty() {
+            return Err(Refusal::new(Code::NotFound, "you have no device of that name"));
+        }
+        self.end_tokens(hashes.iter());
+        let listed = file.list_revoked(&hashes);
+        self.note_revocations(file);
+        listed.map_err(unsaved)?;
+        file.put(with_live_devices(file, user)?).map_err(unsaved)
+    }
+
+    /// Ends the sessions of devices whose time is up.
+    pub async fn expire_devices(&self) {
+        let has_expired = |user: &Arc<User>| user.device.as_ref().is_some_and(Device::has_expired);
+        loop {
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+            if self.by_token_hash.read().values().any(has_expired) {
+                self.by_token_hash
+                    .write()
+                    .extract_if(|_, it| has_expired(it))
+                    .for_each(|(_, it)| it.revoke());
+            }
+        }
+    }
+
+    /// Each user as their own token makes them.
+    pub fn by_key(&self) -> HashMap<String, Arc<User>> {
+        let all = self.by_token_hash.read();
+        all.values()
+            .filter(|it| it.device.is_none())
+            .map(|it| (it.key.clone(), it.clone()))
+            .collect()
+    }
+
+    pub(super) fn end_tokens<'a>(&self, hashes: impl Iterator<Item = &'a String>) {
+        hashes.filter_map(|it| self.by_token_hash.write().remove(it)).for_each(|it| it.revoke());
+    }
+
+    /// Lets in those of an account's devices that are not yet.
+    pub(super) fn admit_devices(&self, file: &UserFile, account: &Account) {
+        let mut all = self.by_token_hash.write();
+        let user = all[&account.token_hash].clone();
+        for (hash, device) in account.devices.iter().filter(|(hash, _)| !file.is_revoked(hash)) {
+            all.entry(hash.clone()).or_insert_with(|| user.on(device.clone()));
+        }
+    }
+}
+
+fn with_live_devices(file: &UserFile, user: &str) -> Result<Account, Refusal> {
+    let mut account = named(file, user)
+        .map_err(|_| invalid("the admin has one token; add a user for devices"))?;
+    account.devices.retain(|hash, device| !file.is_revoked(hash) && !device.has_expired());
+    Ok(account)
+}

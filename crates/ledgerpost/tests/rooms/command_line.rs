@@ -1,0 +1,55 @@
+//! `ledgerpost room`.
+
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::Command;
+
+use crate::support::*;
+
+fn command(person: &Person, words: &[&str]) -> Command {
+    let mut command = Command::new(BINARY);
+    command
+        .arg("room")
+        .args(words)
+        .args(["--api", &person.node.api])
+        .env("LEDGERPOST_TOKEN", &person.token);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+    command
+}
+
+async fn run(person: &Person, words: &[&str]) -> String {
+    let output = command(person, words).output().await.unwrap();
+    assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+#[tokio::test]
+async fn the_command_line_signs_up_chats_follows_and_moves_an_account() {
+    let (cluster, _dir) = network(&[]).await;
+    let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
+    let (guest, code) =
+        (Person { token: String::new(), ..admin.clone() }, run(&admin, &["sign-up-link"]).await);
+    let ada = Person { token: run(&guest, &["sign-up", &code, "Ada"]).await, ..guest };
+    let bob = Person::new(&cluster.nodes()[RELAYS[1]], "bob").await;
+    let room = run(&ada, &["create", "Garden"]).await;
+    assert_eq!(run(&bob, &["join", &run(&ada, &["link", &room[..8]]).await]).await, room);
+
+    let mut tail = command(&bob, &["tail"]).spawn().unwrap();
+    let mut notes = BufReader::new(tail.stderr.take().unwrap()).lines();
+    assert_eq!(notes.next_line().await.unwrap().unwrap(), "Live.");
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+    let mut next =
+        async || tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+    let id = run(&ada, &["send", &room, "clear\x1b[2J"]).await;
+    assert!(next().await.ends_with(r"clear\u{1b}[2J"));
+    run(&ada, &["delete", &room, &id]).await;
+    assert!(next().await.ends_with(&format!("deleted {id}")));
+
+    let moved = Person::new(&cluster.nodes()[0], "ada").await;
+    let mut import = command(&moved, &["import", "-"]).spawn().unwrap();
+    import.stdin.take().unwrap().write_all(run(&ada, &["export"]).await.as_bytes()).await.unwrap();
+    assert!(import.wait().await.unwrap().success());
+    run(&moved, &["remove", &room, &bob.id().await, "--ban"]).await;
+    assert!(run(&moved, &["members", &room]).await.contains("banned     bob"));
+}

@@ -1,0 +1,121 @@
+//! Tokens for devices, signing up, and the accounts of revoked users.
+
+use client::{Client, Code, Start};
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_limited_token_does_no_more_than_it_was_given_and_makes_no_better_one() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "private").await;
+    let other = text(&ada.call("create", json!({ "name": "Other" })).await["room"]);
+    let reader = ada.device(json!({ "name": "reader", "read_only": true })).await;
+    let bot = ada.device(json!({ "name": "bot", "rooms": [room] })).await;
+    let guest = ada.device(json!({ "name": "guest", "expires_in": "1h" })).await;
+    let after = bot.me().await["cursor"].take();
+    bot.say(&room, "from the bot").await;
+    guest.say(&other, "elsewhere").await;
+    assert_eq!(reader.texts(&other).await, ["elsewhere"]);
+    assert_eq!(each(&bot.me().await["rooms"], "id"), [&*room]);
+    assert_eq!(
+        each(&bot.call("updates", json!({ "after": after })).await["messages"], "text"),
+        ["from the bot"]
+    );
+    assert_eq!(bot.refusal("messages", json!({ "room": other })).await, Some(Code::NotFound));
+    assert_eq!(
+        reader.refusal("send", json!({ "room": room, "text": "x" })).await,
+        Some(Code::Forbidden)
+    );
+    assert_eq!(reader.refusal("link", json!({ "room": room })).await, Some(Code::Forbidden));
+    for device in [&reader, &bot, &guest] {
+        assert_eq!(device.refusal("export", json!({})).await, Some(Code::Forbidden));
+        assert_eq!(
+            device.refusal("add_device", json!({ "name": "x" })).await,
+            Some(Code::Forbidden)
+        );
+    }
+    for (device, reading) in [(reader, None), (bot, Some(Code::Forbidden))] {
+        let client = Client::connect(device.endpoint()).await.unwrap();
+        assert_eq!(code(client.publish("topic", "x").await), Some(Code::Forbidden));
+        assert_eq!(code(client.history("topic", Start::Latest, 1).await), reading);
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_expires_loses_its_open_streams() {
+    let (cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let guest = ada.device(json!({ "name": "guest", "expires_in": "10s" })).await;
+    let client = Client::connect(guest.endpoint()).await.unwrap();
+    let mut stream = client.subscribe("topic", None).await.unwrap();
+    assert_eq!(
+        code(tokio::time::timeout(PATIENCE, stream.next()).await.unwrap()),
+        Some(Code::Unauthorized)
+    );
+    assert_eq!(guest.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    assert_eq!(ada.call("devices", json!({})).await["devices"], json!([]));
+}
+
+#[tokio::test]
+async fn a_restored_backup_revives_no_revoked_device() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let [lost, kept] =
+        [ada.device(json!({ "name": "lost" })).await, ada.device(json!({ "name": "kept" })).await];
+    let file = ada.node.config.with_file_name("users.json");
+    let backup = std::fs::read(&file).unwrap();
+    kept.call("revoke_device", json!({ "name": "lost" })).await;
+    assert_eq!(lost.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    let owed =
+        async || ada.node.endpoint().status().await.unwrap().other["revocations_owed"].clone();
+    eventually(false, owed).await;
+
+    cluster.wipe(RELAYS[0]).unwrap();
+    std::fs::write(&file, backup).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    assert_eq!(lost.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    eventually(true, async || ada.node.endpoint().confirm_users().await.is_ok()).await;
+    assert_eq!(lost.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    assert_eq!(each(&kept.call("devices", json!({})).await["devices"], "name"), ["kept"]);
+}
+
+#[tokio::test]
+async fn a_sign_up_link_admits_as_many_as_it_says_until_it_ends() {
+    let (cluster, _dir) = network(&[]).await;
+    let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
+    let guest = Person { token: "none".into(), ..admin.clone() };
+    let form = async |link| json!({ "code": admin.call("sign_up_link", link).await["code"], "name": "Зоя" });
+    let (twice, expired) =
+        (form(json!({ "uses": 2 })).await, form(json!({ "expires_in": "0s" })).await);
+    let nameless = json!({ "code": twice["code"], "name": "" });
+    assert_eq!(guest.refusal("sign_up", nameless).await, Some(Code::Invalid));
+    for _ in 0..2 {
+        let token = text(&guest.call("sign_up", twice.clone()).await["token"]);
+        assert_eq!(Person { token, ..guest.clone() }.me().await["name"], "Зоя");
+    }
+    for form in [twice, expired] {
+        assert_eq!(guest.refusal("sign_up", form).await, Some(Code::Forbidden));
+    }
+    let closed = form(json!({})).await;
+    admin.call("close_sign_ups", json!({})).await;
+    assert_eq!(guest.refusal("sign_up", closed).await, Some(Code::Forbidden));
+}
+
+#[tokio::test]
+async fn revoking_a_user_ends_their_devices_and_only_the_operator_can_hand_the_account_on() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let (id, phone) = (bob.id().await, bob.device(json!({ "name": "phone" })).await);
+    ada.say(&room, "for Bob").await;
+    bob.node.endpoint().revoke_user("bob").await.unwrap();
+    assert_eq!(phone.refusal("me", json!({})).await, Some(Code::Unauthorized));
+    let (namesake, admin) = (Person::new(&bob.node, "bob").await, Person::admin(&bob.node));
+    assert_eq!(namesake.me().await["rooms"], json!([]));
+
+    let recovered =
+        async || admin.call("recover", json!({ "user": "bob" })).await["accounts"][0].clone();
+    eventually(true, async || recovered().await.is_string()).await;
+    namesake.call("import", json!({ "account": recovered().await })).await;
+    assert_eq!((namesake.id().await, namesake.texts(&room).await), (id, vec!["for Bob".into()]));
+}

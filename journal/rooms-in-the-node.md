@@ -1,0 +1,55 @@
+# Rooms in the node
+
+[The rules](rooms-without-an-order.md) do no IO. This is how a node runs them, for five interfaces, and what is left.
+
+## One set of calls
+
+Thirty-three calls through REST paths, WebSocket frames, subcommands and IRC verbs would be four copies of each. They are one
+enum instead, which serde reads from JSON and clap from words. HTTP is `POST /v1/chat/CALL`, the WebSocket takes the same
+objects, and the command line and IRC's `RoomServ` share the words and their help. A new call reaches all four at once.
+The price is an HTTP API that is not REST, and is described in `docs/rooms.md` but not in `openapi.yaml`.
+
+Flags such as `ban`, `purge`, `undo` and `partial` belong to one call. Each takes more or gives less than the plain call,
+and so is never the default.
+
+## One thread, and two files
+
+A ban must name all of a person's messages, so the node needs a timeline from the first step. In memory a million
+messages would take some 400 MB, so it is SQLite. Keys cannot be read again from the network, and the data folder may be
+emptied, so accounts are in a second file beside the config, which is synced at each commit.
+
+One thread owns the driver and both files. Each round commits and then answers. Any failure of the disk drops all that
+is in memory and loads it again, so there is no second way to recover. A node without accounts has no thread and no files.
+
+## No streams of its own
+
+I first planned a queue of events for each client, as topics have, with its limits and its rule for slow readers. But a
+message already gets a number whenever it is shown or hidden. So "what is new" is a range of an index, a client holds
+only that number, and waiting is a bell for each user. Deletions come the same way, and a message that is deleted before
+a client asks is never sent to it.
+
+## Devices
+
+A device's token is one more hash in `users.json`, and its revocation goes the way of a user's, so no restore revives
+it. A sign-up throws the user's own token away and gives a device's. Otherwise the first phone's token could be revoked
+only with the user. Revoking a user retires the account and keeps its key, since a leaked token is the usual reason.
+
+## IRC
+
+Clients send `PART` when a window is closed. That must not cost a private room's membership, so it is refused there, with
+the command that leaves.
+
+## What is left
+
+| | |
+|---|---|
+| order | Pages are by the senders' clocks, so rows can still move. The numbers for a fixed order are there. |
+| unread counts, read marks, mentions, search, replies, edits, reactions | None. The page only marks a room that has had a message while it was open. `Content` and `Post` can grow. |
+| files | None. A topic for pieces can be derived as `Address::messages` is. |
+| IRC | `NAMES`, `TOPIC`, `INVITE`, `KICK`, `MODE`, `CHATHISTORY`, `NOTICE` and `PRIVMSG` to a nick do not reach rooms. All but `NOTICE` have a call to map to. |
+| being cut off | `updates` does not say that a stream is held up. `messages` and `send` are refused then. |
+| notifications, and clients as packages | None. |
+| a stolen account key | It cannot be replaced. |
+| floods of a log | Each batch of changes judges the whole room again, on the one thread. Records that need no right are bounded at 64 MB a room, which no test reaches. Those of a modified moderator, or of a link's holder, are bounded only by their quota. |
+| large rooms | The list of a public room's members is in memory, and is sorted for each call of `members`. Grants and removals are never forgotten. |
+| 200 rooms and a million messages | Not measured. |

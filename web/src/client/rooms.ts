@@ -1,0 +1,136 @@
+// Accounts and rooms, as docs/rooms.md describes them.
+
+import { Link, type OnTrouble } from "./link.ts";
+import type { Endpoint } from "./types.ts";
+
+export type RoomKind = "private" | "public" | "announcements" | "direct";
+export type Role = "owner" | "moderator" | "member";
+
+export interface Room {
+  id: string;
+  kind: RoomKind;
+  name: string;
+  description: string;
+  open: boolean;
+  peer: string | null;
+  /** `null` for one who has been removed. */
+  role: Role | null;
+  banned: boolean;
+}
+
+export interface RoomMessage {
+  id: string;
+  room: string;
+  account: string;
+  name: string;
+  origin: string;
+  sent_at: string;
+  /** `null` for a kind of message that the node does not know. */
+  text: string | null;
+}
+
+export interface Invitation {
+  id: string;
+  from: string;
+  from_name: string;
+  kind: RoomKind;
+  room_name: string;
+}
+
+export interface Person {
+  account: string;
+  /** `null` until they have joined. */
+  name: string | null;
+  /** `null` for one who is banned. */
+  role: Role | null;
+}
+
+export interface Device {
+  name: string;
+  read_only: boolean;
+  rooms: string[] | null;
+  expires_at: string | null;
+}
+
+export interface Me {
+  account: string;
+  name: string;
+  rooms: Room[];
+  invitations: Invitation[];
+  ignored: string[];
+  device: Device | null;
+  is_admin: boolean;
+  cursor: number;
+}
+
+export interface Updates {
+  messages: RoomMessage[];
+  deleted: { room: string; id: string }[];
+  rooms: string[];
+  me: boolean;
+  cursor: number;
+  more: boolean;
+}
+
+type None = Record<string, never>;
+type In<Fields = unknown> = { room: string } & Fields;
+type To<Fields = unknown> = In<{ who: string } & Fields>;
+
+/** Each call's fields, and its answer. */
+export interface Calls {
+  me: [None, Me];
+  rename: [{ name: string }, None];
+  create: [{ name: string; kind?: RoomKind; description?: string }, In];
+  join: [{ link: string }, In];
+  accept: [{ invitation: string }, In];
+  decline: [{ invitation: string }, None];
+  direct: [{ who: string }, In];
+  leave: [In, None];
+  send: [In<{ text: string; key?: string }>, RoomMessage];
+  typing: [In, None];
+  messages: [
+    In<{ before?: string; limit?: number; partial?: boolean }>,
+    { messages: RoomMessage[]; older: string | null },
+  ];
+  updates: [{ after?: number; wait?: boolean }, Updates];
+  members: [In<{ after?: string }>, { members: Person[]; links: number; next: string | null }];
+  describe: [In<{ name?: string; description?: string; open?: boolean }>, None];
+  invite: [To, None];
+  link: [In, { link: string }];
+  close_links: [In<{ undo?: boolean }>, None];
+  set_role: [To<{ role: Role }>, None];
+  remove: [To<{ ban?: boolean; purge?: boolean; undo?: boolean }>, None];
+  unban: [To, None];
+  delete: [In<{ message: string }>, None];
+  purge: [To, None];
+  ignore: [{ who: string }, None];
+  unignore: [{ who: string }, None];
+  devices: [None, { devices: Device[] }];
+  add_device: [
+    { name: string; read_only?: boolean; rooms?: string[]; expires_in?: string },
+    { token: string },
+  ];
+  revoke_device: [{ name: string }, None];
+  export: [None, { account: string }];
+  import: [{ account: string }, None];
+  sign_up_link: [{ uses?: number; expires_in?: string }, { code: string; expires_at: string }];
+  close_sign_ups: [None, None];
+  recover: [{ user: string }, { accounts: string[] }];
+}
+
+/** A connection for these calls. It reconnects by itself, and retries no call. */
+export class Rooms {
+  private constructor(private readonly link: Link) {}
+
+  static async connect(endpoint: Endpoint, onLink?: OnTrouble): Promise<Rooms> {
+    return new Rooms(await Link.open({ ...endpoint, socket: "chat" }, onLink));
+  }
+
+  call<Type extends keyof Calls>(type: Type, fields: Calls[Type][0]): Promise<Calls[Type][1]> {
+    return this.link.attempt(() => ({ type, ...(fields as object) }));
+  }
+
+  close(): void {
+    this.link.close();
+  }
+}

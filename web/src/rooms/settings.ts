@@ -1,0 +1,105 @@
+// The dialogs for getting into a room, and for changing or leaving one.
+
+import type { Invitation, Room, RoomKind } from "../client/rooms.ts";
+import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
+import { h } from "../page/dom.ts";
+import { shortId } from "../page/format.ts";
+import type { Account } from "./account.ts";
+import { idInput, moderates, showInvite, showMembers } from "./people.ts";
+
+const KINDS: Record<RoomKind, string> = {
+  private: "Private: for those whom moderators admit",
+  public: "Public: for anybody with its link",
+  announcements: "Announcements: only moderators write",
+  direct: "Direct messages",
+};
+const TRUST = "Each member's own node can read this room. No other node can.";
+
+export const titleOf = ({ name, peer, id }: Room) => name || shortId(peer ?? id);
+
+export function showAddRoom(account: Account, link?: string): void {
+  const dialog = new Dialog("Add a room");
+  const { call } = account;
+  const enter = (join: () => Promise<{ room: string }>) => () =>
+    account.enter(join()).then(() => dialog.close());
+  const pasted = h("input", { required: true, autofocus: true, value: link });
+  const join = dialog.form(
+    "Join",
+    enter(() => call("join", { link: pasted.value })),
+    field("Link", pasted),
+  );
+  if (link) return dialog.show(h("p", {}, "Its members will see your name and your node."), join);
+
+  const [name, who] = [h("input", { required: true, autofocus: true, dir: "auto" }), idInput()];
+  const kind = select(Object.entries(KINDS).filter(([kind]) => kind !== "direct"));
+  const create = () => call("create", { name: name.value, kind: kind.value as RoomKind });
+  const direct = () => call("direct", { who: who.value.trim() });
+  dialog.show(
+    dialog.form("Create", enter(create), field("Name", name), field("Kind", kind)),
+    join,
+    dialog.form("Ask for direct messages", enter(direct), field("Account id", who)),
+  );
+}
+
+export function showInvitation(account: Account, { id: invitation, ...it }: Invitation): void {
+  const dialog = new Dialog(it.kind === "direct" ? "Request for direct messages" : "Invitation");
+  const answer = (label: string, action: () => Promise<unknown>) =>
+    dialog.button(label, () => action().then(() => dialog.close()));
+  const wish =
+    it.kind === "direct"
+      ? " would like to write to you."
+      : [" invites you to ", h("bdi", {}, it.room_name)];
+  dialog.show(
+    h("p", {}, h("bdi", {}, it.from_name), wish),
+    copyable("Their account id", it.from),
+    h(
+      "div",
+      "actions",
+      answer("Accept", () => account.enter(account.call("accept", { invitation }))),
+      answer("Decline", () => account.call("decline", { invitation })),
+      answer("Ignore this person", () => account.call("ignore", { who: it.from })),
+    ),
+  );
+}
+
+export function showRoom(account: Account, room: Room): void {
+  const dialog = new Dialog(titleOf(room));
+  const name = h("input", { required: true, dir: "auto", value: room.name });
+  const description = h("textarea", { dir: "auto" }, room.description);
+  const open = checkbox(room.open);
+  const save = async () => {
+    const about = { name: name.value, description: description.value, open: open.checked };
+    await account.call("describe", { room: room.id, ...about });
+    dialog.close();
+  };
+  const leave = async () => {
+    if (room.role && !confirm("Leave this room?")) return;
+    await account.call("leave", { room: room.id });
+    dialog.close();
+  };
+  const goTo = (label: string, show: typeof showMembers) =>
+    dialog.button(label, () => {
+      dialog.close();
+      show(account, room);
+    });
+  const isSecret = room.kind === "private" || room.kind === "direct";
+  dialog.show(
+    h("p", "muted", `${KINDS[room.kind]}. `, isSecret && TRUST),
+    h(
+      "div",
+      "actions",
+      room.role && goTo("Members", showMembers),
+      room.role && (!isSecret || moderates(room)) && goTo("Invite people", showInvite),
+      dialog.button("Leave", leave),
+    ),
+    room.role === "owner"
+      ? dialog.form(
+          "Save",
+          save,
+          field("Name", name),
+          field("Description", description),
+          check("Show messages from uninvited and revoked nodes", open),
+        )
+      : h("p", { class: "text", dir: "auto" }, room.description),
+  );
+}

@@ -1,0 +1,46 @@
+// Makes a user for one who has followed an operator's sign-up link.
+
+import { call } from "../client/http.ts";
+import { check, checkbox, copyable } from "../page/dialog.ts";
+import { h, render, submitted, type Child } from "../page/dom.ts";
+import { sentence } from "../page/format.ts";
+import { HOME } from "../page/session.ts";
+import { brand, offerToken } from "../page/sign-in.ts";
+
+/** Resolves once the sign-in that follows has a token to use. */
+export async function signUp(code: string): Promise<void> {
+  const name = h("input", { id: "name", required: true, dir: "auto" });
+  const alert = h("p", { class: "bad", role: "alert" });
+  let token: string | undefined;
+  while (!token) {
+    const trust = h(
+      "p",
+      "muted",
+      "This node's operator can read all that you read and write here.",
+    );
+    await ask("Sign up", trust, h("label", { for: "name" }, "Your name"), name, alert);
+    token = await call<{ token: string }>({ url: HOME, token: "none" }, "chat/sign_up", {
+      code,
+      name: name.value,
+    })
+      .then((answer) => answer.token)
+      .catch((error: unknown) => void render(alert, sentence(error)));
+  }
+  const remember = checkbox();
+  await ask(
+    "Continue",
+    h("p", {}, "Keep this token. You sign in with it, and it cannot be shown again."),
+    copyable("Your token", token),
+    check("Remember on this device", remember),
+  );
+  offerToken(token, remember.checked);
+}
+
+function ask(label: string, ...content: Child[]): Promise<void> {
+  return new Promise((resolve) => {
+    const fields = [h("h1", {}, brand(document.title)), content, h("button", "primary", label)];
+    const form = h("form", { onsubmit: submitted(resolve) }, fields);
+    document.body.replaceChildren(h("main", "sign-in", form));
+    form.querySelector("input")?.focus();
+  });
+}
