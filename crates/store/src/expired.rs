@@ -4,7 +4,7 @@ use base::{Key, Span, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// An [`Outline`] has at most this many parts, and one for its whole span.
-const MAX_PARTS: usize = 16;
+const MAX_PARTS: usize = 64;
 
 /// The latest arrival and the greatest key of some messages that have expired. By default, of none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,7 @@ impl Outline {
         let whole = Expired::of(parts.iter().filter(|it| it.0 == (0, width)).map(|it| it.1));
         parts.retain(|it| !whole.covers(it.1));
         parts.sort_by_key(|it| it.0);
+        parts.dedup();
         let join = |run: &[((u64, u64), Expired)]| {
             let ends = [run[0].0.0, run.iter().map(|it| it.0.1).fold(0, u64::max)];
             let [first, last] = ends.map(|it| span.first.wrapping_add(it));
@@ -88,7 +89,7 @@ mod tests {
     #[test]
     fn an_outline_stays_short_and_in_its_span_and_covers_each_part_there() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for count in (0..600).map(|it| it % 60) {
+        for count in (0..600).map(|it| it % 200) {
             let mut any = || {
                 let (first, shift) = (rng.u64(..), rng.u32(..8));
                 let span = Span { first, last: first.wrapping_add(rng.u64(..) >> shift) };

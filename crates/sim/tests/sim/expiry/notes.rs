@@ -90,7 +90,14 @@ fn expiry_is_told_after_every_disk_has_been_emptied_or_restored_from_before_it()
 
 #[test]
 fn expiry_is_told_after_every_keeper_has_left() {
-    let mut world = with_retention(3, 5, RETENTION);
+    assert_eq!(
+        Vec::from_iter((0..20).map(told_after_every_keeper_has_left)),
+        [[true, true, false]; 20]
+    );
+}
+
+fn told_after_every_keeper_has_left(seed: u64) -> [bool; 3] {
+    let mut world = with_retention(seed, 5, RETENTION);
     let (founders, readers) = (world.stores(), Readers::outlast_two_messages(&mut world));
     for _ in &founders {
         let newcomer = world.add(Role::Store);
@@ -103,7 +110,7 @@ fn expiry_is_told_after_every_keeper_has_left() {
     }
     founders.into_iter().for_each(|store| world.kill(store));
     world.run_for(15 * SECOND);
-    assert_eq!(readers.told(&mut world), [true, true, false]);
+    readers.told(&mut world)
 }
 
 /// An earlier release kept neither notes nor floors, and its manifest had one envelope.
