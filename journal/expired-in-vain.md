@@ -37,7 +37,7 @@ A cursor from a backward page is 11 characters longer too, and a keeper's answer
 
 A node reads one page more in its life, and a store saves and tells up to 32 more readings.
 
-**What is left.** A cursor that is made from a key alone has no such time, so its key decides (`a_cursor_from_a_key_alone…`). Keepers hold the same bytes whether or not a message after that key has come and gone.
+**What was left** has since been mended by [notes of what expired](notes-of-expiry.md), but for a liar among two keepers. A cursor that is made from a key alone has no such time, so its key decides (`a_cursor_from_a_key_alone…`). Keepers hold the same bytes whether or not a message after that key has come and gone.
 Only a note on every topic that ever was could tell, and no store can keep those for ever or hand them on whole. The same goes for a WebSocket that does not ask for later cursors, and resumes from one that it was given a retention ago (`a_quiet_socket_that_asks_for_no_cursors…`):
 a client that was away all that time sends the same bytes to any node. Ending its stream now and then would renew the cursor, but would stop a simple bot for good.
 A partial page's cursor has only its key too, since the keepers that it did not reach may have had anything (`a_partial_page_among_old_stamps…`).

@@ -28,7 +28,8 @@ must answer, and no note may be later than 13 s before what the cursor covers, o
 ## What went wrong
 
 **One floor for a span was too coarse.** Probes leave decoys at random places, so something has expired in every span, and each catch-up made that count for all its topics.
-Sources now send an outline of up to 16 parts. That helps a small network. In a busy one a catch-up still raises the floor to about the horizon, so
+Sources now send an outline of the span in parts. With 16, a reader that had lost nothing was still warned after all five keepers had left, in 12 of 20 seeds. With 64, and repeats left out, it is in none.
+That helps a small network. In a busy one a catch-up still raises the floor to about the horizon, so
 cursors that are older than the retention *by then* are warned. Later ones are judged exactly.
 
 **Wrong guess: that this was why `nor_to_the_spans…` failed.** Nor was it the next guess, below. The log counted every row before the furthest horizon that it had ever had, so
@@ -40,6 +41,23 @@ Repair hid that, and the notes showed it. It now reckons whenever its fellows ch
 **Chapters would have been skipped in silence.** The model has none. Once a chapter and its pointer have gone, the home has lost nothing of its own, and its note would clear the cursor.
 So notes go by place on the ring, which a topic shares with its contents, and a pointer's note reaches as far as its chapter can. Every reading of the contents brings that note,
 and a book adds the chapters that it has struck. A live stream's home is never cleared while there are chapters, since its warning stands for them all.
+
+## Which older rules could go
+
+Notes only cancel, and do not count while two keepers are down or under a floor. So they replace fewer rules than was hoped.
+
+| rule | result |
+|---|---|
+| spans that a new store was *spared*, with its own `deleted` horizon and its word of being sure | **Removed**, with all its tests of the network still passing. A new disk among mixed retentions can now warn in vain while two keepers are down. |
+| the earliest date of the network (`dawn`) | Kept. Without it, a young network warns a reader among old stamps while two keepers are down. |
+| the earliest arrival of a backward page | Kept. Without it, a busy network warns such a reader after any catch-up. |
+| readings of the arrival clock | Kept, untried: chapters need them too, and so does the floor of an upgrade. |
+| asking a third keeper when two disagree | Kept, untried: a liar can give a false note as well. |
+| later cursors for quiet streams | Kept: clients rely on them, and they keep a cursor ahead of the floors. |
+
+`a_reader_among_old_stamps_hears_of_no_expiry_where_notes_do_not_count` fails without the second, and without the third.
+
+**Trials.** 550 fresh seeds of expiry with lost and old disks, power cuts, joins and departures broke no promise. Readers were told of expiry in 49 of them.
 
 ## A cursor from a single keeper
 

@@ -227,7 +227,6 @@ impl Keeper {
             self.refuse(duty.owner, duty.leg, Refusal::Overloaded);
         }
         self.reckon(now);
-        self.retention.note_groups(now.instant, self.replica.groups());
         self.writes.tick(now, &self.retention);
         self.unsaved.tick(self.save_fault.is_some());
         if let Some((query, since)) = self.legibility.tick() {

@@ -7,16 +7,13 @@
 //! - once most wall clocks have stayed ahead for a whole retention, as after an outage of the whole
 //!   network. By then every older message has had its time, and newer ones are dated by those clocks.
 
-mod spared;
-
 use std::cell::Cell;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, NodeId, Now, Span, Stamp, TopicId, codec};
+use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::{Expired, Expiry};
 
-use self::spared::Spared;
 use super::readings::{Calm, MAX_TOLD, Readings};
 use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::chapter::{Pace, SMALL_STEP, head_start, longest_span};
@@ -64,11 +61,6 @@ pub struct Retention {
     long: Option<(Duration, Duration)>,
     /// Messages stored before this may have been deleted, in this run or an earlier one, or by a fellow.
     gone: Stamp,
-    /// The part of that which is its own doing, and so holds even for a span that is `spared`.
-    deleted: Stamp,
-    spared: Spared,
-    /// It has heard all its fellows and caught up everywhere, so they may go by its `spared`.
-    is_sure: bool,
     /// It has no `gone` of its own for the time before this. `None` until its fellows have told theirs.
     born: Option<Stamp>,
     /// It began this life on a new disk, or on one that lacks some of its past.
@@ -105,14 +97,13 @@ struct Heard {
     wall: Stamp,
     gone: Stamp,
     is_new: bool,
-    spared: Spared,
     readings: Box<[(Duration, Stamp)]>,
     at: Instant,
     ran: Duration,
 }
 
-/// The values of `gone`, `dawn`, `readings`, `born`, `deleted` and `spared` follow it, except from
-/// releases that did not keep them.
+/// The values of `gone`, `dawn`, `readings` and `born` follow it, except from releases that did not
+/// keep them. Whatever comes after those is ignored.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -135,9 +126,8 @@ impl Retention {
         let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
         let (dawn, rest) = codec::decode_prefix(rest).unwrap_or((dawn, &[]));
         let (readings, rest) = codec::decode_prefix(rest).unwrap_or_default();
-        let (born, rest) =
+        let (born, _) =
             codec::decode_prefix(rest).unwrap_or(((!is_reborn).then_some(Stamp(0)), &[]));
-        let (deleted, spared) = codec::decode(rest).unwrap_or((gone, Spared::default()));
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -156,9 +146,6 @@ impl Retention {
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
             long: None,
             gone,
-            deleted,
-            spared,
-            is_sure: false,
             born,
             is_reborn,
             dawn: Cell::new(dawn),
@@ -173,7 +160,7 @@ impl Retention {
     /// Its disk has turned out to lack some of its past, as one from a backup does.
     pub fn on_loss(&mut self) {
         if !std::mem::replace(&mut self.is_reborn, true) {
-            (self.born, self.is_sure, self.spared, self.next_save) = Default::default();
+            (self.born, self.next_save) = Default::default();
         }
     }
 
@@ -277,11 +264,9 @@ impl Retention {
         if topic.is_contents() { head_start(self.expiry.retention) } else { Duration::ZERO }
     }
 
-    /// What has expired at this `position` of the ring, when the arrival clock shows `clock`.
-    pub fn reach(&self, position: u64, clock: Stamp) -> Reach {
-        let spared = self.spared.age(Span { first: position, last: position });
-        let spared = self.count.filter(|_| !spared.is_zero()).map(|count| count - spared);
-        let gone = spared.map_or(self.gone, |it| it.max(self.deleted).min(self.gone));
+    /// What may have expired, when the arrival clock shows `clock`.
+    pub fn reach(&self, clock: Stamp) -> Reach {
+        let gone = self.gone;
         // Not by wall clocks, whose jumps say nothing of how old the expired are.
         let age = self.count.map_or(Duration::MAX, |count| count - gone);
         // A message from a slow clock may lie before a horizon that has yet to pass any.
@@ -341,35 +326,10 @@ impl Retention {
         }
     }
 
-    /// Call after each tick, with the spans that this store keeps and their keepers, if it is ready for all.
-    pub fn note_groups<'a>(
-        &mut self,
-        now: Instant,
-        groups: Option<impl Iterator<Item = (Span, &'a [NodeId])> + Clone>,
-    ) {
-        let are_all_heard = self.fellows.values().all(|it| it.heard.is_some());
-        self.is_sure = groups.is_some() && are_all_heard && self.born.is_some();
-        let (Some(groups), Some(count)) = (groups, self.grounded()) else { return };
-        if self.gone <= self.deleted {
-            return self.spared = Spared::default();
-        }
-        for (span, keepers) in groups.clone() {
-            let fellows = keepers.iter().filter_map(|id| self.fellows.get(id));
-            let age = |it: &Fellow| it.heard.as_ref().map(|it| it.spared.age(span));
-            let ages = fellows.map(|it| age(it).unwrap_or_default()).collect();
-            if self.spared.learn(span, ages, count - self.gone) {
-                self.next_save = now;
-            }
-        }
-        let most = self.known_retention();
-        self.spared.limit(|span| groups.clone().any(|it| it.0.overlaps(span)), most);
-    }
-
     pub fn reckoning(&self, now: Now) -> Reckoning {
         let count = self.grounded().map(|count| count + self.step(now.instant));
         let (dawn, gone) = (self.dawn.get(), self.gone);
         let readings = count.map(|count| self.readings.to_ages(count)).unwrap_or_default();
-        let spared = count.map(|count| self.spared.tell(count - gone, count - self.deleted));
         Reckoning {
             setting: self.setting,
             count,
@@ -378,7 +338,6 @@ impl Retention {
             dawn,
             gone,
             is_new: self.born.is_none(),
-            spared: spared.filter(|_| self.is_sure).unwrap_or_default(),
             readings,
         }
     }
@@ -400,7 +359,6 @@ impl Retention {
             wall: it.wall,
             gone: it.gone,
             is_new: it.is_new,
-            spared: Spared::heard(it.spared),
             readings,
             at: now,
             ran,
@@ -457,20 +415,11 @@ impl Retention {
             let saved =
                 Saved { count: self.grounded(), lead: self.lead, settings: settings.collect() };
             // More will go before the next save.
-            let [gone, deleted] =
-                [self.gone, self.deleted].map(|it| it.max(self.expiry.horizon() + self.period()));
+            let gone = self.gone.max(self.expiry.horizon() + self.period());
             // The clock steps if the whole group starts again.
             let mut readings = self.readings.clone();
             self.last_reading.into_iter().for_each(|last| readings.end_run(last));
-            codec::encode(&(
-                saved,
-                gone,
-                self.dawn.get(),
-                readings,
-                self.born,
-                deleted,
-                &self.spared,
-            ))
+            codec::encode(&(saved, gone, self.dawn.get(), readings, self.born))
         })
     }
 
@@ -521,9 +470,7 @@ impl Retention {
         count = count.min(most.max(now.wall));
         self.headroom.set(headroom.saturating_add(before - count) - (count - before));
         // What went by a count that was too high had its time all the same.
-        for gone in [&mut self.gone, &mut self.deleted] {
-            *gone = (*gone).min(count - (before - *gone).min(self.expiry.retention));
-        }
+        self.gone = self.gone.min(count - (before - self.gone).min(self.expiry.retention));
         // A restart must not bring back a count that was too high.
         if let Some(old) = self.count.filter(|old| *old - count > TOLERANCE) {
             self.readings = Readings::from_ages(&self.readings.to_ages(old), count);
@@ -563,8 +510,7 @@ impl Retention {
         self.is_disputed = believed < most;
         self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
-        self.deleted = self.deleted.max(self.expiry.horizon());
-        self.gone = self.gone.max(self.deleted).max(self.gone_elsewhere(count.min(least)));
+        self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
         self.learn_past(now.instant, count);
         // Not by the count, which one wrong clock may have begun.
         self.dawn.update(|dawn| dawn.min(self.latest(now)));

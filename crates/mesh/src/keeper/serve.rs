@@ -160,7 +160,7 @@ impl Keeper {
             clock,
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
-            reach: self.retention.reach(read.topic.prefix(), clock),
+            reach: self.retention.reach(clock),
             owed: self.retention.owed(now).horizon(),
             five_since: self.replica.five_since(read.topic.prefix()),
             pace: read.topic.is_contents().then(|| self.retention.pace(now.instant, clock)),

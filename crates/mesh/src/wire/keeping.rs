@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Record, Span, Stamp};
+use base::{Instant, Record, Stamp};
 use serde::{Deserialize, Serialize};
 use store::Entry;
 
@@ -38,8 +38,6 @@ pub struct Reckoning {
     pub gone: Stamp,
     /// It has a new disk, and has yet to learn what went before. So its `gone` may be too early.
     pub is_new: bool,
-    /// How far back nothing is gone of what it keeps in each span. Empty until it can be sure.
-    pub spared: Vec<(Span, Duration)>,
     /// What its arrival clock showed, each time so long before its count.
     pub readings: Vec<(Duration, Stamp)>,
 }

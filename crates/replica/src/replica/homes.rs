@@ -32,13 +32,6 @@ impl Replica {
         self.served(position).map_or(&[], |share| &share.memory.keepers)
     }
 
-    /// The spans that this store keeps, with their keepers. `None` unless it is ready for them all.
-    pub fn groups(&self) -> Option<impl Iterator<Item = (Span, &[NodeId])> + Clone> {
-        let kept = self.shares.iter().filter(|it| it.is_kept());
-        let is_ready = kept.clone().next().is_some() && kept.clone().all(Share::is_ready);
-        is_ready.then(|| kept.map(|it| (it.memory.epoch.span, &it.memory.keepers[..])))
-    }
-
     /// What `fellow` answers for at `position`. Repair goes by the same rule, so whoever keeps a
     /// spare from standing in is inspected.
     pub fn holding(&self, position: u64, fellow: &NodeId) -> Holding {

@@ -292,7 +292,7 @@ impl Filter for Deaf {
 
 /// Until then they cannot tell a step from the passing of time, and silence is the greater harm.
 #[test]
-fn nor_before_those_have_heard_what_their_fellows_have_counted() {
+fn new_disks_that_have_heard_no_count_make_no_cursor_expire_after_a_step() {
     let (mut world, start) = stepped();
     let keepers = world.setup(Node(5)).directory.group(topic(0).id().prefix()).keepers.clone();
     let keepers: Vec<_> = keepers.iter().map(|id| world.node(*id).unwrap()).collect();

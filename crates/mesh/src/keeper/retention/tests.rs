@@ -222,7 +222,6 @@ fn one_liar_neither_ends_messages_early_nor_has_them_kept_for_ever() {
                 dawn: time,
                 gone: time,
                 is_new: false,
-                spared: Vec::new(),
                 readings: Vec::new(),
             };
             own.on_reckoning(now.instant, liar, now.instant, lie);
@@ -297,7 +296,7 @@ fn clocks_that_jump_ahead_hide_no_expiry_from_a_reader() {
     let mut group = Group::new(&[SHORT; 3]);
     group.stores.iter_mut().for_each(|store| store.skew = micros(400 * DAY));
     group.run(SHORT / 4);
-    assert_eq!(group.of(0).reach(0, EPOCH).arrived, EPOCH - SHORT);
+    assert_eq!(group.of(0).reach(EPOCH).arrived, EPOCH - SHORT);
 }
 
 #[test]
@@ -306,7 +305,7 @@ fn a_store_that_starts_with_a_wild_clock_does_not_say_that_everything_may_have_e
     let message = group.publish(0);
     group.stores[0].skew = micros(400 * DAY);
     group.start(0);
-    assert!(group.of(0).reach(0, EPOCH).sent < message);
+    assert!(group.of(0).reach(EPOCH).sent < message);
 }
 
 #[test]
@@ -353,7 +352,7 @@ fn a_fellow_that_has_yet_to_be_heard_hides_no_expiry_from_a_reader() {
     own.tick(now, (1..5).map(|at| NodeId([at; 32])));
     assert_eq!(own.expiry().retention, RETENTION);
     // Messages are kept for this much more than their time.
-    assert_eq!(own.reach(0, EPOCH).arrived, Stamp(EPOCH.0 + 1) - SHORT - SHORT / MARGIN);
+    assert_eq!(own.reach(EPOCH).arrived, Stamp(EPOCH.0 + 1) - SHORT - SHORT / MARGIN);
 }
 
 #[test]
@@ -366,8 +365,8 @@ fn a_setting_that_is_overruled_is_no_news_of_expiry_after_a_restart_or_an_upgrad
             saved.truncate(saved.len() - codec::decode_prefix::<Saved>(saved).unwrap().1.len());
         }
         group.start(0);
-        assert!(group.of(0).reach(0, EPOCH).arrived <= EPOCH - RETENTION + MAX_PERIOD);
-        assert!(group.of(0).reach(0, EPOCH).arrived >= EPOCH - RETENTION);
+        assert!(group.of(0).reach(EPOCH).arrived <= EPOCH - RETENTION + MAX_PERIOD);
+        assert!(group.of(0).reach(EPOCH).arrived >= EPOCH - RETENTION);
     }
 }
 
@@ -381,7 +380,7 @@ fn a_longer_retention_does_not_hide_what_has_expired_already() {
         group.start(at);
     }
     group.run(4 * SECOND);
-    assert!(group.expired(message) == 0 && group.of(0).reach(0, EPOCH).sent > message);
+    assert!(group.expired(message) == 0 && group.of(0).reach(EPOCH).sent > message);
 }
 
 #[test]
@@ -401,7 +400,7 @@ fn a_count_that_began_too_high_leaves_no_claim_that_new_messages_are_gone() {
     group.stores[2].skew = 0;
     for _ in 0..2 {
         group.run(2 * MAX_PERIOD);
-        let reach = group.of(2).reach(0, EPOCH);
+        let reach = group.of(2).reach(EPOCH);
         assert!(reach.sent < EPOCH - 29 * DAY && reach.arrived < EPOCH - 29 * DAY, "{reach:?}");
         group.start(2);
     }
@@ -411,14 +410,14 @@ fn a_count_that_began_too_high_leaves_no_claim_that_new_messages_are_gone() {
 fn a_store_with_a_new_disk_or_an_earlier_releases_knows_that_messages_may_have_expired() {
     for is_upgrade in [false, true] {
         let mut group = Group::new(&[SHORT; 3]);
-        assert_eq!(group.of(0).reach(0, EPOCH).sent, Stamp(0));
+        assert_eq!(group.of(0).reach(EPOCH).sent, Stamp(0));
         group.run(2 * SHORT);
         let saved = group.stores[0].saved.take().filter(|_| is_upgrade);
         let old = |saved: Vec<u8>| codec::encode(&codec::decode_prefix::<Saved>(&saved).unwrap().0);
         group.stores[0].saved = saved.map(old);
         group.start(0);
         group.run(4 * SECOND);
-        assert!(group.of(0).reach(0, EPOCH).sent > EPOCH);
+        assert!(group.of(0).reach(EPOCH).sent > EPOCH);
     }
 }
 
@@ -430,7 +429,7 @@ fn a_new_disk_knows_what_has_expired_though_a_fellow_never_tells_its_setting() {
         (group.stores[4].running, group.stores[0].saved) = (None, None);
         group.start(0);
         group.run(2 * SHORT);
-        let reach = group.of(0).reach(0, group.now(0).wall);
+        let reach = group.of(0).reach(group.now(0).wall);
         assert_eq!([reach.sent > message, reach.arrived > message], [has_expired; 2]);
     }
 }
@@ -516,7 +515,7 @@ fn the_clocks_step_at_an_upgrade_makes_no_cursor_older() {
     let now = Now { instant: Instant(0), wall: EPOCH + SECOND };
     let mut store = Retention::new(now, SHORT, EPOCH, Some(&saved));
     store.resume(EPOCH + DAY);
-    assert!(store.reach(0, EPOCH + DAY + 3 * SHORT).arrived < EPOCH + DAY - SHORT / 2);
+    assert!(store.reach(EPOCH + DAY + 3 * SHORT).arrived < EPOCH + DAY - SHORT / 2);
 }
 
 #[test]
@@ -628,7 +627,7 @@ fn a_store_of_a_young_network_needs_no_fellow_to_say_that_nothing_has_expired() 
     let mut group = Group::new(&[SHORT; 3]);
     let sent = |group: &mut Group| {
         group.start(0);
-        group.of(0).reach(0, EPOCH + 3 * SHORT).sent
+        group.of(0).reach(EPOCH + 3 * SHORT).sent
     };
     assert_eq!(sent(&mut group), Stamp(0));
     group.stores[0].saved = None;

@@ -57,7 +57,7 @@ fn nor_does_it_hear_of_old_messages_that_its_page_has_only_sampled() {
 
 /// Keepers name only the earliest arrival of all that they give, of which the page has one message.
 #[test]
-fn nor_though_the_page_has_one_message_of_such_a_sample() {
+fn a_reader_hears_of_no_expiry_though_its_page_has_one_message_of_an_old_sample() {
     let (retention, largest_chapter) = (120 * SECOND, u64::MAX);
     let mut busy = Busy::new(Settings { retention, largest_chapter, ..small_chapters(25) });
     let (reader, author) = (busy.world.relays()[0], keepers(&busy.world)[0]);

@@ -213,7 +213,7 @@ fn nor_does_it_to_those_that_get_new_disks() {
 }
 
 #[test]
-fn nor_to_many_that_join_at_once() {
+fn a_short_retention_elsewhere_expires_no_cursor_though_many_stores_join_at_once() {
     mix_retentions(|world| {
         for _ in 0..28 {
             let store = world.add(Role::Store);
@@ -224,7 +224,7 @@ fn nor_to_many_that_join_at_once() {
 }
 
 #[test]
-fn nor_to_the_spans_that_stores_with_a_short_one_take_over() {
+fn stores_with_a_short_retention_expire_no_cursor_of_the_spans_that_they_take_over() {
     mix_retentions(|world| {
         let directory = world.setup(Node(0)).directory.clone();
         let groups = (0..300).map(|it| directory.group(topic(it).id().prefix()));

@@ -220,6 +220,25 @@ fn nor_does_it_in_a_network_that_is_older_than_its_retention() {
     }
 }
 
+/// Notes cannot clear it: in the young network too few keepers answer, and in the old one a floor stands for them.
+#[test]
+fn a_reader_among_old_stamps_hears_of_no_expiry_where_notes_do_not_count() {
+    let (mut world, keepers, [reader, writer]) = five(1);
+    start_all(&mut world);
+    cursor_among_old_stamps(&mut world, reader, writer);
+    let by_key = Cursor::at(topic(0).id(), world.history(reader, &topic(0)).unwrap()[0].key);
+    keepers[3..].iter().for_each(|&spare| world.kill(spare));
+    let in_young = is_told(&mut world, reader, &by_key);
+
+    let mut world = with_retention(1, 3, 300 * SECOND);
+    let reader = world.relays()[0];
+    (2000..4000).for_each(|number| _ = world.publish(Node(0), &topic(number), b"m").unwrap());
+    world.run_for(600 * SECOND);
+    restart_all(&mut world);
+    let cursor = cursor_among_old_stamps(&mut world, reader, Node(0));
+    assert_eq!([in_young, is_told(&mut world, reader, &cursor)], [false; 2]);
+}
+
 /// Its key is older than the retention from the start, so only the messages beyond it can say when.
 #[test]
 fn such_a_reader_is_told_once_those_have_expired_though_the_topic_has_chapters() {

@@ -162,7 +162,7 @@ fn one_liar_among_three_makes_no_new_cursor_expire() {
 
 /// An honest keeper could have given that mark a retention ago, when the reader's clock was wrong.
 #[test]
-fn nor_does_that_liar_once_the_network_is_older_than_its_retention() {
+fn one_liar_among_three_makes_no_new_cursor_expire_in_an_old_network() {
     read_on_from_a_liars_page(300 * SECOND, 600 * SECOND, 1);
 }
 

@@ -1,4 +1,4 @@
-//! Where `expired` still comes in vain. No test here lets a message reach its age.
+//! Where a cursor's age alone would say `expired` in vain. No test here lets a message reach its age.
 
 use std::sync::Arc;
 
@@ -77,7 +77,7 @@ fn a_power_cut_of_its_group_makes_no_cursor_from_just_before_expire_early() {
 
 /// Keepers have room for only so many readings.
 #[test]
-fn nor_do_many_steps_of_the_arrival_clock() {
+fn many_steps_of_the_arrival_clock_make_no_cursor_expire_early() {
     let retention = 48_000 * SECOND;
     let mut world = with_retention(1, 3, retention);
     let step = |world: &mut World| {
