@@ -21,3 +21,6 @@ These were weighed on paper.
 **Wrong guess.** That the fake core of the gateway's tests would do as it was. Its cursors held a count where real ones hold the greatest key, so a user who had just joined seemed to have been there all along.
 
 **What is left.** A user may see a message from a fast clock through another node, or just before a crash, and join here before its time has come. If this node's source lacks it too, the trail takes it as shown after the join.
+
+**What went.** The anchors of pages and of chapters, the notes of hold-ups, and two flags of the cursor that no user was ever given. Their tests now join first. Those that could only ask for a warning beside cut-off keepers now get the message.
+While stores lose power, a first answer over chapters repeated messages from up to 17 s before, and at times over 200 of them: what any resume from that cursor gets. The guess had been 15 s at most, which the old rule gave every time.

@@ -23,6 +23,21 @@ Shared streams are never merged, since their listeners would need each other's m
 
 **Wrong guess.** That a stream should move to a shared one as soon as its backlog ends. For a lone reader that is one more read and saves nothing, so it starts one only at its first live message.
 
+## Measured
+
+Seven nodes and a Python client on one machine, which was busy with builds. Single runs. Five users share each topic, and all share one more.
+
+| | cores | resumed | fresh, for comparison |
+|---|---|---|---|
+| 3,000 users with 20 topics | 3 | 10.2 s, no subscribe refused | 12.9 s |
+| 10,000 users, so 38,001 topics | 3 | 32.1 s, 10 refused | 21.6 s |
+| the same | 8 | 21.5 s, none refused | 12.8 s |
+
+No publish of the bystander was refused in any. The room of 3,000 resumed streams got every message. The queue and the sharing were not measured apart.
+
+**The target of 10 s is missed.** The node's core thread is then busy throughout, and over half of its samples check signatures, most likely of the reports with which each topic's stream starts. Fresh subscriptions pay those too.
+The gateway takes 21% of the node's time, and the client 14 s of its one thread. So the next step is to check those signatures in batches or on other cores.
+
 ## What is left
 
 A shared stream may have given a failed publish that one keeper had, and then have read history, which clears its note of that. One who joins with a cursor that never read that keeper does not get the message if a retry then succeeds. A fresh subscriber of a shared stream has always had that gap.

@@ -174,11 +174,6 @@ pub struct Page {
 }
 
 impl Page {
-    /// Its reader has [named](Cursor::since) a message, and the keepers cannot tell what it had had by then.
-    pub fn may_lack_late(&self) -> bool {
-        self.signs.anchor.is_unsure
-    }
-
     /// How long its keepers hold messages. Only a page that was read forwards tells.
     pub fn retention(&self) -> Option<Duration> {
         self.signs.reach.map(|reach| reach.age)

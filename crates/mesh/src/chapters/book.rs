@@ -5,7 +5,6 @@ use std::time::Duration;
 use base::{COPIES, Instant, Key, Map, NodeId, Now, Set, Stamp, TopicId, codec};
 use store::Expired;
 
-use super::anchor::HoldUps;
 use super::contents::Reading;
 use super::place::unread;
 use crate::api::Page;
@@ -97,7 +96,6 @@ pub struct Book {
     next_recount: Instant,
     /// Since when it has had too many chapters. Their pointers may expire though they never close.
     overflowed: Option<Instant>,
-    pub hold_ups: HoldUps,
     /// When it was last of use, and to how many pages, streams and planners it still is.
     pub used: Instant,
     pub readers: usize,
@@ -126,7 +124,6 @@ impl Book {
             unlisted,
             next_recount,
             overflowed,
-            hold_ups: HoldUps::default(),
             used,
             readers,
             updated,

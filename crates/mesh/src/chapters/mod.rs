@@ -12,9 +12,7 @@
 //! | [`strays`] | brings home what a failed publish has left in a chapter |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
 //! | [`order`] | keeps a sender's order across them |
-//! | [`anchor`] | the place of a reader that names a message, and has no cursor |
 
-mod anchor;
 mod book;
 mod calls;
 mod contents;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
-use super::anchor::Search;
 use super::book::{Book, Chapter};
 use super::place::{Place, edge, unread};
 use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
@@ -48,9 +47,6 @@ pub struct Spanning {
     pub request: Request,
     /// Where a page that is read forwards starts. Backwards, only its key counts.
     from: Place,
-    /// Its reader has named a message, whose parts it has yet to find.
-    search: Option<Search>,
-    may_lack_late: bool,
     parts: Map<TopicId, Page>,
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
@@ -92,14 +88,11 @@ impl Spanning {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
-        let search = Search::of(&request.start);
         let (parts, pending, samples, spent, voids, contents, expired) = Default::default();
         Self {
             request,
             delay,
             from,
-            search,
-            may_lack_late: false,
             parts,
             pending,
             samples,
@@ -159,7 +152,6 @@ impl Spanning {
         let signs = Signs { is_early: true, ..Signs::default() };
         let lacking = || Page { more: false, complete: false, signs, ..Page::empty(start()) };
         let page = page.unwrap_or_else(|_| lacking());
-        self.search.iter_mut().for_each(|search| search.note(id, page.signs.anchor));
         // Only the whole can say whether a chapter that it has not begun was owed to it.
         let is_unbegun = id.is_chapter() && self.start_in(book, id) == unread(id);
         let is_owed = !is_unbegun || page.signs.reach.is_some_and(|it| self.from.is_beyond(it));
@@ -192,7 +184,6 @@ impl Spanning {
 
     pub fn step(&mut self, now: Instant, book: &Book) -> Step {
         let (home, left) = (self.request.topic.id(), self.request.deadline - now);
-        self.end_search(book);
         let is_first = !self.parts.contains_key(&home) && self.pending.is_empty();
         // With a page to fall back on, it can wait to the end.
         let is_last_moment = left < if self.fallback.is_some() { TICK } else { LAST_MOMENT };
@@ -219,9 +210,7 @@ impl Spanning {
         match wanted.first().map(|it| it.0).or(cut.filter(|_| next.is_some())) {
             _ if is_first => {}
             None => return Step::Finish(Ok(self.finish(book, &entries, cut))),
-            Some(edge)
-                if is_weary && self.search.is_none() && self.is_progress(book, &entries, edge) =>
-            {
+            Some(edge) if is_weary && self.is_progress(book, &entries, edge) => {
                 cut = cut.into_iter().chain([edge]).min_by(|a, b| self.order(a, b));
                 entries.retain(|it| self.order(&it.0, &edge).is_le());
                 return Step::Finish(Ok(self.finish(book, &entries, cut)));
@@ -255,8 +244,6 @@ impl Spanning {
         for id in ids {
             let size = match next.filter(|it| it.0 == id && !is_first) {
                 Some((_, edge)) => Some(self.room(&entries, edge)),
-                // A search that succeeds keeps none of what it reads.
-                None if self.search.is_some() => None,
                 None => (id == likeliest || Some(id) == onward || keeps_up)
                     .then(|| self.room(&[], Key::MIN)),
             };
@@ -264,19 +251,6 @@ impl Spanning {
             reads.push((id, self.read(book, id, size.unwrap_or(SAMPLE))));
         }
         Step::Read(reads)
-    }
-
-    /// Once the parts have shown when the named message arrived, the page begins again.
-    fn end_search(&mut self, book: &Book) {
-        let is_over = |search: &mut Search| {
-            self.contents.is_some() && self.pending.is_empty() && search.is_over(book)
-        };
-        let Some(search) = self.search.take_if(is_over) else { return };
-        self.may_lack_late = search.is_unsure();
-        if let Some(place) = search.place(book) {
-            self.from = place;
-            (self.parts, self.samples, self.spent) = Default::default();
-        }
     }
 
     /// The part that writers chose at the time where the page starts.
@@ -394,10 +368,9 @@ impl Spanning {
     }
 
     /// A page that is read backwards gives a cursor for what comes later, which needs the marks of
-    /// each chapter that can still take a late message. And a search needs all that it may end in.
+    /// each chapter that can still take a late message.
     fn must_read(&self, book: &Book, chapter: &Chapter) -> bool {
         !self.is_onward() && !book.is_closed(chapter)
-            || self.search.as_ref().is_some_and(|search| search.awaits(chapter))
     }
 
     /// Whether a page that ends at `edge` would bring its reader on.
@@ -420,7 +393,6 @@ impl Spanning {
     fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
         let mut page = Page::empty(self.from.cursor());
         (page.more, page.complete) = (cut.is_some(), self.is_complete());
-        page.signs.anchor.is_unsure = self.may_lack_late;
         let at_end = self.is_complete() && matches!(self.request.start, Start::Latest);
         if self.is_onward() {
             self.finish_onward(book, entries, cut, &mut page);

@@ -35,8 +35,7 @@ pub struct Place {
 impl Place {
     /// A cursor from before the first chapter has begun none, unless it is only a place in history's order.
     pub fn of(mut home: Cursor) -> Self {
-        let is_bare =
-            home.marks.is_empty() || home.lacks_anchor() || home.marks.covered() == Stamp::MAX;
+        let is_bare = home.marks.is_empty() || home.marks.covered() == Stamp::MAX;
         let settled = if is_bare { Stamp::MAX } else { Stamp(0) };
         let (through, at_end) = (home.through, home.at_end);
         let (past, doubted) = (Stamp(0), home.rewind.as_ref().map(|it| it.key));
@@ -158,12 +157,6 @@ impl Place {
         match self.mark.named.iter().find(|it| it.topic == chapter.id) {
             Some(named) => named.clone(),
             None if chapter.terms.closes > self.mark.settled => unread(chapter.id),
-            None if self.mark.settled == Stamp::MAX
-                && self.home.is_wary
-                && chapter.terms.covers(self.mark.through.sent_at) =>
-            {
-                Cursor::since(chapter.id, self.mark.through)
-            }
             None => Cursor::at(chapter.id, self.mark.through),
         }
     }
@@ -200,7 +193,6 @@ impl Place {
     /// Whether it lacks nothing of the chapters that `expired` covers.
     pub fn has_passed(&self, expired: Expired) -> bool {
         let Bookmark { settled, at_end, doubted, ref named, .. } = self.mark;
-        let settled = if self.home.is_wary { Stamp(0) } else { settled };
         let read = named.iter().map(|it| it.marks.covered()).fold(settled, Stamp::min);
         let key = if at_end && doubted.is_none() { Key::MAX } else { self.sure_through() };
         Expired { arrived: read - LOOK_BACK, key }.covers(expired)

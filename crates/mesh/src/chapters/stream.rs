@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
+use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
@@ -293,10 +293,6 @@ impl Stream {
         let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
         let is_first = leg.asked.take().is_some();
-        if self.told.is_some() {
-            self.note_hold_ups(now, book);
-        }
-        let leg = &mut self.legs[&part];
         match reply {
             Reply::Event(event) if part.is_contents() => {
                 if !book.add(event.message.key, &event.message.payload) {
@@ -332,22 +328,8 @@ impl Stream {
             }
             _ => {}
         }
-        self.note_hold_ups(now, book);
         self.tell_of_legs(now, calls);
         Ok(())
-    }
-
-    /// Whoever names a message that it gives meanwhile is owed what the parts in trouble have taken.
-    fn note_hold_ups(&self, now: Instant, book: &mut Book) {
-        let Some(place) = &self.place else { return };
-        for (&part, _) in self.legs.iter().filter(|it| it.1.trouble(now).is_some()) {
-            let since = match book.get(part) {
-                Some(chapter) => place.in_chapter(chapter).marks.covered().max(chapter.opens()),
-                None if part == book.topic => place.home().marks.covered(),
-                None => book.chapters().next_back().map_or(Stamp(0), |it| it.terms.closes),
-            };
-            book.hold_ups.note(part, since, book.clock(now));
-        }
     }
 
     fn tell_of_legs(&mut self, now: Instant, calls: &mut Calls) {

@@ -105,14 +105,6 @@ pub struct Load {
     pub free: u16,
 }
 
-/// What the keepers said of the message that a reader has named in place of a cursor.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Anchor {
-    pub arrived: Option<Stamp>,
-    /// The reader may have had it live from keepers that were cut off, and lacked others.
-    pub is_unsure: bool,
-}
-
 /// What the keepers said of a topic, beside its messages.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Signs {
@@ -120,7 +112,6 @@ pub struct Signs {
     pub(crate) has_chapters: bool,
     /// The page has stopped waiting for a majority of them.
     pub(crate) is_early: bool,
-    pub(crate) anchor: Anchor,
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,

@@ -30,12 +30,9 @@ use super::reading::Finding;
 /// A cursor that has not been read forwards has no floor, lap or runs, and its text leaves those out.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
-/// Added to either of those.
-const IN_STEP: u8 = 4;
-/// A key to go back to comes first, after any digest.
+/// The rest are added to either of those. A key to go back to comes first, after any digest.
 const WITH_REWIND: u8 = 8;
 const AT_END: u8 = 16;
-const WARY: u8 = 32;
 /// A digest comes before the rest.
 const WITH_DIGEST: u8 = 64;
 /// A time comes after those two.
@@ -48,8 +45,6 @@ pub(crate) const LOOK_BACK: Duration = Duration::from_secs(13);
 
 /// A stream that has waited so long for one page says that it is held up.
 pub const HELD_UP: Duration = Duration::from_secs(5);
-/// What [`Cursor::lag`] allows for a reader that keeps step.
-pub(crate) const LEAST_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cursor {
@@ -62,11 +57,6 @@ pub struct Cursor {
     pub(crate) at_end: bool,
     /// The messages behind it that only one of its keepers had by its mark.
     pub(crate) lone: Digest,
-    /// Its marks say only when `through` arrived, so no keeper can vouch for what the reader has
-    /// had. It has none until its first page.
-    pub(crate) is_wary: bool,
-    /// Its reader had `through` in a page, and not from a stream.
-    pub(crate) is_in_step: bool,
     pub(crate) rewind: Option<Box<Rewind>>,
     /// No message that it has yet to give arrived before this. It only says what cannot have expired.
     pub(crate) unread_since: Stamp,
@@ -111,42 +101,8 @@ impl Cursor {
         Self::new(topic, through, Marks::at(Stamp::MAX))
     }
 
-    /// The same for one that has seen the last message up to `through` come live. Whatever arrived
-    /// after that message is late. If a time names none, nothing is.
-    pub fn since(topic: TopicId, through: Key) -> Self {
-        Self { is_wary: true, ..Self::new(topic, through, Marks::default()) }
-    }
-
-    /// The same for one that has had that message in a page. It gets fewer repeats, since a
-    /// page leaves nothing behind.
-    pub fn since_read(topic: TopicId, through: Key) -> Self {
-        Self { is_in_step: true, ..Self::since(topic, through) }
-    }
-
-    /// The same in one part of a topic, when another part has shown when that message `arrived`.
-    pub(crate) fn since_arrival(topic: TopicId, through: Key, arrived: Stamp) -> Self {
-        let marks = Marks { floor: NonZeroU64::new(arrived.0), ..Marks::default() };
-        Self { marks, ..Self::since_read(topic, through) }
-    }
-
-    /// How far a message that came another way may have fallen behind the one that its reader has named,
-    /// at each step of that way.
-    pub(crate) fn lag(&self) -> Duration {
-        if self.is_in_step { LEAST_LAG } else { HELD_UP }
-    }
-
-    /// Whether it has yet to ask its keepers when its message arrived.
-    pub(crate) fn lacks_anchor(&self) -> bool {
-        self.is_wary && self.marks.each.is_empty()
-    }
-
-    /// When another part of the topic has said that it did.
-    pub(crate) fn anchor(&self) -> Option<Stamp> {
-        self.marks.floor.filter(|_| self.lacks_anchor()).map(|floor| Stamp(floor.get()))
-    }
-
     pub(crate) fn new(topic: TopicId, through: Key, marks: Marks) -> Self {
-        let (lap, at_end, lone, is_wary, is_in_step, rewind, unread_since) = Default::default();
+        let (lap, at_end, lone, rewind, unread_since) = Default::default();
         Self {
             topic,
             through,
@@ -154,8 +110,6 @@ impl Cursor {
             lap,
             at_end,
             lone,
-            is_wary,
-            is_in_step,
             rewind,
             unread_since,
             among_few: None,
@@ -274,8 +228,7 @@ impl Cursor {
             (None, None, Some(0)) => codec::encode(&(PLAIN, self.through, &self.marks.each)),
             _ => codec::encode(&(FULL, self.through, &self.marks, &self.lap, runs)),
         };
-        bytes[0] += if self.at_end { AT_END } else { 0 } + if self.is_wary { WARY } else { 0 };
-        bytes[0] += if self.is_in_step { IN_STEP } else { 0 };
+        bytes[0] += if self.at_end { AT_END } else { 0 };
         if self.unread_since > Stamp(0) {
             bytes[0] += WITH_UNREAD_SINCE;
             bytes.splice(1..1, self.unread_since.0.to_le_bytes());
@@ -338,13 +291,11 @@ impl Cursor {
         let ((through, marks, lap, runs), rest) = parts.ok_or(CursorError)?;
         let among_few = (!rest.is_empty()).then(|| rest.try_into().map(u64::from_le_bytes));
         let among_few = among_few.transpose().map_err(|_| CursorError)?.map(Stamp);
-        let [at_end, is_wary, is_in_step] = [AT_END, WARY, IN_STEP].map(|flag| form & flag != 0);
+        let at_end = form & AT_END != 0;
         let mut cursor = Self {
             lap,
             at_end,
             lone,
-            is_wary,
-            is_in_step,
             rewind,
             unread_since,
             among_few,
@@ -659,7 +610,7 @@ mod tests {
         let topic = TopicId([1; 16]);
         let marks = [2, 3].map(|it| (NodeId([it; 32]), Stamp(7))).into_iter().collect();
         let mut cursor = Cursor::new(topic, Key::first_at(Stamp(5)), marks);
-        (cursor.lone, cursor.is_wary, cursor.is_in_step) = (Digest::from([9; 8]), true, true);
+        cursor.lone = Digest::from([9; 8]);
         cursor.unread_since = Stamp(6);
         cursor.rewind = Some(Box::new(Rewind { key: previous(cursor.through), is_to_start: true }));
         let text = cursor.encode();

@@ -63,7 +63,7 @@ impl Cursor {
     }
 
     fn covers_part(&self, other: &Self) -> bool {
-        let is_simple = |it: &Self| it.lap.is_none() && it.rewind.is_none() && !it.is_wary;
+        let is_simple = |it: &Self| it.lap.is_none() && it.rewind.is_none();
         // A message that only one keeper has is had only by those who have read that keeper.
         let has_lone = || other.marks.iter().all(|it| self.marks.get(it.0).is_some());
         self.topic == other.topic

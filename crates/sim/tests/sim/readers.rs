@@ -1,10 +1,10 @@
 //! Pages, cursors and streams miss nothing and come to an end, whatever they meet.
 
-mod anchors;
 mod antedated;
 mod hiding;
 mod hindered;
 mod minorities;
+mod named;
 mod partial;
 mod progress;
 mod strays;

@@ -52,9 +52,7 @@ impl Late {
     /// The messages that a reader at `cursor` may have had, and the keepers to ask next.
     pub fn question(&mut self, cursor: &Cursor) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let sound = take(&mut self.sound);
-        // A wary cursor asks only of copies, and copies of copies can be dated minutes late.
-        let reach = if cursor.is_wary { Duration::MAX } else { FAR };
-        self.doubts(cursor, sound, reach).or_else(|| {
+        self.doubts(cursor, sound, FAR).or_else(|| {
             let doubted = take(&mut self.doubted);
             let (keys, keepers) = self.doubts(cursor, doubted, Duration::ZERO)?;
             self.awaited.clone_from(&keepers);
@@ -134,14 +132,11 @@ impl Late {
     /// Whether a reader at `cursor` has had `key`, given that `keeper` has held it since `arrived`.
     ///
     /// No reader needed to see what a mark skipped, but it may be from a publish that failed, and has
-    /// now been tried again. A wary cursor has skipped nothing, and asks of no such publish.
+    /// now been tried again.
     fn was_read(&self, cursor: &Cursor, keeper: &NodeId, (key, arrived): (Key, Stamp)) -> bool {
         let marks = &cursor.marks;
         let Some(listed) = self.listed.get(&key) else { return false };
         let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
-        if cursor.is_wary {
-            return behind;
-        }
         Came::of(arrived) != Came::Backdated
             && (marks.have_read(keeper, arrived) || behind && is_within(MARGIN, arrived, listed))
     }
@@ -167,16 +162,6 @@ fn is_within(span: Duration, time: Stamp, listed: &[(NodeId, Stamp)]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_reader_that_names_a_message_asks_about_a_copy_however_late_its_date() {
-        let ([new, a, b], named) = ([1, 2, 3].map(|it| NodeId([it; 32])), Stamp(1 << 40));
-        let marks = [new, a, b].map(|it| (it, named)).into_iter().collect();
-        let cursor = Cursor { marks, ..Cursor::since(base::TopicId([1; 16]), Key::MAX) };
-        let mut late = Late::new(&[], (vec![new, a, b], Vec::new()), |_| true);
-        late.listed.insert(Key::MIN, vec![(new, named + 4 * FAR)]);
-        assert_eq!(late.question(&cursor), Some((vec![Key::MIN], vec![a, b])));
-    }
 
     #[test]
     fn an_arrival_that_a_mark_may_have_skipped_does_not_show_that_a_later_one_was_read() {

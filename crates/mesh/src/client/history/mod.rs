@@ -1,6 +1,5 @@
 //! Reading history from a quorum of keepers, in as many rounds as one page takes.
 
-mod anchor;
 mod cache;
 mod expiry;
 mod late;
@@ -16,7 +15,6 @@ use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic
 use membership::Directory;
 use store::Direction;
 
-use self::anchor::Sifted;
 use self::cache::Cache;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
@@ -164,9 +162,6 @@ impl History {
                 group.iter().copied().filter(|id| marks.get(id).is_some()).collect();
             (named.len() >= read_quorum(group.len())).then_some(Whom::Exactly(named))
         };
-        if paging.from.anchor().is_some() {
-            paging.from.marks = anchor::marks(&paging.from, group, &[]).0;
-        }
         let (question, whom) = match step {
             Step::Finish { more: true }
                 if let Some(mut cut) = paging.cut().filter(|_| paging.wide) =>
@@ -189,10 +184,6 @@ impl History {
             _ if paging.rounds > MAX_ROUNDS => return self.give_up(*paging, Refusal::Overloaded),
             Step::Fetch(keys, keepers) => (Question::Fetch(keys), Whom::Exactly(keepers)),
             Step::Locate(keys, keepers) => (Question::Locate(keys), Whom::Exactly(keepers)),
-            Step::Scan if paging.from.lacks_anchor() => {
-                paging.waiting = Some(Box::new(Waiting::Anchor));
-                (anchor::question(paging.from.through, paging.budget), Whom::Any)
-            }
             Step::Scan if let Some(outcast) = paging.outcast => {
                 (paging.scan(), Whom::Without(outcast))
             }
@@ -324,9 +315,7 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let sifted = paging.from.is_wary.then(|| anchor::sift(&paging.from, group, &findings));
-        let Sifted { early, copied } = sifted.unwrap_or_default();
-        let given = |key| stream.is_some_and(|call| given(call, key)) || early.contains(&key);
+        let given = |key| stream.is_some_and(|call| given(call, key));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let is_hurried = paging.is_hurried(at.now.instant);
         let may_ask = |id: &NodeId| !is_hurried || findings.iter().any(|it| it.0 == *id);
@@ -358,28 +347,12 @@ impl History {
             if is_unsure && !is_plain { Refusal::Unconfirmed } else { reason }
         };
         let take = |paging: &mut Paging| match paging.judge_expiry(group.len(), &findings) {
-            true => paging.take_scanned(keepers(), &findings, merged, given, &copied),
+            true => paging.take_scanned(keepers(), &findings, merged, given),
             false => Step::Scan,
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
-            (Some(Waiting::Anchor), Err(reason)) if !(is_partial && has_page) => {
-                return self.give_up(*paging, cause(reason));
-            }
-            (Some(Waiting::Anchor), _)
-                if paging.budget < MAX_ANSWER
-                    && anchor::is_crowded(paging.from.through, &findings) =>
-            {
-                paging.budget = MAX_ANSWER;
-                Step::Scan
-            }
-            (Some(Waiting::Anchor), result) => {
-                paging.complete &= result.is_ok() && is_sure;
-                (paging.from.marks, paging.signs.anchor) =
-                    anchor::marks(&paging.from, group, &findings);
-                Step::Scan
-            }
             // The group has grown since the keepers were chosen.
             (None, Ok(())) if !has_majority => Step::Scan,
             // The keepers of its lap are too few.

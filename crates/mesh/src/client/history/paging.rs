@@ -100,8 +100,6 @@ pub(super) enum Waiting {
     Located(Round, Late),
     /// Records that were listed, but not sent.
     Missing(Round),
-    /// When the message at a cursor without marks arrived.
-    Anchor,
 }
 
 pub(super) enum Step {

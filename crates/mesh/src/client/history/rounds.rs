@@ -167,15 +167,13 @@ impl Paging {
         (self.outcast, self.failed) = (Some(keeper), true);
     }
 
-    /// `group` has the keepers that seem sound, and the others. For a wary cursor they are asked only
-    /// about the [`copied`](super::anchor::Sifted::copied).
+    /// `group` has the keepers that seem sound, and the others.
     pub(super) fn take_scanned(
         &mut self,
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
         given: impl Fn(Key) -> bool,
-        copied: &Set<Key>,
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
@@ -230,8 +228,7 @@ impl Paging {
         let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
         let had = |key| key == passed || (key < passed && (given(key) || stale.contains(&key)));
         round.merged.entries.retain(|entry| !had(entry.0));
-        let may_vouch = |key| !self.from.is_wary || copied.contains(&key);
-        let is_late = |key| key <= through.min(passed) && !had(key) && may_vouch(key);
+        let is_late = |key| key <= through.min(passed) && !had(key);
         let late = Late::new(findings, group, is_late);
         self.take_located(round, late, &[])
     }

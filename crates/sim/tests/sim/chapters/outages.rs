@@ -12,6 +12,7 @@ use super::expiry::name_a_chapter;
 use super::liars::keepers;
 use super::readers::{newcomer, point, read_on};
 use super::{Busy, small_chapters};
+use crate::member::Member;
 use crate::readers::partial_page;
 use crate::{SECOND, ids, lossy, topic};
 
@@ -168,27 +169,29 @@ fn is_given_after_a_cut_off_chapter(seconds: u32, restarts: bool) -> bool {
     let mut busy =
         Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
     let reader = busy.world.relays()[0];
-    let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+    let mut member = Member::join(&mut busy.world, reader);
     let far = name_a_chapter(&mut busy);
     for _ in 0..3 {
         busy.world.publish(far[0], &topic(0), b"hello").unwrap();
         busy.run_for(SECOND);
     }
+    member.take(busy.events.swap_remove(&member.stream).unwrap());
     let world = &mut busy.world;
     let cut = world.partition(&far, Blocks::Both);
     let (lacking, _) = world.publish(far[0], &topic(0), b"over there").unwrap();
     world.run_for(seconds * SECOND);
     let (named, _) = world.publish(reader, &topic(0), b"over here").unwrap();
     world.run_for(SECOND);
-    let shown: Vec<_> = world.events(stream).into_iter().map(|it| it.message).collect();
-    assert_eq!(ids(&shown), [named]);
+    member.listen(world);
+    let [_, _, _, shown] = member.shown[..] else { panic!("it has shown {:?}", member.shown) };
+    assert_eq!(shown.id, named);
     world.heal(cut);
     if restarts {
-        world.kill(reader);
-        world.start(reader);
+        member.restart(world);
     }
     world.run_for(30 * SECOND);
-    read_on(world, reader, &mut Cursor::since(topic(0).id(), shown[0].key)).0.contains(&lacking)
+    let mut cursor = member.after(world, shown).unwrap();
+    read_on(world, reader, &mut cursor).0.contains(&lacking)
 }
 
 #[test]
@@ -201,9 +204,7 @@ fn it_does_so_however_long_its_stream_was_held_up() {
     assert!([40, 600].map(|it| is_given_after_a_cut_off_chapter(it, false)) == [true; 2]);
 }
 
-/// Nothing that is stored tells this reader from one whose stream was not held up.
 #[test]
-#[should_panic(expected = "it skips")]
 fn it_does_so_though_its_node_has_restarted_since_the_hold_up() {
     assert!(is_given_after_a_cut_off_chapter(40, true), "it skips one");
 }

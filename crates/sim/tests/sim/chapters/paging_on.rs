@@ -1,9 +1,10 @@
 //! A reader that goes through a topic by naming the last message of each answer.
 
-use mesh::{Cursor, Start};
+use mesh::Start;
 use sim::Settings;
 
 use super::{Busy, point};
+use crate::member::Member;
 use crate::{SECOND, ids, lossy, topic};
 
 /// Two stores lose power three times, and each time copy what they have missed. The named message
@@ -12,6 +13,8 @@ use crate::{SECOND, ids, lossy, topic};
 fn what_keepers_have_copied_since_the_named_message_is_not_late_in_any_part() {
     for seed in 0..4 {
         let mut busy = Busy::new(Settings { largest_chapter: 100_000, ..lossy(seed, 14, 4) });
+        let reader = busy.world.relays()[0];
+        let mut member = Member::join(&mut busy.world, reader);
         let victims = &busy.world.stores()[12..];
         for _ in 0..3 {
             busy.publish(8, 70, 300);
@@ -21,22 +24,29 @@ fn what_keepers_have_copied_since_the_named_message_is_not_late_in_any_part() {
         }
         busy.publish(8, 70, 300);
         busy.run_for(60 * SECOND);
-        let reader = busy.world.relays()[0];
+        member.take(busy.events.swap_remove(&member.stream).unwrap());
         for &last in busy.acknowledged.iter().step_by(100) {
-            let after = Start::After(Cursor::since_read(topic(0).id(), last));
-            let page = busy.world.page(reader, &topic(0), after, 200).unwrap();
+            let after = Start::After(member.after(&mut busy.world, last).unwrap());
+            let mut page = busy.world.page(reader, &topic(0), after, 200).unwrap();
+            while page.messages.iter().all(|it| it.key < last) && page.more {
+                page = busy.world.page(reader, &topic(0), Start::After(page.newer), 200).unwrap();
+            }
+            // It has now had the message that it names in an answer.
+            let at = page.messages.iter().position(|it| it.key >= last).unwrap();
+            let (last, edge) = (page.messages[at].key, page.cursors.swap_remove(at));
+            let page = busy.world.page(reader, &topic(0), Start::After(edge), 200).unwrap();
             let age = last.sent_at - page.messages[0].key.sent_at;
             assert!(age < 3 * SECOND, "seed {seed}: it repeats the last {age:?}");
         }
     }
 }
 
-/// The first answer leaves the home in the midst of a lap. The last message of the second came long after
-/// one that this lap puts off, so whoever names it would never get that.
+/// The first answer ends in the midst of a page, with more at the home.
 #[test]
-fn an_answer_that_begins_afresh_after_a_pause_has_what_came_late_meanwhile() {
+fn an_answer_after_a_pause_has_what_came_late_meanwhile() {
     let mut busy = Busy::new(Settings { largest_chapter: u64::MAX, ..lossy(1, 12, 4) });
     let [reader, writer, other, ..] = busy.world.relays()[..] else { unreachable!() };
+    let mut member = Member::join(&mut busy.world, reader);
     let (author, start) = (busy.homes()[0], busy.world.now());
     let from = busy.world.wall(author, start + 2 * SECOND);
     point(&mut busy.world, author, (from, from + 600 * SECOND, from + 660 * SECOND, 0));
@@ -49,20 +59,21 @@ fn an_answer_that_begins_afresh_after_a_pause_has_what_came_late_meanwhile() {
     let [_, named, next] = [1, 3, 4].map(|stamp_s| publish(writer, stamp_s, 2));
     // A node's first message goes to the home.
     publish(other, 9, 2);
-    let since = Start::After(Cursor::since(topic(0).id(), named));
-    let mut page = busy.world.page(reader, &topic(0), since, 2).unwrap();
-    assert_eq!(page.messages[1].key, next);
+    member.take(busy.events.swap_remove(&member.stream).unwrap());
+    let since = Start::After(member.after(&mut busy.world, named).unwrap());
+    let mut page = busy.world.page(reader, &topic(0), since, 1).unwrap();
+    assert_eq!(page.messages[0].key, next);
     let [late, last] = [0, 5].map(|stamp_s| {
         let record = busy.world.seal(writer, start + stamp_s * SECOND, &topic(0), b"slow");
         busy.send(writer, record.clone());
         busy.run_for(20 * SECOND);
         record.id()
     });
-    let cursor = page.cursors.remove(1);
+    let cursor = page.cursors.remove(0);
     let given = [cursor.clone(), cursor.afresh()].map(|after| {
         let read =
             ids(&busy.world.page(reader, &topic(0), Start::After(after), 3).unwrap().messages);
         [late, last].map(|it| read.contains(&it))
     });
-    assert_eq!(given, [[false, true], [true, true]]);
+    assert_eq!(given, [[true; 2]; 2]);
 }

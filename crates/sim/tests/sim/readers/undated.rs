@@ -1,29 +1,36 @@
 //! A reader that names a message which some keepers have missed, or which nobody can date any more.
 
 use base::{Key, MessageId, Record, Stamp};
-use mesh::{Command, Cursor, Reply, Start};
+use mesh::{Command, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};
 
 use super::{five, publish};
+use crate::member::Member;
 use crate::{SECOND, ids, lossy, topic};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
     Given,
+    /// The channel had shown it before, and it is not repeated.
+    Had,
     Warned,
     Skipped,
 }
 
 /// What becomes of the `late` message for one who names `named`.
-fn fate(world: &mut World, reader: Node, named: Key, late: MessageId) -> Fate {
-    let after = Start::After(Cursor::since(topic(0).id(), named));
-    let page = world.page(reader, &topic(0), after, 500).unwrap();
+fn fate(world: &mut World, member: &mut Member, named: Key, late: MessageId) -> Fate {
+    let Some(after) = member.after(world, named) else { return Fate::Warned };
+    let page = world.page(member.node, &topic(0), Start::After(after), 500).unwrap();
     assert!(!page.more);
     match ids(&page.messages).contains(&late) {
         true => Fate::Given,
-        false if page.may_lack_late() => Fate::Warned,
+        false if member.had_before(named).contains(&late) => Fate::Had,
         false => Fate::Skipped,
     }
+}
+
+fn is_got(fate: Fate) -> bool {
+    matches!(fate, Fate::Given | Fate::Had)
 }
 
 fn time_of(key: Key) -> Key {
@@ -40,11 +47,12 @@ fn store(world: &mut World, writer: Node, record: &Record) {
 fn what_a_home_may_have_shown_later_is_given_though_it_missed_the_named_message_and_is_down() {
     for rank in 0..3 {
         let (mut world, keepers, [reader, writer]) = five(1, None);
+        let mut member = Member::join(&mut world, reader);
         let overtaken = publish(&mut world, writer, 1)[0];
         world.kill(keepers[rank]);
         let named = world.seal(writer, world.now(), &topic(0), b"named");
         store(&mut world, writer, &named);
-        assert_eq!(fate(&mut world, reader, named.key(), overtaken), Fate::Given, "home {rank}");
+        assert!(is_got(fate(&mut world, &mut member, named.key(), overtaken)), "home {rank}");
     }
 }
 
@@ -52,34 +60,37 @@ fn what_a_home_may_have_shown_later_is_given_though_it_missed_the_named_message_
 /// becomes of one that it had missed: during the cut, after it, and once that home is down.
 fn fates_beside_a_cut_off_home(after_s: u32, fast_s: u32, name: fn(Key) -> Key) -> [Fate; 3] {
     let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    // It listens at that home, and the cursor from its trail is read through a relay.
+    let mut member = Member::join(&mut world, home);
+    member.node = reader;
     let cut = world.partition(&[home], Blocks::Both);
     let late = publish(&mut world, writer, 1)[0];
     world.run_for(after_s * SECOND);
     let named = world.seal(home, world.now() + fast_s * SECOND, &topic(0), b"named");
     world.command(home, Command::Publish(named.clone()));
     world.run_for(40 * SECOND);
-    let during = fate(&mut world, reader, name(named.key()), late);
+    let during = fate(&mut world, &mut member, name(named.key()), late);
     world.heal(cut);
     world.run_for(60 * SECOND);
-    let after = fate(&mut world, reader, name(named.key()), late);
+    let after = fate(&mut world, &mut member, name(named.key()), late);
     world.kill(home);
-    [during, after, fate(&mut world, reader, name(named.key()), late)]
+    [during, after, fate(&mut world, &mut member, name(named.key()), late)]
 }
 
 #[test]
-fn nothing_is_skipped_in_silence_for_a_message_that_only_a_cut_off_keeper_had() {
-    use Fate::{Given, Warned};
+fn nothing_is_skipped_for_a_message_that_only_a_cut_off_keeper_had() {
     let fates = [(1, 0), (30, 0), (1, 30)].map(|(after_s, fast_s)| {
         [|id| id, time_of].map(|name| fates_beside_a_cut_off_home(after_s, fast_s, name))
     });
-    let near = [[Given, Given, Given], [Warned, Given, Given]];
-    assert_eq!(fates, [near, [[Warned; 3]; 2], [[Warned, Given, Warned]; 2]]);
+    assert!(fates.as_flattened().as_flattened().iter().copied().all(is_got), "{fates:?}");
 }
 
 #[test]
-fn nor_for_one_that_two_cut_off_keepers_had() {
+fn nothing_is_skipped_for_a_message_that_two_cut_off_keepers_had() {
     for other in 1..5 {
         let (mut world, keepers, [reader, writer]) = five(1, None);
+        let mut member = Member::join(&mut world, keepers[0]);
+        member.node = reader;
         let cut = world.partition(&[keepers[0], keepers[other]], Blocks::Both);
         let late = publish(&mut world, writer, 1)[0];
         world.run_for(38 * SECOND);
@@ -88,13 +99,14 @@ fn nor_for_one_that_two_cut_off_keepers_had() {
         world.run_for(12 * SECOND);
         world.heal(cut);
         world.run_for(60 * SECOND);
-        assert_ne!(fate(&mut world, reader, named.key(), late), Fate::Skipped, "with {other}");
+        assert!(is_got(fate(&mut world, &mut member, named.key(), late)), "with {other}");
     }
 }
 
 /// The home takes the named message before it has copied the other.
 fn fate_of_what_a_home_has_missed(away_s: u32) -> Fate {
     let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
     world.kill(home);
     let late = publish(&mut world, writer, 1)[0];
     world.run_for(away_s * SECOND);
@@ -103,36 +115,37 @@ fn fate_of_what_a_home_has_missed(away_s: u32) -> Fate {
     let named = world.seal(reader, world.now(), &topic(0), b"named");
     store(&mut world, reader, &named);
     world.run_for(30 * SECOND);
-    fate(&mut world, reader, named.key(), late)
+    fate(&mut world, &mut member, named.key(), late)
 }
 
 #[test]
 fn what_a_home_has_missed_in_a_short_cut_just_before_is_given() {
-    assert_eq!(fate_of_what_a_home_has_missed(6), Fate::Given);
+    assert!(is_got(fate_of_what_a_home_has_missed(6)));
 }
 
 /// Its copies are then dated back to before the named message, like those of any repair.
 #[test]
-#[should_panic(expected = "it skips one")]
 fn so_is_what_a_home_has_missed_in_a_long_one() {
     assert_ne!(fate_of_what_a_home_has_missed(40), Fate::Skipped, "it skips one");
 }
 
 #[test]
-fn nor_on_a_topic_with_chapters() {
+fn an_old_message_is_not_repeated_on_a_topic_with_chapters() {
     let mut world = World::running(Settings { largest_chapter: 20_000, ..lossy(3, 12, 4) });
     let [reader, writer, ..] = world.relays()[..] else { unreachable!() };
+    let mut member = Member::join(&mut world, reader);
     let old = publish(&mut world, writer, 400)[0];
     let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
     let unknown = world.seal(writer, world.now(), &topic(0), b"cut off").key();
-    let fates = [last, unknown].map(|named| fate(&mut world, reader, named, old));
-    assert_eq!(fates, [Fate::Skipped, Fate::Warned]);
+    let fates = [last, unknown].map(|named| fate(&mut world, &mut member, named, old));
+    assert_eq!(fates, [Fate::Had; 2]);
 }
 
 /// Each new disk dates its copies by when it makes them, in the order of their keys.
 #[test]
-fn nor_once_all_its_holders_have_been_replaced_within_seconds() {
+fn a_late_message_is_given_though_all_its_holders_have_been_replaced_within_seconds() {
     let (mut world, keepers, [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
     let [late, named] =
         [60, 61].map(|fast_s| world.seal(writer, world.now() + fast_s * SECOND, &topic(0), b"m"));
     [&named, &late].into_iter().for_each(|record| store(&mut world, writer, record));
@@ -143,13 +156,14 @@ fn nor_once_all_its_holders_have_been_replaced_within_seconds() {
         world.run_for(5 * SECOND);
     }
     world.run_for(30 * SECOND);
-    assert_eq!(fate(&mut world, reader, named.key(), late.id()), Fate::Given);
+    assert_eq!(fate(&mut world, &mut member, named.key(), late.id()), Fate::Given);
 }
 
 #[test]
 fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_names_none() {
     for down in [None, Some(0), Some(3)] {
         let (mut world, keepers, [reader, writer]) = five(1, None);
+        let mut member = Member::join(&mut world, reader);
         let old = publish(&mut world, writer, 1)[0];
         world.run_for(10 * SECOND);
         let named = world.seal(writer, world.now(), &topic(0), b"named");
@@ -158,18 +172,16 @@ fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_na
         world.run_for(30 * SECOND);
         let idle = time_of(Key::first_at(named.key().sent_at + SECOND));
         let fates = [named.key(), time_of(named.key()), idle];
-        let fates = fates.map(|it| fate(&mut world, reader, it, old));
-        // The home that is down may have a message of that time.
-        let last = if down == Some(0) { Fate::Warned } else { Fate::Skipped };
-        assert_eq!(fates, [Fate::Skipped, Fate::Skipped, last], "{down:?} is down");
+        let fates = fates.map(|it| fate(&mut world, &mut member, it, old));
+        assert_eq!(fates, [Fate::Had; 3], "{down:?} is down");
     }
 }
 
 /// Only two keepers that answer can then say that they took it from its sender.
 #[test]
-#[should_panic(expected = "it warns in vain")]
 fn nor_does_it_bring_one_while_a_spare_that_took_it_is_down() {
     let (mut world, keepers, [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
     let old = publish(&mut world, writer, 1)[0];
     world.run_for(30 * SECOND);
     world.kill(keepers[0]);
@@ -178,7 +190,7 @@ fn nor_does_it_bring_one_while_a_spare_that_took_it_is_down() {
     world.start(keepers[0]);
     world.run_for(60 * SECOND);
     world.kill(keepers[3]);
-    assert_ne!(fate(&mut world, reader, named.key(), old), Fate::Warned, "it warns in vain");
+    assert_ne!(fate(&mut world, &mut member, named.key(), old), Fate::Warned, "it warns in vain");
 }
 
 /// Ten messages a second for a minute, in which a home goes away. The spares then copy what it had.
@@ -186,6 +198,7 @@ fn nor_does_it_bring_one_while_a_spare_that_took_it_is_down() {
 fn a_first_answer_repeats_at_most_five_seconds_though_a_home_has_been_away() {
     for (seed, stays_down) in [(0, false), (1, true)] {
         let (mut world, [home, ..], [reader, writer]) = five(seed, None);
+        let mut member = Member::join(&mut world, reader);
         for step in 0..600 {
             match step {
                 200 => world.kill(home),
@@ -198,10 +211,10 @@ fn a_first_answer_repeats_at_most_five_seconds_though_a_home_has_been_away() {
         world.run_for(30 * SECOND);
         let history = world.history(reader, &topic(0)).unwrap();
         for (at, most) in [(150, 52), (300, 52), (590, if stays_down { 52 } else { 0 })] {
-            let after = Start::After(Cursor::since(topic(0).id(), history[at].key));
+            let after = Start::After(member.after(&mut world, history[at].key).unwrap());
             let page = world.page(reader, &topic(0), after, 500).unwrap();
             let repeats = page.messages.iter().filter(|it| it.key <= history[at].key).count();
-            assert!(repeats <= most && !page.may_lack_late(), "{repeats} repeats at {at}");
+            assert!(repeats <= most, "{repeats} repeats at {at}");
         }
     }
 }

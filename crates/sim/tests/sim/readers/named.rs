@@ -2,42 +2,51 @@
 
 use std::time::Duration;
 
-use base::{Key, Set, Stamp, TopicId};
+use base::{Key, MessageId, Set, Stamp};
 use mesh::{Command, Cursor, Reply, Start};
-use sim::{Blocks, Disk, Settings, World};
+use sim::{Disk, Settings, World};
 
 use super::{five, publish, read_on};
+use crate::member::Member;
 use crate::{SECOND, ids, lossy, topic};
 
-type Since = fn(TopicId, Key) -> Cursor;
+/// All that is given to a member who names a message.
+fn answer(world: &mut World, member: &mut Member, named: Key) -> Set<MessageId> {
+    let mut cursor = member.after(world, named).expect("it was joined");
+    let (read, ended) = read_on(world, member.node, &mut cursor, 20);
+    assert!(ended);
+    read
+}
 
 /// A home is away for a moment, or for long enough that its copies are dated back, and twice over.
 #[test]
 fn copies_that_a_home_has_made_since_the_named_message_are_not_late() {
     for (seed, away_s) in (0..6).zip([1, 14, 40].repeat(2)) {
         let (mut world, [home, ..], [reader, writer]) = five(seed, None);
+        let mut member = Member::join(&mut world, reader);
         world.kill(home);
         publish(&mut world, writer, 60);
         let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
         world.run_for(away_s * SECOND);
         world.start(home);
         world.run_for(30 * SECOND);
-        let since = || Cursor::since_read(topic(0).id(), last);
-        let (read, ended) = read_on(&mut world, reader, &mut since(), 10);
-        assert!(ended && read.is_empty(), "{} are late after {away_s} s", read.len());
+        let read = answer(&mut world, &mut member, last);
+        assert!(read.is_empty(), "{} are late after {away_s} s", read.len());
 
         world.set_clock(writer, -300_000);
-        let late = publish(&mut world, writer, 3).into_iter().collect();
-        assert_eq!(read_on(&mut world, reader, &mut since(), 10), (late, true), "{away_s} s");
+        let late: Set<_> = publish(&mut world, writer, 3).into_iter().collect();
+        assert_eq!(answer(&mut world, &mut member, last), late, "{away_s} s");
     }
 }
 
 /// The late message goes to the home, or to a chapter that is still open but has been succeeded.
 #[test]
 fn a_reader_that_names_its_last_message_gets_the_late_ones() {
-    let is_given = |largest_chapter, behind_ms: i64, limit, (since, most): (Since, usize)| {
+    let is_given = |largest_chapter, behind_ms: i64, limit| {
+        let most = 10;
         let mut world = World::running(Settings { largest_chapter, ..lossy(23, 12, 4) });
         let relays = world.relays();
+        let mut member = Member::join(&mut world, relays[0]);
         for &writer in relays.iter().cycle().take(600) {
             world.send(writer, &topic(0), &[7; 300]);
             world.run_for(SECOND / 20);
@@ -47,7 +56,7 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
         let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
         world.set_clock(slow, -behind_ms);
         let late: Set<_> = publish(&mut world, slow, 3).into_iter().collect();
-        let (mut cursor, mut read) = (since(topic(0).id(), last), Set::default());
+        let (mut cursor, mut read) = (member.after(&mut world, last).unwrap(), Set::default());
         for _ in 0..2 * most {
             let page = world.page(reader, &topic(0), Start::After(cursor), limit).unwrap();
             read.extend(ids(&page.messages));
@@ -59,12 +68,8 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
         false
     };
     for (behind_ms, limit) in [(60_000, 50), (60_000, 1), (4000, 50), (10_000, 1)] {
-        // One who may have had it live also gets the last 15 s of the other parts.
-        let (read, live): ((Since, _), (Since, _)) =
-            ((Cursor::since_read, 10), (Cursor::since, 10));
-        let cases = [(u64::MAX, read), (40_000, read), (u64::MAX, live), (40_000, (live.0, 310))];
-        let given = cases.map(|(size, since)| is_given(size, behind_ms, limit, since));
-        assert_eq!(given, [true; 4], "{behind_ms} ms behind, in pages of {limit}");
+        let given = [u64::MAX, 40_000].map(|size| is_given(size, behind_ms, limit));
+        assert_eq!(given, [true; 2], "{behind_ms} ms behind, in pages of {limit}");
     }
 }
 
@@ -76,7 +81,7 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
         settings.wires.rtt = rtt;
         let mut world = World::running(settings);
         let relays = world.relays();
-        let stream = world.subscribe(relays[0], &topic(0), None).unwrap();
+        let mut member = Member::join(&mut world, relays[0]);
         relays[1..listeners]
             .iter()
             .for_each(|&it| _ = world.subscribe(it, &topic(0), None).unwrap());
@@ -85,10 +90,11 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
             world.run_for(SECOND / 30);
         }
         world.run_for(10 * SECOND);
-        let keys: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+        member.listen(&mut world);
+        let keys = member.shown.clone();
         'events: for (at, &last) in keys.iter().enumerate() {
             let mut owed: Set<_> = keys[at..].iter().filter(|it| **it < last).collect();
-            let mut cursor = Some(Cursor::since(topic(0).id(), last));
+            let mut cursor = Some(member.after(&mut world, last).expect("it was joined"));
             overtaken += owed.len();
             asked += usize::from(!owed.is_empty());
             while let Some(after) = cursor.filter(|_| !owed.is_empty()) {
@@ -137,19 +143,22 @@ fn it_does_so_in_a_crowd() {
 fn it_does_so_at_once_though_its_source_has_yet_to_copy_what_it_missed() {
     for (seed, home) in (0..3).zip(0..3) {
         let (mut world, keepers, [reader, writer]) = five(seed, None);
+        let mut member = Member::join(&mut world, reader);
         world.kill(keepers[home]);
         let missed = publish(&mut world, writer, 1)[0];
         publish(&mut world, writer, 1);
         let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
-        let (read, _) = read_on(&mut world, reader, &mut Cursor::since(topic(0).id(), last), 10);
+        let mut read = answer(&mut world, &mut member, last);
+        read.extend(member.had_before(last));
         assert!(read.contains(&missed), "it skips what home {home} lacks");
     }
 }
 
 /// A home returns, and takes the named message before it has copied what it missed.
 #[test]
-fn of_a_homes_backlog_only_the_last_second_counts_as_late_whatever_its_stamps() {
+fn a_returning_homes_backlog_is_neither_repeated_nor_skipped() {
     let (mut world, [home, ..], [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
     world.kill(home);
     let old: Set<_> = publish(&mut world, writer, 60).into_iter().collect();
     world.run_for(2 * SECOND);
@@ -160,9 +169,9 @@ fn of_a_homes_backlog_only_the_last_second_counts_as_late_whatever_its_stamps() 
     publish(&mut world, reader, 1);
     world.run_for(30 * SECOND);
     let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
-    let (read, _) = read_on(&mut world, reader, &mut Cursor::since_read(topic(0).id(), last), 10);
+    let read = answer(&mut world, &mut member, last);
     assert!(read.is_disjoint(&old), "{} are repeats", read.len());
-    assert!(read.contains(&missed));
+    assert!(read.contains(&missed) || member.had_before(last).contains(&missed));
 }
 
 /// The reader saw it at its first try. Its retry goes to the same keepers, or to a later chapter.
@@ -171,6 +180,7 @@ fn what_came_late_before_a_retry_of_the_named_message_is_given() {
     for largest_chapter in [u64::MAX, 20_000] {
         let mut world = World::running(Settings { largest_chapter, ..lossy(3, 12, 4) });
         let [reader, writer, ..] = world.relays()[..] else { unreachable!() };
+        let mut member = Member::join(&mut world, reader);
         publish(&mut world, writer, 200);
         let [late, named] = [b"L", b"M"].map(|text| {
             world.run_for(SECOND / 10);
@@ -181,8 +191,7 @@ fn what_came_late_before_a_retry_of_the_named_message_is_given() {
             assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
             world.run_for(pause_s * SECOND);
         }
-        let mut since = Cursor::since(topic(0).id(), named.key());
-        let (read, _) = read_on(&mut world, reader, &mut since, 20);
+        let read = answer(&mut world, &mut member, named.key());
         assert!(read.contains(&late.id()), "it skips one, in chapters of {largest_chapter}");
     }
 }
@@ -194,6 +203,7 @@ fn what_came_late_is_given_though_only_copies_of_the_named_message_are_left() {
     let orders = [[0, 1, 4, 3, 2], [0, 3, 4, 2, 1], [1, 4, 3, 2, 0]];
     for (seed, order) in (0..20).flat_map(|seed| orders.map(|order| (seed, order))) {
         let (mut world, keepers, [reader, writer]) = five(seed, None);
+        let mut member = Member::join(&mut world, reader);
         let keepers = order.map(|rank| keepers[rank]);
         keepers[..2].iter().for_each(|&store| world.kill(store));
         let late = world.seal(writer, world.now(), &topic(0), b"late");
@@ -212,14 +222,14 @@ fn what_came_late_is_given_though_only_copies_of_the_named_message_are_left() {
             world.start(store);
         }
         world.run_for(30 * SECOND);
-        let mut since = Cursor::since(topic(0).id(), named.key());
-        assert!(read_on(&mut world, reader, &mut since, 10).0.contains(&late.id()), "seed {seed}");
+        assert!(answer(&mut world, &mut member, named.key()).contains(&late.id()), "seed {seed}");
     }
 }
 
 #[test]
 fn a_time_names_the_first_of_hundreds_that_share_its_millisecond() {
     let (mut world, _, [reader, writer]) = five(1, None);
+    let mut member = Member::join(&mut world, reader);
     let start = world.wall(writer, world.now()).0.next_multiple_of(1000);
     let began = world.now() + Duration::from_micros(start - world.wall(writer, world.now()).0);
     let send = |micros| {
@@ -229,26 +239,6 @@ fn a_time_names_the_first_of_hundreds_that_share_its_millisecond() {
         record.id()
     };
     let sent: Vec<_> = (0..300).map(send).collect();
-    let mut since = Cursor::since(topic(0).id(), Key { sent_at: Stamp(start + 999), ..Key::MAX });
-    let (read, _) = read_on(&mut world, reader, &mut since, 10);
+    let read = answer(&mut world, &mut member, Key { sent_at: Stamp(start + 999), ..Key::MAX });
     assert_eq!(sent[1..].iter().filter(|it| !read.contains(*it)).count(), 0, "it skips some");
-}
-
-/// It is asked for during the cut, and again once only copies from after the heal are left.
-#[test]
-fn a_message_that_only_a_cut_off_keeper_has_shown_can_be_named() {
-    let (mut world, [home, ..], [reader, writer]) = five(1, None);
-    let cut = world.partition(&[home], Blocks::Both);
-    let late = publish(&mut world, writer, 1)[0];
-    world.run_for(SECOND / 2);
-    let named = world.seal(home, world.now(), &topic(0), b"named");
-    world.command(home, Command::Publish(named.clone()));
-    world.run_for(40 * SECOND);
-    let since = || Cursor::since(topic(0).id(), named.key());
-    let during = read_on(&mut world, reader, &mut since(), 10).0.contains(&late);
-    world.heal(cut);
-    world.run_for(60 * SECOND);
-    world.kill(home);
-    let after = read_on(&mut world, reader, &mut since(), 10).0.contains(&late);
-    assert_eq!([during, after], [true; 2]);
 }
