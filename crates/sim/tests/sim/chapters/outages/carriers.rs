@@ -158,13 +158,6 @@ fn a_member_cannot_have_keepers_carry_much() {
     assert!(matches!(counts, [1..=6, 1..=6, 20]), "{counts:?}");
 }
 
-/// The same run, with the opposite demand.
-#[test]
-#[should_panic(expected = "only history has them")]
-fn streams_and_cursors_get_what_is_past_the_limits_on_carrying() {
-    assert_eq!(count_of_twenty_large_ones(), [20; 3], "only history has them");
-}
-
 #[test]
 fn a_stream_over_chapters_outlives_a_publish_that_was_long_held_back() {
     let mut busy = Busy::new(small_chapters(48));
@@ -219,4 +212,18 @@ fn a_failed_publish_is_carried_home_though_a_liar_says_that_it_had_it_in_time_to
     closed.busy.world.heal(cut);
     closed.busy.run_for(30 * SECOND);
     assert_eq!(closed.count(&[failed]), [1; 3], "only history has it");
+}
+
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// These publishes failed, and any member can make one late at will. Keepers carry them on their own
+    /// allowances, so carrying all would let that member use those up.
+    ///
+    /// What holds: `a_member_cannot_have_keepers_carry_much`.
+    #[test]
+    #[should_panic(expected = "only history has them")]
+    fn streams_and_cursors_get_failed_publishes_past_the_limits_on_carrying() {
+        assert_eq!(count_of_twenty_large_ones(), [20; 3], "only history has them");
+    }
 }
