@@ -166,6 +166,10 @@ impl Filter for Bare {
         if let Input::Answered { result: Ok(Answer::Buckets(buckets)), .. } = &mut input {
             buckets.clear();
         }
+        // So it lists no arrivals either.
+        if let Input::Appended { result: Ok(synced), .. } = &mut input {
+            synced.added.fill(store::Added::Nothing);
+        }
         pass.inward(input);
     }
 }
