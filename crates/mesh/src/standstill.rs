@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Map, Set};
+use base::{Backoff, Instant, Map, Set};
 
 use crate::link::Links;
 use crate::machine::LinkId;
@@ -12,6 +12,8 @@ use crate::wire::frame::{Halt, Halts};
 
 /// A start or a change of group is over by then.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A slow start ends its halts one by one. Word of them waits longer each time, within these bounds.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// Both kinds, for all spans of a store with the most places.
 const MAX_HALTS: usize = 512;
 
@@ -19,6 +21,8 @@ const MAX_HALTS: usize = 512;
 pub struct Standstill {
     since: Map<Halt, Instant>,
     own: Halts,
+    backoff: Backoff,
+    next_word: Instant,
     /// The links that were last told of some halt, and the number of that word.
     told: Map<LinkId, u32>,
     heard: Map<LinkId, Halts>,
@@ -31,10 +35,12 @@ impl Standstill {
         halts.into_iter().for_each(|halt| _ = self.since.entry(halt).or_insert(now));
         let long = self.since.iter().filter(|(_, since)| now - **since >= PATIENCE);
         let all: Vec<_> = long.map(|(halt, _)| *halt).take(MAX_HALTS).collect();
-        if all != self.own.all {
+        if all != self.own.all && (all.is_empty() || self.next_word <= now) {
+            self.next_word = now + self.backoff.next(PAUSES[0], PAUSES[1]);
             self.own = Halts { number: self.own.number + 1, all };
         }
         if self.own.all.is_empty() {
+            self.backoff.ease();
             return self.told.drain(..).map(|(link, _)| (link, self.own.clone())).collect();
         }
         let number = self.own.number;

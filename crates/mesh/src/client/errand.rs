@@ -92,6 +92,8 @@ pub struct Errand {
     /// The next attempt is no retry: the latest asked only keepers that had refused our allowance, or
     /// brought a proof that was missing when another had grown too old.
     trial: bool,
+    /// The latest attempt is merely late: nothing has refused it, and its links are not silent.
+    is_late: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
     /// What the latest attempt's relay has shown, if it has proven nothing.
@@ -117,6 +119,7 @@ impl Errand {
             rebuffs,
             checks,
             trial,
+            is_late: false,
             avoid,
             failure,
             suspect,
@@ -216,12 +219,14 @@ impl Errand {
     /// Returns what to do instead, if it may not try again now.
     fn pay_for_retry(&mut self, cx: &mut Context, strained: bool) -> Option<Next> {
         let (now, cause) = (cx.net.now, self.quorum.cause());
-        if cx.transfer.may_retry() {
+        if cx.transfer.may_retry(&cx.net, self.avoid.last().copied().unwrap_or(LOCAL)) {
             self.spent = self.spent.saturating_add(1);
         } else if self.is_rebuffed(strained) {
             self.rebuffs += if cause.is_some_and(Refusal::is_for_load) { 1 } else { MAX_REBUFFS };
             let spent = self.rebuffs >= MAX_REBUFFS;
             return Some(if spent { self.give_up(strained) } else { Next::Retry(now + PAUSE) });
+        } else if self.is_late && now - self.attempted < DEADLINE / 2 {
+            return Some(Next::Retry(now + self.pause(now)));
         } else {
             // With no budget, the time between attempts doubles, but for one last in good time.
             let least = if strained { 4 * MAX_PAUSE } else { MAX_PAUSE };
@@ -318,7 +323,7 @@ impl Errand {
         let done = self.quorum.lacking() == 0 && !is_thin || self.task.probes.is_some();
         // A retry that has mended a path is free. One that was overtaken only added to a queue.
         if done && asked >= self.attempted && self.queued[0].is_zero() && !strained {
-            cx.transfer.refund(self.spent);
+            cx.transfer.refund(cx.net.now, self.spent);
         }
         if let Some((relay, evidence, failed)) = self.suspect.filter(|_| done && !strained)
             && asked - failed < ALIBI
@@ -331,6 +336,7 @@ impl Errand {
 
     pub fn on_failed(&mut self, cx: &mut Context, bars: &mut Bars, mut failed: Failed) {
         self.traces.on_failed(failed);
+        self.is_late = false;
         if let Some(evidence) = self.failure.as_mut().filter(|_| failed.via != LOCAL) {
             let flat = failed.reason == Refusal::Unreachable && *evidence != Evidence::Busy;
             *evidence = if flat { Evidence::Refused } else { Evidence::Busy };
@@ -366,10 +372,11 @@ impl Errand {
     pub fn on_over(&mut self, cx: &mut Context, over: Over, strained: bool) -> Next {
         let now = cx.net.now;
         self.traces.on_over(over);
+        self.is_late = over.late != 0 && !over.stalled;
         self.quorum.take_late(over.late, over.relay.is_none());
         if !over.sent && self.spent > 0 && self.attempts > 1 {
             self.spent -= 1;
-            cx.transfer.refund(1);
+            cx.transfer.refund(now, 1);
         }
         if let Some(relay) = over.relay {
             self.shun(relay);

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use base::{Budget, Rate};
+
+use crate::link::Family;
+
 /// What a link is taken to take before any has been timed, in seconds.
 const FIRST_GUESS: f32 = 0.1;
 const MIN_HEDGE: Duration = Duration::from_millis(50);
@@ -10,12 +14,8 @@ const MAX_HEDGE: Duration = Duration::from_millis(1500);
 /// While all round trips are late, one that is no later than this many times as much is no news.
 const LATE_TRIPS: u32 = 8;
 
-/// What a job earns if it met no queue, falling to nothing at [`MIN_HEDGE`].
-const EARNED: f32 = 0.1;
-/// What is left after each tick, so that the budget follows the last two seconds of work.
-const FADING: f32 = 0.75;
-/// A node with little work earns as for one job in each tick, up to this many tokens.
-const FEW: f32 = 8.0;
+/// A job earns a tenth of a token. A node with little work has eight for one dead neighbour.
+pub const BUDGET: Budget<Family> = Budget::new(Rate::new(0.2, 10.0), 0.1);
 
 /// How long a write and a read take for each link that they cross, and back.
 #[derive(Default)]
@@ -66,35 +66,9 @@ impl Pace {
     }
 }
 
-/// Asking again mends a dead path, and only adds to a full one. So it is earned by work that meets
-/// no queue: there is plenty when one node fails, and little when all are slow or refusing.
-pub struct Budget(f32);
-
-impl Default for Budget {
-    fn default() -> Self {
-        Self(FEW)
-    }
-}
-
-impl Budget {
-    /// A job has its proofs, the last of which met this queue.
-    pub fn earn(&mut self, queued: Duration) {
-        self.0 += EARNED * MIN_HEDGE.saturating_sub(queued).div_duration_f32(MIN_HEDGE);
-    }
-
-    pub fn spend(&mut self) -> bool {
-        let allowed = self.0 >= 1.0;
-        self.0 -= f32::from(allowed);
-        allowed
-    }
-
-    pub fn refund(&mut self, tokens: u8) {
-        self.0 += f32::from(tokens);
-    }
-
-    pub fn tick(&mut self) {
-        self.0 = (self.0 * FADING).max((self.0 + EARNED).min(FEW));
-    }
+/// What a job counts for in the [`BUDGET`], if its last proof met this queue.
+pub fn worth(queued: Duration) -> f64 {
+    MIN_HEDGE.saturating_sub(queued).div_duration_f64(MIN_HEDGE)
 }
 
 #[cfg(test)]
@@ -112,10 +86,10 @@ mod tests {
     #[test]
     fn work_that_meets_queues_earns_no_retries() {
         let spendable = |queued| {
-            let mut budget = Budget::default();
-            (0..405).for_each(|_| budget.earn(queued));
-            (0..400).filter(|_| budget.spend()).count()
+            let (mut budget, now) = (BUDGET, base::Instant(0));
+            (0..405).for_each(|_| budget.earn(now, worth(queued)));
+            (0..400).filter(|_| budget.spend(now, None)).count()
         };
-        assert_eq!([Duration::ZERO, MIN_HEDGE].map(spendable), [48, 8]);
+        assert_eq!([Duration::ZERO, MIN_HEDGE].map(spendable), [38, 8]);
     }
 }

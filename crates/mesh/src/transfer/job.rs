@@ -16,14 +16,15 @@ use super::{Action, Failed, Leg, Legs, Net, Order, Outcome, Over, Owner, Proven,
 use super::{Served, Service, Timer, Transfer, Word, slots_of};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
-use crate::wire::frame::ShortId;
+use crate::wire::frame::{ShortId, Work};
 
 /// A link that has been stalled for no longer has most likely lost a packet or two.
 const HICCUP: Duration = Duration::from_millis(100);
+/// A keeper is passed over if it is twice as slow as the next, and this much more. A copy on a spare
+/// must be carried home, so a smaller gain is not worth it.
+const FAR_SLOWER: Duration = Duration::from_millis(150);
 /// What is still unanswered after this long is refused.
 const JOB_LIFE: Duration = Duration::from_secs(5);
-/// A job that has taken this long turns to a spare whatever the budget.
-const STUCK: Duration = Duration::from_secs(1);
 
 /// An order that is under way. Each of its legs is idle, open or answered.
 pub struct Job {
@@ -64,6 +65,12 @@ impl Job {
 
     pub fn kind(&self) -> Kind {
         Kind { lane: self.order.ways.lane, is_read: self.order.work.is_read() }
+    }
+
+    /// The link that each of these `slots` was asked over.
+    fn links_of(&self, net: &Net, slots: u8) -> impl Iterator<Item = LinkId> {
+        let legs = self.order.legs.iter().filter(move |leg| slots >> leg.slot & 1 == 1);
+        legs.filter_map(|leg| self.relay.map(|it| it.0).or(net.links.to(leg.keeper).map(|it| it.0)))
     }
 
     /// How many more keepers it should ask now.
@@ -139,7 +146,7 @@ impl Transfer {
         };
         (job.open, job.lacking) = (job.open & !slot, job.lacking - 1);
         if job.lacking == 0 && job.wake != Instant::MAX {
-            self.budget.earn(proven.queued);
+            self.budget.earn(net.now, super::hedge::worth(proven.queued));
         }
         match &mut job.asker {
             Asker::Own(ticket) => {
@@ -170,18 +177,20 @@ impl Transfer {
 
     /// The job's timer has run out, or the link that these `slots` wait on has stalled.
     pub(super) fn on_late(&mut self, net: &mut Net, number: u64, slots: u8) {
-        let Some(job) = self.jobs.get_mut(&number) else { return };
+        let Some(job) = self.jobs.get(&number) else { return };
         let late = slots & job.open & !job.late;
         if late == 0 {
             return;
         }
         if job.idle != 0 {
-            if !self.budget.spend() && net.now - job.since < STUCK {
+            let fault = job.links_of(net, late).next();
+            if !self.may_retry(net, fault.unwrap_or(LOCAL)) {
                 self.send_answers(net, number);
-                return self.set_timer(net.now, number);
+                return self.set_timer(net, net.now, number);
             }
             net.counters.hedges += 1;
         }
+        let job = &mut self.jobs[&number];
         job.late |= late;
         let legs = job.order.legs.clone();
         match job.relay {
@@ -218,7 +227,7 @@ impl Transfer {
         if job.lacking > 0 && job.open & !job.late != 0 {
             // A keeper has nobody to turn to.
             if asked && (job.link() == LOCAL || job.order.legs.len() > 1 || job.sent) {
-                self.set_timer(net.now, number);
+                self.set_timer(net, net.now, number);
             }
             return;
         }
@@ -240,10 +249,7 @@ impl Transfer {
 
     fn waits_on_a_stall(&self, net: &Net, number: u64) -> bool {
         let job = &self.jobs[&number];
-        let late = job.order.legs.iter().filter(|leg| (job.open & job.late) >> leg.slot & 1 == 1);
-        let mut links = late
-            .filter_map(|leg| job.relay.map(|it| it.0).or(net.links.to(leg.keeper).map(|it| it.0)));
-        links.any(|link| self.is_stalled(link))
+        job.links_of(net, job.open & job.late).any(|link| self.is_stalled(link))
     }
 
     /// Opens or refuses at least one idle leg.
@@ -259,9 +265,11 @@ impl Transfer {
         if idle.len() > short && ways.through.is_none() {
             // A relay knows its links better than the origin does.
             let pardoned = if kind.is_read { 0 } else { self.pardoned(net, &idle[..short]) };
+            let slowest = self.far_slowest(net, &idle, short, &job.order.work);
             idle.sort_by_key(|leg| {
                 let doubted = self.doubts(net.links, net.ledger, leg.keeper);
-                (blocked(leg).is_some(), doubted && pardoned >> leg.slot & 1 == 0)
+                let is_slow = Some(leg.slot) == slowest;
+                (blocked(leg).is_some(), doubted && pardoned >> leg.slot & 1 == 0, is_slow)
             });
         }
         let chosen = &idle[..short.min(idle.len())];
@@ -314,6 +322,17 @@ impl Transfer {
                 None => self.serve(net, number, leg),
             }
         }
+    }
+
+    /// The slot of the slowest among the `first` few legs, if the next leg is far quicker.
+    fn far_slowest(&self, net: &Net, legs: &[Leg], first: usize, work: &Work) -> Option<u8> {
+        let slowness = |leg: &Leg| {
+            net.links.to(leg.keeper).map_or(Duration::ZERO, |it| self.slowness(net.now, it.0))
+        };
+        let sender = if let Work::Read(read) = work { read.only } else { None };
+        let others = legs[..first].iter().filter(|leg| Some(leg.keeper) != sender);
+        let slowest = others.max_by_key(|leg| slowness(leg))?;
+        (slowness(slowest) > 2 * slowness(&legs[first]) + FAR_SLOWER).then_some(slowest.slot)
     }
 
     /// Those of a write's first choices that are asked although they are doubted. One that was merely
@@ -407,17 +426,20 @@ impl Transfer {
 
     /// Round trips may have grown since the timer was set.
     pub(super) fn on_timer(&mut self, net: &mut Net, number: u64) {
-        self.set_timer(self.jobs[&number].timed, number);
+        self.set_timer(net, self.jobs[&number].timed, number);
         if self.jobs[&number].wake <= net.now {
             self.on_late(net, number, u8::MAX);
         }
     }
 
-    fn set_timer(&mut self, now: Instant, number: u64) {
+    fn set_timer(&mut self, net: &Net, from: Instant, number: u64) {
+        let job = &self.jobs[&number];
+        let links = job.links_of(net, job.open & !job.late);
+        let slowness = links.map(|link| self.slowness(net.now, link)).max().unwrap_or_default();
         let job = &mut self.jobs[&number];
-        job.timed = now;
+        job.timed = from;
         let relays = job.relay.map_or(0, |it| it.1);
-        job.wake = now + self.pace.hedge_after(job.order.work.is_read(), relays);
+        job.wake = from + slowness + self.pace.hedge_after(job.order.work.is_read(), relays);
         self.timers.set(job.wake, Timer::Job(number));
     }
 }

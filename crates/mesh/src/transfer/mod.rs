@@ -27,7 +27,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Fading, Instant, Map, NodeId, Refusal, TopicId};
+use base::{Budget, Fading, Instant, Map, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger};
 use membership::{Charter, Credential, Directory};
 
@@ -36,7 +36,7 @@ use self::bill::Chore;
 pub use self::bursts::Bursts;
 pub use self::credit::Kind;
 use self::heat::Heat;
-use self::hedge::{Budget, Pace};
+use self::hedge::Pace;
 use self::job::Job;
 pub use self::order::*;
 use self::origins::Origins;
@@ -45,7 +45,7 @@ use self::repute::Repute;
 use self::tab::Writes;
 use self::turnstile::Turnstile;
 use crate::api::Counters;
-use crate::link::{Link, Links};
+use crate::link::{Family, Link, Links};
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::frame::{Frame, ShortId};
@@ -105,7 +105,7 @@ pub struct Transfer {
     /// Keepers to ask last until they prove something, or until the time given; and what they said.
     doubted: Map<ShortId, (Instant, Option<Refusal>)>,
     pace: Pace,
-    budget: Budget,
+    budget: Budget<Family>,
     timers: Timers<Timer>,
     actions: VecDeque<Action>,
 }
@@ -130,7 +130,7 @@ impl Transfer {
             repute: Repute::default(),
             doubted: Map::default(),
             pace: Pace::default(),
-            budget: Budget::default(),
+            budget: hedge::BUDGET,
             timers: Timers::default(),
             actions: VecDeque::new(),
         }
@@ -179,7 +179,6 @@ impl Transfer {
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
         self.origins.tick(net.now);
         self.doubted.retain(|_, (until, _)| *until > net.now);
-        self.budget.tick();
         self.expire_reads(net);
         self.expire_jobs(net);
         self.abandon_asks(net, None);
@@ -232,14 +231,14 @@ impl Transfer {
         self.abandon_asks(net, Some(id));
     }
 
-    /// Takes a token of the budget for asking again, if there is one.
-    pub fn may_retry(&mut self) -> bool {
-        self.budget.spend()
+    /// Takes a token of the budget for asking again, if the family of the link at `fault` has one.
+    pub fn may_retry(&mut self, net: &Net, fault: LinkId) -> bool {
+        self.budget.spend(net.now, net.links.get(fault).and_then(Link::family))
     }
 
     /// Gives back tokens that cost nobody anything, or that mended a path with no queue on it.
-    pub fn refund(&mut self, tokens: u8) {
-        self.budget.refund(tokens);
+    pub fn refund(&mut self, now: Instant, tokens: u8) {
+        self.budget.refund(now, tokens.into());
     }
 
     /// The standing queue at our end of a link.
