@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Instant;
 
 /// Most links carry a packet every few seconds, and a machine that was slow then is likely slow still.
-const HALF_LIFE: Duration = Duration::from_secs(4);
+const HALF_LIFE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fading {

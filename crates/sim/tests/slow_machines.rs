@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lab::report::Report;
-use lab::workload::Workload;
+use lab::workload::{Burst, Workload};
 
 /// Runs 80 nodes on machines with these costs of a packet, in microseconds.
 fn run(costs: [u64; 4], adjust: impl FnOnce(&mut Workload)) -> Report {
@@ -28,4 +28,15 @@ fn packets_a_publish_have_not_grown_by_a_twentieth() {
     assert_eq!(report.publishes.acknowledged, report.publishes.offered);
     let packets = report.counters["packets_sent"] / report.publishes.offered as f64;
     assert!(packets < 1.05 * PACKETS, "{packets:.1} packets a publish");
+}
+
+#[test]
+fn slow_machines_recover_within_three_seconds_of_a_burst_that_they_cannot_carry() {
+    let report = run([400, 250, 500, 600], |workload| {
+        let burst = Burst { at_s: 5.0, for_s: 10.0, factor: 8.0, one_topic: false };
+        workload.traffic.bursts.push(burst);
+    });
+    let behind = (0..4).map(|it| report.counters[&format!("machine_{it}_behind_until_s")]);
+    let until = behind.fold(0.0, f64::max);
+    assert!((15.0..18.0).contains(&until), "the last machine caught up after {until:.1} s");
 }

@@ -23,7 +23,7 @@ const ATTEMPTS: [Duration; 4] = [
 const CALL_LIFE: Duration = Duration::from_secs(4);
 /// More calls of the loopback's size at once could fill a socket's buffer.
 const LARGE_CALLS: usize = 32;
-/// More than a dial sends, but on loopback.
+/// More than a dial sends.
 const ANSWERS_A_CALL: u8 = 10;
 /// A cookie is good for between one and two of these.
 const COOKIE_EPOCH_US: u64 = 60_000_000;
@@ -133,13 +133,14 @@ impl Greeter {
         self.call(route);
     }
 
-    /// Each attempt tries which packets the path carries, since the last may have been lost, or
-    /// found nobody there. The largest goes first, and the first answer decides.
+    /// All attempts but the last try large packets, since the first may have found nobody there,
+    /// and every second one tries the safe size. The largest goes first, and the first answer decides.
     fn call(&mut self, route: Route) {
         let Dial { message, cookie, local, attempts, .. } = &self.dials[&route];
         let attempt = attempts.len() as u8 - 1;
         let call = Call { network: self.network, attempt, cookie: *cookie, noise: message };
-        let sizes = [(LOOPBACK_SIZE, *local), (ETHERNET_SIZE, true), (SAFE_SIZE, attempt > 0)];
+        let (large, safe) = (attempts.len() < ATTEMPTS.len(), attempt % 2 == 1);
+        let sizes = [(LOOPBACK_SIZE, large && *local), (ETHERNET_SIZE, large), (SAFE_SIZE, safe)];
         let sizes = sizes.into_iter().filter_map(|(size, is_tried)| is_tried.then_some(size));
         let calls = sizes.map(|size| packet::call(route.number, &call, size));
         self.actions.extend(calls.map(|packet| Action::Send(route.address, packet)));

@@ -297,6 +297,6 @@ mod tests {
         assert!(node.backlog(now) < 10 * MS);
         (0..8).for_each(|_| node.on_wait(now, 250 * MS));
         assert!(node.backlog(now) > 250 * MS && node.backlog(now + 5000 * MS) > 100 * MS);
-        assert!(node.backlog(now + 30_000 * MS) < 10 * MS);
+        assert!(node.backlog(now + 60_000 * MS) < 10 * MS);
     }
 }
