@@ -70,6 +70,14 @@ impl<F: PartialEq> Budget<F> {
         true
     }
 
+    /// Takes a token whatever the shares, at a node that has no other family to keep any for.
+    pub fn spend_unshared(&mut self, now: Instant) -> bool {
+        self.advance(now);
+        let allowed = self.tokens >= 1.0;
+        self.tokens -= f64::from(allowed);
+        allowed
+    }
+
     fn advance(&mut self, now: Instant) {
         let (elapsed, above) = (now - self.at, self.tokens - self.floor.burst);
         self.at = self.at.max(now);

@@ -233,7 +233,10 @@ impl Transfer {
 
     /// Takes a token of the budget for asking again, if the family of the link at `fault` has one.
     pub fn may_retry(&mut self, net: &Net, fault: LinkId) -> bool {
-        self.budget.spend(net.now, net.links.get(fault).and_then(Link::family))
+        let family = net.links.get(fault).and_then(Link::family);
+        self.budget.spend(net.now, family)
+            || net.links.all().all(|link| link.family() == family)
+                && self.budget.spend_unshared(net.now)
     }
 
     /// Gives back tokens that cost nobody anything, or that mended a path with no queue on it.
