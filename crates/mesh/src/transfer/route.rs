@@ -21,6 +21,9 @@ const MAX_DOUBTED: usize = 256;
 // What makes a neighbour a worse next hop, counted in hops.
 const ALWAYS_FAILS: f32 = 2.5;
 const STALLED: f32 = 5.0;
+const A_SECOND_SLOWER: f32 = 20.0;
+/// But little in all, since a longer way, or a relay that is no keeper, would be more work.
+const SLOW: f32 = 0.45;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
 /// More than the noise, so that users' requests keep to entries that have been tried out.
@@ -137,6 +140,7 @@ impl Transfer {
         let never_served = !ledger.has_served(link.account);
         ALWAYS_FAILS * failures
             + flag(stalled, STALLED)
+            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER).min(SLOW)
             + flag(never_served, NEVER_SERVED)
             + flag(never_served && failures > 0.0, ONLY_FAILED)
             + NO_CREDIT * spent * spent

@@ -31,6 +31,8 @@ pub struct Handling {
     pub wait: Wait,
     pub answer: Answer,
     pub purpose: Purpose,
+    /// It only confirms deliveries, so it may leave with their acknowledgement.
+    pub is_receipt: bool,
     /// For a live message: when it is as old as the usual one that this node sends.
     pub usual: Option<Instant>,
 }
@@ -42,6 +44,7 @@ impl From<Urgency> for Handling {
             wait: Wait::No,
             answer: Answer::None,
             purpose: Purpose::Publish,
+            is_receipt: false,
             usual: None,
         }
     }
@@ -55,7 +58,14 @@ impl Handling {
             Frame::Request(_) => Answer::Relayed,
             _ => Answer::None,
         };
-        Self { urgency, wait, answer, purpose: frame.purpose(), usual }
+        Self {
+            urgency,
+            wait,
+            answer,
+            purpose: frame.purpose(),
+            is_receipt: matches!(frame, Frame::Receipts(_)),
+            usual,
+        }
     }
 
     /// When it must leave a link whose `last` frames left then, if not now. A live message waits

@@ -119,6 +119,11 @@ impl Arrivals {
         self.due = Some(self.due.map_or(at, |due| due.min(at)));
     }
 
+    /// When the next acknowledgement must leave.
+    pub fn due(&self) -> Option<Instant> {
+        self.due
+    }
+
     pub fn is_ack_due(&self, now: Instant) -> bool {
         self.due.is_some_and(|due| due <= now)
     }

@@ -61,13 +61,15 @@ const BLOCKED_PING: Duration = Duration::from_millis(500);
 /// A later acknowledgement says nothing of the round trip.
 const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 
-/// From this backlog a node is short of CPU, and its links spend no packet that can be saved.
+/// From this backlog a node is short of CPU.
 const BUSY: Duration = Duration::from_millis(12);
 /// What waits for company is then acknowledged so many times later, mostly by a packet that leaves anyway.
 const LAZY_ACKS: u32 = 8;
 /// It also waits for so many times that backlog more, up to this.
 const MERGING_BACKLOGS: u32 = 4;
 const LONGEST_MERGING: Duration = Duration::from_secs(1);
+/// A peer with this backlog gets no second copies. Below it, finding a loss would cost more time than they do.
+const SATURATED: Duration = Duration::from_millis(200);
 
 /// Why a link must end.
 pub type Broken = &'static str;
@@ -150,8 +152,7 @@ impl Channel {
     ) -> usize {
         let trip = self.trip.shortest();
         let leave = handling.leave_at(now, self.last_cut, trip);
-        let leave =
-            leave.max(self.merging_until(now).filter(|_| handling.wait == Wait::ForCompany));
+        let leave = leave.max(self.merging_until(now, handling));
         let leave = if self.outbox.bytes() == 0 { leave } else { leave.min(self.release) };
         let needs = Needs {
             ack_within: handling.ack_within(trip).into(),
@@ -169,10 +170,11 @@ impl Channel {
     }
 
     /// The later either end is, the fewer and fuller are the packets between them.
-    fn merging_until(&self, now: Instant) -> Option<Instant> {
-        let backlog = self.trip.backlog(now).max(self.own_backlog).saturating_sub(BUSY);
+    fn merging_until(&self, now: Instant, handling: Handling) -> Option<Instant> {
+        let backlog = self.trip.backlog(now).max(self.own_backlog).checked_sub(BUSY)?;
         let until = self.last_cut + (MERGING_BACKLOGS * backlog).min(LONGEST_MERGING);
-        (until > now).then_some(until)
+        let ack = self.arrivals.due().filter(|_| handling.is_receipt);
+        ack.max(Some(until)).filter(|&at| at > now && handling.wait == Wait::ForCompany)
     }
 
     /// Whether [`Channel::cut`] has something to do. Whatever leaves takes all that waits along.
@@ -281,7 +283,8 @@ impl Channel {
         let backlog = self.trip.backlog(stamp);
         let is_peer_busy = backlog >= BUSY;
         let is_lazy = backlog.max(node.backlog(stamp)) >= BUSY;
-        let may_add = may_copy && self.is_lossy() && node.affords_packets(stamp) && !is_peer_busy;
+        let may_add =
+            may_copy && self.is_lossy() && node.affords_packets(stamp) && backlog < SATURATED;
         let has_room = self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let slowness = node.slowness().max(timeouts.slowness);
