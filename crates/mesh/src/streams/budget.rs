@@ -16,8 +16,10 @@ const MOVES: Budget<Family> = Budget::new(Rate::new(0.25, 8.0), 1.0);
 /// The same where the link or this node is slow, which most likely is all that is wrong.
 const SLOW_MOVES: Budget<Family> = Budget::new(Rate::new(0.05, 2.0), 0.0);
 const SLOW: Duration = Duration::from_millis(100);
-/// Reading history for what a source may be withholding. So many batches pay for one more.
-const CHECKS: Budget<Family> = Budget::new(Rate::new(0.25, 12.0), 1.0 / 64.0);
+/// Reading history for what a source may be withholding.
+const CHECKS: Budget<Family> = Budget::new(Rate::new(0.5, 12.0), 0.0);
+/// The same for a busy node, where that is seldom the cause. Each that proves it pays for two more.
+const BUSY_CHECKS: Budget<Family> = Budget::new(Rate::new(0.05, 3.0), 2.0);
 /// A node is *idle* while it has no more tips and batches to handle than this.
 const IDLE: Rate = Rate::new(4.0, 16.0);
 /// A busy node's tips come in lumps, so it stays busy for up to this many seconds.
@@ -28,13 +30,15 @@ const BUSY_PATIENCE: Duration = Duration::from_secs(8);
 pub struct Budgets {
     pub moves: Budget<Family>,
     slow_moves: Budget<Family>,
-    pub checks: Budget<Family>,
+    checks: Budget<Family>,
+    pub busy_checks: Budget<Family>,
     load: Bucket,
 }
 
 impl Default for Budgets {
     fn default() -> Self {
-        Self { moves: MOVES, slow_moves: SLOW_MOVES, checks: CHECKS, load: Bucket::default() }
+        let (moves, slow_moves, checks, busy_checks) = (MOVES, SLOW_MOVES, CHECKS, BUSY_CHECKS);
+        Self { moves, slow_moves, checks, busy_checks, load: Bucket::default() }
     }
 }
 
@@ -48,10 +52,19 @@ impl Cx<'_> {
 
     /// The same for reading history past it.
     pub fn may_check(&mut self, link: LinkId) -> bool {
-        !self.host.is_strained() && self.budgets.checks.spend(self.now, self.host.family(link))
+        let checks = if self.is_calm(link) {
+            &mut self.budgets.checks
+        } else {
+            &mut self.budgets.busy_checks
+        };
+        !self.host.is_strained() && checks.spend(self.now, self.host.family(link))
     }
 
-    pub fn is_slow(&self, link: LinkId) -> bool {
+    pub fn is_calm(&self, link: LinkId) -> bool {
+        self.is_idle() && !self.is_slow(link)
+    }
+
+    fn is_slow(&self, link: LinkId) -> bool {
         self.host.is_strained() || self.host.slowness(link) > SLOW
     }
 
@@ -67,6 +80,6 @@ impl Cx<'_> {
 
     /// How long to wait for a message from the source on `link`, if an idle node would for `least`.
     pub fn patience(&self, link: LinkId, least: Duration) -> Duration {
-        self.host.slowness(link) + if self.is_idle() { least } else { BUSY_PATIENCE }
+        self.host.slowness(link) + if self.is_calm(link) { least } else { BUSY_PATIENCE }
     }
 }

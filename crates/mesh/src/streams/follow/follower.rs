@@ -7,7 +7,7 @@ use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
-use super::watch::{GRACE, Verdict, WITNESS_PATIENCE, Watch};
+use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch};
 use super::{Handover, Manner, Queue};
 use crate::api::{Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
@@ -286,7 +286,7 @@ impl Follower {
     /// Its [`Watch`] is due.
     pub fn check(&mut self, cx: &mut Cx, queue: &mut Queue, usual: Duration) -> Verdict {
         let is_routine = !self.watch.is_in_doubt() && !cx.host.is_strained();
-        let verdict = self.watch.on_due(cx.now, usual);
+        let verdict = self.watch.on_due(cx.now, cx.patience(self.source, QUICKEST_CHECK), usual);
         let is_wanted = verdict != Verdict::Nothing && self.is_live();
         if is_wanted && (is_routine || cx.may_check(self.source)) {
             self.sweep(cx.now, queue, Cause::Check, false);

@@ -175,7 +175,6 @@ impl Followers {
         let audience = self.audience(id);
         let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
         cx.add_load(1);
-        cx.budgets.checks.earn(cx.now, 1.0);
         opener.prepare_to_open(parcels.iter().map(|it| &it.record));
         let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
         let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
@@ -220,6 +219,7 @@ impl Followers {
             follower.timer = Instant::MAX;
             if follower.watch.due <= cx.now {
                 if follower.check(cx, &mut self.queue, usual) == Verdict::Withheld {
+                    cx.budgets.busy_checks.earn(cx.now, 1.0);
                     self.wishes.push_back(Wish::Doubt(follower.topic.id()));
                 }
                 // That check may be skipped, or fail.
@@ -368,8 +368,7 @@ impl Followers {
 fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
     let (call, topic) = (follower.call, follower.topic.clone());
     let after = follower.cursor().expect("only one with a cursor reads").clone();
-    let slack =
-        if cx.is_idle() && !cx.is_slow(follower.source) { Duration::ZERO } else { BUSY_SLACK };
+    let slack = if cx.is_calm(follower.source) { Duration::ZERO } else { BUSY_SLACK };
     let sweep = |large| Reader::Sweep { call, sweep: ticket, large, slack };
     let (reader, limit, max_bytes, keepers) = match way {
         Way::Any { limit, max_bytes } => {

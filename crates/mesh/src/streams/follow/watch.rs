@@ -15,7 +15,7 @@ use crate::wire::frame::Print;
 /// A node's followers take turns, one in this time, but none waits longer than the slowest.
 const CHECK_SPACING: Duration = Duration::from_secs(60);
 const SLOWEST_CHECK: Duration = Duration::from_secs(20 * 60);
-const QUICKEST_CHECK: Duration = Duration::from_secs(1);
+pub const QUICKEST_CHECK: Duration = Duration::from_secs(1);
 /// The first check after a read of too few keepers to be sure.
 const UNSURE_CHECK: Duration = Duration::from_secs(4);
 /// A message that history has shown should come through the stream within this time.
@@ -94,14 +94,14 @@ impl Watch {
         }
     }
 
-    pub fn on_due(&mut self, now: Instant, usual: Duration) -> Verdict {
+    pub fn on_due(&mut self, now: Instant, quickest: Duration, usual: Duration) -> Verdict {
         let verdict = match (self.awaited.take(), std::mem::take(&mut self.is_waiting)) {
             (Some(_), _) => Verdict::Withheld,
             (None, true) => Verdict::Nothing,
             (None, false) => Verdict::Check,
         };
         self.interval = match verdict {
-            Verdict::Withheld => Some(QUICKEST_CHECK),
+            Verdict::Withheld => Some(quickest),
             _ if self.is_unsure => self.interval.map(|interval| (interval * 9 / 8).min(usual)),
             _ => {
                 self.interval.map(|interval| interval * 9 / 8).filter(|&interval| interval < usual)
