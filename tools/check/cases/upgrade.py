@@ -75,4 +75,29 @@ def an_upgrade_keeps_everything(stage: Stage) -> Iterator[str]:
     yield from too_few_copies(network.stop(), first | second | third)
 
 
-CASES = [an_upgrade_keeps_everything]
+def what_expired_before_an_upgrade_is_told(stage: Stage) -> Iterator[str]:
+    successor, stage.binary = stage.binary, stage.old or stage.binary
+    network = stage.found(5, "relay")
+    network.configure(network.nodes[:-1], "store", 'retention = "10s"')
+    launch(network)
+    relay = network.nodes[-1]
+    behind = page(relay, "topic0")["newer"]
+    fill(relay, 1, 5)
+    network.wait(20, 20)
+    at_end = page(relay, "topic1")["newer"]
+
+    network.kill(network.nodes, signal.SIGTERM)
+    network.binary = successor
+    launch(network)
+    until(20, lambda: publish(relay, "topic1")[1])
+    quiet = page(relay, "quiet")["newer"]
+    network.wait(20, 20)
+    if not page(relay, "topic0", after=behind)["expired"]:
+        yield "a cursor is not told of what expired before the upgrade"
+    if not page(relay, "topic1", after=at_end)["expired"]:
+        yield "a cursor is not told of what expired after the upgrade"
+    if page(relay, "quiet", after=quiet)["expired"]:
+        yield "a cursor of a topic without messages is told of expiry"
+
+
+CASES = [an_upgrade_keeps_everything, what_expired_before_an_upgrade_is_told]
