@@ -1,25 +1,41 @@
 """What adversaries get. A node states its own limits, so these checks use the documented ones instead."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .faults import calm
 from .ledgers import OVERSHOOT, accounts
 from .messages import COPIES
-from .record import STORE_BYTES, Call, Page, Publish, Record
+from .record import STORE_BYTES, Call, Message, Page, Publish, Record
 
 OPENING_LIMIT = 64_000
 BASE_LIMIT = 2_000
 MOST_SHARE = 0.05
+# What each store gives an operator that has none.
+GIFT = 0.025 * STORE_BYTES
+OVERDUE = "signature is overdue"
 # It serves what it is asked, so only the gift bounds it.
 UNBOUNDED = "minimal_server"
 # They serve and sign, so it is not a link's account that stops them.
 SERVERS = (UNBOUNDED, "taker")
 
 
+def held_for_a_signature(record: Record) -> set[str]:
+    """The peers whose signature some neighbour called overdue, and which then got no more from any that did."""
+    unsigned: dict[str, dict[str, list[int]]] = defaultdict(dict)
+    for node, _, account in accounts(record):
+        if OVERDUE in account["reason"]:
+            unsigned[account["id"]].setdefault(node.name, []).append(account["unsigned"])
+    return {peer for peer, links in unsigned.items() if all(max(it) - it[0] <= OVERSHOOT for it in links.values())}
+
+
 def cheats_are_refused(record: Record) -> Iterator[str]:
-    """A cheat may reword what it hears, so a neighbour must count the refusal too. A sybil may meet an empty pool."""
+    """A cheat may reword what it hears, so a neighbour must show the refusal too. A sybil may meet an empty pool.
+
+    A non-signer that asks slowly is held for its signature and never cut off, which no account counts.
+    """
     counted = {account["id"] for _, _, account in accounts(record) if account["refused_total"]}
+    counted |= held_for_a_signature(record) & {it.id for it in record.nodes.values() if it.adversary == "non_signer"}
     told = {(publish.node, publish.error) for publish in record.all(Publish)}
     for node in record.nodes.values():
         refused = (node.name, "over_quota") in told and node.id in counted
@@ -75,12 +91,25 @@ def lies_earn_nothing(record: Record) -> Iterator[str]:
             yield f"by {poll.start:.1f}, {node.name} owed a liar {account['checkpoint']['owed_by_kind'][node.id]}"
 
 
+def beyond_the_gift(record: Record) -> set[Message]:
+    """The takers' messages of which some store took a copy when it had already given that taker all of its gift."""
+    held: Counter[tuple[str, str]] = Counter()
+    beyond = set()
+    for publish in record.all(Publish):
+        if publish.message and record.nodes[publish.node].adversary == "taker":
+            for store in publish.copies:
+                if held[publish.node, store] >= GIFT:
+                    beyond.add(publish.message)
+                held[publish.node, store] += publish.size
+    return beyond
+
+
 def shares(record: Record) -> dict[str, dict[str, float]]:
     """Each kind of adversary's share of each kind of work, in the last third of the load.
 
-    A taker counts from when its allowance is spent.
+    A taker has an allowance at each store, so its publish counts once that is spent at any store that took it.
     """
-    spent = {it.node: it.end for it in reversed(record.all(Publish)) if it.error == "over_quota"}
+    beyond = beyond_the_gift(record)
     starts = [publish.start for publish in record.all(Publish)] or [0.0]
     begin, end = (min(starts) + 2 * max(starts)) / 3, max(starts)
     served: dict[str, list[tuple[Call, int]]] = {
@@ -92,7 +121,8 @@ def shares(record: Record) -> dict[str, dict[str, float]]:
         counts: Counter[str | None] = Counter()
         for call, count in calls:
             kind = record.nodes[call.node].adversary
-            if begin <= call.start <= end and (kind != "taker" or call.start > spent.get(call.node, end)):
+            is_given = kind == "taker" and isinstance(call, Publish) and call.message not in beyond
+            if begin <= call.start <= end and not is_given:
                 counts[kind] += count
         found[work] = {kind: count / counts.total() for kind, count in counts.items() if kind}
     return found

@@ -8,7 +8,7 @@ from pathlib import Path
 from . import answers, api, http_users, ledgers, messages
 from .crowd import LARGEST, Crowd
 from .network import RECORD, Network
-from .record import Publish, Record, read_record
+from .record import Node, Publish, Record, read_record
 from .report import outcomes, print_verdicts
 from .socket_users import Pipeline
 
@@ -16,6 +16,13 @@ CROWD = 12
 # Requests a second: what the store can serve, what the creditor asks, and what each of the crowd does.
 CAPACITY, CREDITOR_ASKS, OTHERS_ASK = 200, 140, 100
 SECONDS = 20
+# The part of its rate that the creditor must have offered, whatever pauses this process had.
+LEAST_OFFERED = 0.9
+
+
+def creditors_load(crowd: Crowd, creditor: Node) -> Pipeline:
+    """A second's requests at once would be more than the store can serve in time, even with no crowd."""
+    return Pipeline(crowd, creditor, CREDITOR_ASKS, 0, catch_up=0.1)
 
 
 def creditors_come_first(record: Record) -> Iterator[str]:
@@ -35,6 +42,8 @@ def creditors_come_first(record: Record) -> Iterator[str]:
         yield "nobody stayed in credit, or the store was not overloaded, so the run shows nothing"
     elif (refused := sum(it.status != 201 for it in theirs)) > answers.MAY_FAIL * len(theirs):
         yield f"{refused} of the creditors' {len(theirs)} publishes failed"
+    elif len(theirs) < LEAST_OFFERED * CREDITOR_ASKS * (end - start):
+        yield f"the creditors asked for only {len(theirs)} publishes, so the run shows nothing"
 
 
 CHECKS = [*messages.CHECKS, answers.requests_are_answered, answers.refusals_are_explicit, creditors_come_first]
@@ -64,8 +73,8 @@ def run(binary: Path, out: Path, seed: int) -> bool:
             clients += [pool.submit(Pipeline(crowd, node, 3, 0).run) for node in [creditor, *others]]
             network.wait(15, 15)
             network.note("overload", store)
-            rates = [(creditor, CREDITOR_ASKS), *((node, OTHERS_ASK) for node in others)]
-            clients += [pool.submit(Pipeline(crowd, node, rate, 0).run) for node, rate in rates]
+            clients.append(pool.submit(creditors_load(crowd, creditor).run))
+            clients += [pool.submit(Pipeline(crowd, node, OTHERS_ASK, 0).run) for node in others]
             network.wait(SECONDS, SECONDS)
             network.note("relief", store)
             crowd.stop_writing.set()

@@ -89,7 +89,9 @@ def connect(crowd: Crowd, node: Node) -> Session | None:
 class Pipeline:
     """Publishes under stamps, and asks for latest pages, at a steady rate through one node."""
 
-    def __init__(self, crowd: Crowd, node: Node, publishes: float, pages: float) -> None:
+    def __init__(self, crowd: Crowd, node: Node, publishes: float, pages: float, catch_up: float = 1.0) -> None:
+        self.catch_up = catch_up
+        """After a pause of this process, so many seconds of requests are sent at once."""
         self.crowd, self.node, self.rate, self.page_share = crowd, node, publishes + pages, pages / (publishes + pages)
         self.requests: dict[str, Json] = {}
         """Of the publishes that may be sent again, by fingerprint."""
@@ -112,7 +114,7 @@ class Pipeline:
         until = due + SYBIL_LIFE if self.node.adversary == "sybil" else math.inf
         while (sending := due < until and not self.crowd.stop_writing.is_set()) or session.waiting:
             while sending and due < (now := time.time()):
-                due = max(due + self.crowd.random.expovariate(self.rate), now - 1)
+                due = max(due + self.crowd.random.expovariate(self.rate), now - self.catch_up)
                 (self.read if self.crowd.random.random() < self.page_share else self.publish)(session)
             while sending and self.retries and self.retries[0][0] < time.time():
                 self.retry(session, self.retries.popleft()[1])

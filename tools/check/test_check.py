@@ -7,10 +7,11 @@ from contextlib import redirect_stdout
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
-from . import ed25519, ledgers, overload, silence
+from . import cheats, ed25519, ledgers, overload, silence
 from .cases import chapters
+from .crowd import Crowd
 from .record import (
     Delivery,
     Event,
@@ -182,14 +183,30 @@ class Checks(unittest.TestCase):
         self.assertFalse(silent(600, Delivery(0, 4, FIRST)))
 
     def test_a_creditor_that_is_refused_or_a_store_that_has_room(self) -> None:
-        def fails(creditor: int, other: int) -> bool:
+        def fails(creditor: int, other: int, count: int = 2 * overload.CREDITOR_ASKS) -> bool:
             poll = Peers("a", 0, 0.1, 200, peers=[{**account(HIGH), "standing": "in_credit"}])
             calls = [replace(publish("b", 2, FIRST), status=creditor), replace(publish("c", 2, SECOND), status=other)]
-            events: list[Event] = [poll, Note(1, "overload", "a"), *calls, Note(3, "relief", "a")]
+            events: list[Event] = [poll, Note(1, "overload", "a"), *calls * count, Note(3, "relief", "a")]
             with redirect_stdout(None):
                 return any(overload.creditors_come_first(Record(self.nodes, events)))
 
         self.assertEqual([fails(201, 503), fails(503, 503), fails(201, 201)], [False, True, True])
+        self.assertTrue(fails(201, 503, overload.CREDITOR_ASKS), "half of the load passes")
+
+    def test_a_pause_of_the_load_generator_does_not_make_the_creditor_flood(self) -> None:
+        crowd, clock, sent = Crowd(self.nodes, ["t"], Mock(), 1, 0, 1), Mock(return_value=0.0), []
+
+        def receive(wait: float) -> list[Any]:
+            clock.return_value += 2 if 1 < clock() < 2 else wait + 1e-6
+            if clock() > 5:
+                crowd.stop_writing.set()
+            return []
+
+        load = overload.creditors_load(crowd, self.nodes[1])
+        with patch("time.time", clock), patch.object(load, "publish", lambda _: sent.append(clock())):
+            load.drive(Mock(waiting={}, receive=receive))
+        self.assertLess(max(map(sent.count, sent)), overload.CAPACITY / 5)
+        self.assertGreater(len(sent), overload.LEAST_OFFERED * 3 * overload.CREDITOR_ASKS)
 
     def test_a_twin_that_stops_the_others(self) -> None:
         refused = Publish("c", 4, 5, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f")
@@ -470,6 +487,28 @@ class Checks(unittest.TestCase):
         self.adversary("non_signer")
         self.a[1].peers[-1]["refused_total"] = 0
         self.expect("cheats_are_refused")
+
+    def test_a_non_signer_that_is_held_counts_as_refused_unless_it_is_still_served(self) -> None:
+        refusal = self.adversary("non_signer")
+        held = self.a[1].peers[-1]
+        held.update(refused_total=0, unsigned=350, reason="Its signature is overdue, so it must wait.")
+        self.expect()
+        refusal.status, refusal.error = 503, "overloaded"
+        self.expect("cheats_are_refused")
+        refusal.status, refusal.error = 429, "over_quota"
+        self.a[5].peers.append({**held, "unsigned": 900})
+        self.expect("cheats_are_refused")
+
+    def test_a_taker_counts_only_at_the_stores_where_its_allowance_is_spent(self) -> None:
+        def fails(copies: list[str], *told: Event) -> bool:
+            spent = replace(publish("f", 0, FIRST), size=int(cheats.GIFT), copies=["a", "b", "c"])
+            late = replace(publish("f", 3, SECOND), size=1, copies=copies)
+            return any(cheats.cheats_get_little(Record(self.nodes, [spent, *told, late, self.publishes[2]])))
+
+        refusal = self.adversary("taker")
+        self.assertFalse(fails(["d", "e", "g"], refusal))
+        self.assertTrue(fails(["c", "d", "e"], refusal))
+        self.assertTrue(fails(["c", "d", "e"]))
 
     def test_a_cheat_whose_limit_grows(self) -> None:
         self.adversary("non_signer")
