@@ -468,3 +468,52 @@ async fn queries_get_the_numerics_that_the_standard_names() {
         assert_eq!(codes(command).await, expected, "{command}");
     }
 }
+
+/// The client joins anew for each question, and half of all messages are late.
+#[tokio::test]
+async fn after_and_latest_skip_nothing_while_two_stores_are_paused_and_wake() {
+    let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_ledgerpost")), TempDir::new().unwrap());
+    let mut cluster = Cluster::open(binary, dir.path(), &Shape::new(7, 5), &[]).unwrap();
+    cluster.start().await.unwrap();
+    let (mut sender, mut receiver, hello) =
+        client::connection::open(&cluster.nodes()[5].endpoint()).await.unwrap();
+    let began = std::time::Instant::now();
+    let writer = tokio::spawn(async move {
+        for n in 1..=200 {
+            let sent_at = hello.now + began.elapsed().as_micros() as u64 - n % 2 * 20_000_000;
+            let (stamp, text) = (Some(Stamp { sent_at, salt: 0 }), n.to_string());
+            tokio::time::sleep(Duration::from_millis(if n == 1 { 2000 } else { 50 })).await;
+            sender.push(n, &Request::Publish { topic: "log", stamp, payload: text.as_bytes() });
+            sender.flush().await.unwrap();
+            receiver.next().await.unwrap();
+        }
+    });
+    let join = async |cluster: &Cluster| {
+        Irc::joined(&cluster.nodes()[6], &cluster.nodes()[6].token, MODERN, "#log").await
+    };
+    let mut lines = join(&cluster).await.ask("PRIVMSG #log :0").await;
+    let mut named = lines[0].tag("msgid").unwrap().to_owned();
+    for verb in ["AFTER", "LATEST"].into_iter().cycle() {
+        let is_last = writer.is_finished();
+        let is_paused = !is_last && began.elapsed().as_secs() % 6 >= 3;
+        (0..2).for_each(|it| if is_paused { cluster.pause(it) } else { cluster.resume(it) });
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        (0..2).for_each(|it| cluster.resume(it));
+        let said =
+            join(&cluster).await.ask(&format!("CHATHISTORY {verb} #log msgid={named} 200")).await;
+        assert!(said.iter().all(|it| !it.body.contains("LATE_MESSAGES")), "{said:?}");
+        if said.iter().all(|it| !it.body.starts_with("WARN") && !it.body.starts_with("FAIL")) {
+            named = said.iter().rev().find_map(|it| it.tag("msgid")).unwrap_or(&named).to_owned();
+            lines.extend(said);
+            if is_last {
+                break;
+            }
+        }
+    }
+    let api = Client::connect(cluster.nodes()[5].endpoint()).await.unwrap();
+    let stored = api.history("log", Start::Latest, 500).await.unwrap().messages;
+    let ids: Vec<_> = lines.iter().filter_map(|it| it.tag("msgid")).collect();
+    let skipped =
+        stored.iter().filter(|it| !ids.iter().any(|id| id.starts_with(&it.id.to_string())));
+    assert_eq!((skipped.count(), stored.len() > 100), (0, true));
+}

@@ -143,8 +143,7 @@ pub struct Scan {
     pub direction: Direction,
     /// Messages with no arrival at or before this are left out.
     pub until: Stamp,
-    /// Reading forwards, what the reader has had. Backwards, it has each message named with its first
-    /// arrival, and not its last.
+    /// Reading forwards, what the reader has had.
     pub had: Option<Had>,
     pub limit: usize,
     /// The records' lengths add up to no more than this, even if that leaves none.

@@ -89,9 +89,6 @@ fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault
         let in_time = |held: &Held| held.arrivals.first <= until;
         reader.gather(selection, direction, count, in_time, &mut found)?;
     }
-    if had.is_some() && direction == Direction::Older {
-        found.iter_mut().for_each(|held| held.arrivals.last = held.arrivals.first);
-    }
     let more = cut(&mut found, limit, max_bytes);
     Ok((found, more))
 }

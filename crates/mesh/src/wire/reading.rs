@@ -58,7 +58,7 @@ pub enum Question {
         limit: u16,
         /// No keeper sends records, so the limit may be higher.
         bare: bool,
-        /// Up to this place's key, only what arrived after its marks. Backwards, it asks for first arrivals.
+        /// Up to this place's key, only what arrived after its marks.
         late: Option<Place>,
         /// Nothing that arrived after these.
         as_of: Option<Marks>,

@@ -153,10 +153,7 @@ impl Model {
             })
             .filter(|(entry, _)| if older { entry.key < scan.from } else { entry.key > scan.from })
             .filter_map(|(entry, message)| {
-                if older && scan.had.is_some() {
-                    return Some(Stored { arrived: message.frames[0].arrived, ..message.stored() });
-                }
-                let Some(had) = scan.had.filter(|had| entry.key <= had.through) else {
+                let Some(had) = scan.had.filter(|had| !older && entry.key <= had.through) else {
                     return Some(message.stored());
                 };
                 let late = |it: &&Frame| !had.covers(it.arrived) && it.arrived <= scan.until;
