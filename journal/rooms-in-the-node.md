@@ -39,6 +39,21 @@ only with the user. Revoking a user retires the account and keeps its key, since
 Clients send `PART` when a window is closed. That must not cost a private room's membership, so it is refused there, with
 the command that leaves.
 
+## What a message costs
+
+Five stores and two relays of a debug build on loopback, with their files in memory. One relay sends 500 new messages of
+250 B, 33 a second, and the other follows. The three kinds took turns, three times, and every message arrived.
+
+| | packets a message, all nodes | p50 to the acknowledgement, ms | p99, ms |
+|---|---|---|---|
+| topic | 8.6, 8.5, 8.5 | 2.4, 2.4, 2.3 | 3.3, 3.6, 3.8 |
+| public room | 8.5, 8.5, 8.4 | 3.5, 3.5, 3.2 | 4.2, 5.1, 4.1 |
+| busy private room | 8.5, 8.5, 8.5 | 3.5, 3.6, 3.6 | 4.7, 5.0, 4.8 |
+
+A room adds about a millisecond and no packet. On loopback that is 1.06 to 1.44 times a topic's p99, and was up to 1.66
+times in an earlier run, where the aim is 1.1. Over real round trips it should be far less, but that was not measured,
+and nor was a quiet private room.
+
 ## What is left
 
 | | |
@@ -47,7 +62,7 @@ the command that leaves.
 | unread counts, read marks, mentions, search, replies, edits, reactions | None. The page only marks a room that has had a message while it was open. `Content` and `Post` can grow. |
 | files | None. A topic for pieces can be derived as `Address::messages` is. |
 | IRC | `NAMES`, `TOPIC`, `INVITE`, `KICK`, `MODE`, `CHATHISTORY`, `NOTICE` and `PRIVMSG` to a nick do not reach rooms. All but `NOTICE` have a call to map to. |
-| being cut off | `updates` does not say that a stream is held up. `messages` and `send` are refused then. |
+| being cut off | `held_up` tells of a stream that is interrupted, but not of one that has yet to open. `messages` is refused then. |
 | notifications, and clients as packages | None. |
 | a stolen account key | It cannot be replaced. |
 | floods of a log | Each batch of changes judges the whole room again, on the one thread. Records that need no right are bounded at 64 MB a room, which no test reaches. Those of a modified moderator, or of a link's holder, are bounded only by their quota. |

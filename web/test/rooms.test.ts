@@ -211,6 +211,7 @@ test("a message typed while the node is cut off outlasts a reload, and is stored
   await say(bob.page, "before");
   await shows(ada.page, ["before"]);
   await cluster.partition(relay, async () => {
+    await ada.page.getByText("may be out of date").waitFor();
     await say(ada.page, "held up");
     await ada.page.getByText("Retrying.").waitFor();
     await ada.page.reload();

@@ -16,6 +16,8 @@ export interface Room {
   /** `null` for one who has been removed. */
   role: Role | null;
   banned: boolean;
+  /** Why the network brings nothing new for now. */
+  held_up: string | null;
 }
 
 export interface RoomMessage {

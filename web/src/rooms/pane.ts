@@ -80,7 +80,8 @@ export class RoomPane {
       h("h1", {}, h("bdi", "room-name", titleOf(room))),
       button("Room", () => showRoom(account, room), { "aria-haspopup": "dialog" }),
     );
-    const problem = account.problem ?? timeline.problem;
+    const problem =
+      account.problem ?? timeline.problem ?? (room.held_up && new Error(room.held_up));
     const notice = room.role
       ? !!problem && `${sentence(problem)} This room may be out of date.`
       : `You have been ${room.banned ? "banned" : "removed"} from this room.`;

@@ -42,7 +42,9 @@ pub struct Rooms {
     /// What this connection has sent, and updates have yet to bring.
     own: BTreeSet<RecordId>,
     cursor: Option<u64>,
+    /// Whether the client has been told that updates are refused, and that the network is held up.
     is_held_up: bool,
+    is_cut_off: bool,
     news: BoxFuture<'static, Event>,
     /// Updates wait for it, so that the client's own message is known by the time they bring it.
     command: Option<BoxFuture<'static, Event>>,
@@ -64,7 +66,18 @@ impl Rooms {
     pub fn new(caller: Caller) -> Self {
         let news = listen(caller.clone(), None, Duration::ZERO);
         let (account, channels, invitations, own, cursor, is_held_up, command) = Default::default();
-        Self { caller, account, channels, invitations, own, cursor, is_held_up, news, command }
+        Self {
+            caller,
+            account,
+            channels,
+            invitations,
+            own,
+            cursor,
+            is_held_up,
+            is_cut_off: false,
+            news,
+            command,
+        }
     }
 
     pub fn takes(command: &Command) -> bool {
@@ -190,6 +203,14 @@ impl Rooms {
     /// Puts the client in the account's rooms and out of others, and tells it of new invitations.
     fn follow_list(&mut self, me: Me, out: &mut Output) {
         self.account = Some(me.account);
+        let hold_up = me.rooms.iter().find_map(|room| room.held_up.as_ref());
+        match (std::mem::replace(&mut self.is_cut_off, hold_up.is_some()), hold_up) {
+            (false, Some(reason)) => {
+                tell([format!("Messages in your rooms are held up: {reason}")], out)
+            }
+            (true, None) => tell(["Your rooms are live again"], out),
+            _ => {}
+        }
         let nick = out.nick.clone();
         self.channels.retain(|id, channel| {
             match me.rooms.iter().find(|room| room.id == *id) {

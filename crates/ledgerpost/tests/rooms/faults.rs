@@ -66,7 +66,10 @@ async fn a_node_that_is_cut_off_refuses_whole_pages_and_private_sends() {
     assert_eq!([code(page), code(send)], [Some(Code::Unavailable); 2]);
     let partial = bob.call("messages", json!({ "room": room, "partial": true })).await;
     assert_eq!(each(&partial["messages"], "text"), ["before"]);
+    let is_held_up = async || bob.me().await["rooms"][0]["held_up"].is_string();
+    eventually(true, is_held_up).await;
     cluster.manifest().heal().unwrap();
+    eventually(false, is_held_up).await;
     assert_eq!(bob.texts(&room).await, ["before", "meanwhile"]);
 }
 
@@ -93,4 +96,45 @@ async fn a_private_room_and_its_ban_outlive_the_stores_retention() {
         members.as_array().unwrap().iter().find(|it| it["account"] == id).unwrap()["role"].clone()
     };
     assert_eq!([role(ada.id().await), role(bob.id().await)], [json!("owner"), json!(null)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn senders_who_retry_while_each_node_is_killed_leave_every_message_once_and_no_deleted_one() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let (is_over, mut senders) =
+        (tokio::sync::watch::Sender::new(false), tokio::task::JoinSet::new());
+    for (sender, person) in [&ada, &bob].into_iter().cycle().take(8).cloned().enumerate() {
+        let (room, is_over) = (room.clone(), is_over.subscribe());
+        senders.spawn(async move {
+            let mut kept = Vec::new();
+            for n in (0..).take_while(|_| !*is_over.borrow()) {
+                let id = person.say(&room, &format!("{sender} {n}")).await;
+                match n % 10 {
+                    // A retry finds that the first try has deleted it.
+                    9 => _ = person.refusal("delete", json!({ "room": room, "message": id })).await,
+                    _ => kept.push(id),
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            kept
+        });
+    }
+    for node in 0..cluster.nodes().len() {
+        ada.call("link", json!({ "room": room })).await;
+        ada.call("close_links", json!({ "room": room })).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.restart(node).unwrap();
+    }
+    bob.texts(&room).await;
+    is_over.send_replace(true);
+    let mut kept = senders.join_all().await.concat();
+    kept.sort();
+    tokio::time::sleep(rooms::FRESH).await;
+    for person in [ada, bob] {
+        let mut shown = person.all_ids(&room).await;
+        shown.sort();
+        assert!(shown == kept && !kept.is_empty(), "{} shown of {}", shown.len(), kept.len());
+    }
+    println!("{} messages", kept.len());
 }

@@ -60,11 +60,7 @@ async fn updates_and_pages_give_each_message_of_several_rooms_once() {
     tokio::time::sleep(rooms::FRESH).await;
 
     for (start, room) in [first, second].iter().enumerate() {
-        let (mut page, mut paged) = (json!({}), Vec::new());
-        while page.get("older").is_none_or(Value::is_string) {
-            page = bob.call("messages", json!({ "room": room, "before": page["older"] })).await;
-            paged.splice(..0, each(&page["messages"], "id"));
-        }
+        let paged = bob.all_ids(room).await;
         assert!(paged.iter().eq(sent[start..].iter().step_by(2)));
     }
     let (mut got, mut calls, mut more) = (Vec::new(), 0, true);

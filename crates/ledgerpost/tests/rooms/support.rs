@@ -118,6 +118,16 @@ impl Person {
         each(&self.call("messages", json!({ "room": room })).await["messages"], "text")
     }
 
+    /// Those of all pages, oldest first.
+    pub async fn all_ids(&self, room: &str) -> Vec<String> {
+        let (mut page, mut ids) = (json!({}), Vec::new());
+        while page.get("older").is_none_or(Value::is_string) {
+            page = self.call("messages", json!({ "room": room, "before": page["older"] })).await;
+            ids.splice(..0, each(&page["messages"], "id"));
+        }
+        ids
+    }
+
     pub async fn sees(&self, room: &str, texts: &[&str]) {
         eventually(texts, async || self.texts(room).await).await;
     }

@@ -100,6 +100,14 @@ pub struct Ticket {
     pub(crate) source: Source,
 }
 
+impl Ticket {
+    /// `None` if it is for an inbox.
+    pub fn room(&self) -> Option<RoomId> {
+        let (Source::Log(room) | Source::Messages(room, _)) = self.source else { return None };
+        Some(room)
+    }
+}
+
 /// A whole page. A partial one must be given as a failure.
 #[derive(Debug)]
 pub struct Page {

@@ -34,6 +34,8 @@ pub struct Room {
     /// `None` for one who has been removed.
     pub role: Option<Role>,
     pub banned: bool,
+    /// Why the network brings nothing new for now. None of it will be lost.
+    pub held_up: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -28,6 +28,7 @@ use crate::service::{Service, User, clock};
 const TICK: Duration = Duration::from_millis(500);
 /// The pause after a failure of the disk.
 const REST: Duration = Duration::from_secs(2);
+const REPORT_INTERVAL: Duration = Duration::from_secs(600);
 const ERRANDS_A_ROUND: usize = 256;
 
 pub struct Engine {
@@ -35,7 +36,7 @@ pub struct Engine {
     pub driver: Driver,
     pub registry: Registry,
     pub timeline: Timeline,
-    uplink: Uplink,
+    pub uplink: Uplink,
     /// Each with its user, once that has been looked up.
     owners: HashMap<AccountId, (Owner, Option<Arc<User>>)>,
     /// By the keys of their users.
@@ -56,10 +57,14 @@ pub struct Engine {
 pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHandle<()>) {
     let (sender, mut errands) = unbounded_channel();
     let work = async move {
+        let mut next_report = Instant::now();
         while let Err(error) =
             async { Engine::open(service.clone()).await?.run(&mut errands).await }.await
         {
-            tracing::error!("rooms are out of service: {error:#}");
+            if Instant::now() >= next_report {
+                next_report = Instant::now() + REPORT_INTERVAL;
+                tracing::error!("rooms are out of service: {error:#}");
+            }
             let refusal = Refusal::new(
                 Code::Unavailable,
                 "this node cannot serve rooms now; tell its operator",
@@ -198,7 +203,8 @@ impl Engine {
 
     fn drain(&mut self) -> Result<()> {
         loop {
-            let outputs = self.driver.poll(clock::now());
+            let mut outputs = self.driver.poll(clock::now());
+            outputs.extend(self.uplink.changed.drain(..).map(Output::RoomChanged));
             if outputs.is_empty() {
                 return Ok(());
             }

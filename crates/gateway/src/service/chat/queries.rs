@@ -87,6 +87,7 @@ impl Engine {
             peer,
             role: if let Some(Standing::In(role)) = standing { Some(role) } else { None },
             banned: standing == Some(Standing::Banned),
+            held_up: self.uplink.hold_up(id).map(|reason| reason.to_string()),
         }
     }
 

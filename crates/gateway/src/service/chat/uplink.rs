@@ -1,12 +1,12 @@
 //! Carries the driver's publishes, reads and streams to the core, and charges users for them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use base::{Draft, Key, Stamp, Topic};
 use client::Refusal;
-use mesh::{Command, Cursor, Reply, Start};
-use rooms::{Network, Ticket};
+use mesh::{Command, Cursor, Notice, Reply, Start};
+use rooms::{Network, RoomId, Ticket};
 
 use crate::service::focus::Place;
 use crate::service::mailbox::{MESSAGE_OVERHEAD, size};
@@ -32,6 +32,10 @@ pub struct Uplink {
     /// for it, and nobody for the thousands before.
     waiting: Vec<(u64, Command)>,
     reading: usize,
+    /// Why streams are held up, by their rooms and numbers.
+    interrupted: BTreeMap<(RoomId, u64), base::Refusal>,
+    /// The rooms for which that has changed.
+    pub changed: Vec<RoomId>,
 }
 
 enum Work {
@@ -42,9 +46,9 @@ enum Work {
 
 impl Uplink {
     pub fn new(service: Arc<Service>) -> Self {
-        let (line, (calls, waiting, reading)) =
+        let (line, (calls, waiting, reading, interrupted, changed)) =
             (service.switch.connect(MAX_BACKLOG), Default::default());
-        Self { service, line, calls, waiting, reading }
+        Self { service, line, calls, waiting, reading, interrupted, changed }
     }
 
     pub fn ask_for_membership(&self) {
@@ -106,7 +110,12 @@ impl Uplink {
         Ok(())
     }
 
+    pub fn hold_up(&self, room: RoomId) -> Option<base::Refusal> {
+        self.interrupted.range((room, 0)..=(room, u64::MAX)).next().map(|(_, reason)| *reason)
+    }
+
     pub fn unfollow(&mut self, ticket: Ticket) {
+        self.interrupt(ticket, None);
         if self.calls.remove(&ticket.number).is_some() {
             self.submit(ticket.number, Command::Unsubscribe);
         }
@@ -176,9 +185,22 @@ impl Uplink {
                 self.unfollow(ticket);
                 driver.on_stream_end(ticket);
             }
+            (Reply::Notice(Notice::Interrupted(reason)), _) => {
+                return self.interrupt(ticket, Some(reason));
+            }
+            (Reply::Notice(Notice::Live), _) => return self.interrupt(ticket, None),
             _ => return,
         }
         self.calls.remove(&number);
+    }
+
+    fn interrupt(&mut self, ticket: Ticket, reason: Option<base::Refusal>) {
+        let Some(room) = ticket.room() else { return };
+        let before = match reason {
+            Some(reason) => self.interrupted.insert((room, ticket.number), reason),
+            None => self.interrupted.remove(&(room, ticket.number)),
+        };
+        self.changed.extend((before != reason).then_some(room));
     }
 
     fn start_reads(&mut self) {
