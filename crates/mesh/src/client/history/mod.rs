@@ -393,6 +393,16 @@ impl History {
             {
                 Step::Scan
             }
+            // One request may have been lost, and a minority can lack everything.
+            (None, Err(reason))
+                if is_partial
+                    && is_passing(reason)
+                    && !has_majority
+                    && paging.is_new()
+                    && waited >= PARTIAL_PATIENCE =>
+            {
+                Step::Scan
+            }
             (None, Err(_)) if is_partial && has_page => {
                 paging.complete = false;
                 paging.signs.is_early |= !has_majority;
