@@ -1,7 +1,8 @@
 //! Lateness may only delay or merge work. Only evidence, or one of these budgets, may add any.
 //!
 //! Evidence is a dead link, a refusal, or a report that shows a gap. A source that is merely late is
-//! most likely short of CPU, and so are those that would take its work.
+//! most likely short of CPU, and so are those that would take its work. See
+//! `journal/streams-and-lateness.md`.
 
 use std::time::Duration;
 
@@ -60,7 +61,7 @@ impl Cx<'_> {
         !self.host.is_strained() && checks.spend(self.now, self.host.family(link))
     }
 
-    pub fn is_calm(&self, link: LinkId) -> bool {
+    fn is_calm(&self, link: LinkId) -> bool {
         self.is_idle() && !self.is_slow(link)
     }
 

@@ -47,8 +47,7 @@ pub enum Reader {
         due: Option<Instant>,
     },
     /// A subscription that is closing a gap. Most are empty, so only a `large` one reads much.
-    /// It gives its keepers this much `slack` beyond their usual time.
-    Sweep { call: Call, sweep: u64, large: bool, slack: Duration },
+    Sweep { call: Call, sweep: u64, large: bool },
     /// One part of a wide page, which `is_sure` unless too few keepers answered its first.
     Stretch { wide: u64, place: usize, stream: Option<Call>, is_sure: bool },
 }
@@ -240,9 +239,7 @@ impl History {
             have,
             rest: <_>::default(),
         };
-        let slack =
-            if let Reader::Sweep { slack, .. } = paging.reader { slack } else { Duration::ZERO };
-        let deadline = (deadline.min(paging.deadline) + slack).min(paging.deadline);
+        let deadline = deadline.min(paging.deadline);
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 

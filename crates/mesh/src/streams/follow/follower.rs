@@ -56,7 +56,7 @@ pub struct Follower {
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.
-    pub source: LinkId,
+    source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
     /// When the user last got a cursor, and a message.

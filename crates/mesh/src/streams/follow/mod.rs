@@ -34,8 +34,6 @@ const MAX_SWEEPS: usize = 64;
 const LARGE_SWEEP: usize = 32;
 /// Under strain they would add to the queues that make them slow.
 const STRAINED_SWEEPS: usize = 4;
-/// A busy node waits this much longer for a sweep's keepers, before it asks others.
-const BUSY_SLACK: Duration = Duration::from_secs(2);
 /// The weight of the live messages that all sweeps together hold back.
 const MAX_ALL_HELD: usize = 64 << 20;
 
@@ -368,8 +366,7 @@ impl Followers {
 fn read(cx: &mut Cx, follower: &Follower, ticket: u64, way: Way) {
     let (call, topic) = (follower.call, follower.topic.clone());
     let after = follower.cursor().expect("only one with a cursor reads").clone();
-    let slack = if cx.is_calm(follower.source) { Duration::ZERO } else { BUSY_SLACK };
-    let sweep = |large| Reader::Sweep { call, sweep: ticket, large, slack };
+    let sweep = |large| Reader::Sweep { call, sweep: ticket, large };
     let (reader, limit, max_bytes, keepers) = match way {
         Way::Any { limit, max_bytes } => {
             let reader = Reader::User { call, partial: false, ticket: Some(ticket), due: None };
