@@ -4,6 +4,7 @@ The liar is the author of all pointers, and may claim to hold or lack any. A kee
 A writer uses one that four keepers claim. A reader ignores one that three lack, where a refilling keeper's lack does not count.
 One honest keeper at a time is refilled, as after a lost disk or a change of group.
 """
+
 from collections import deque
 from collections.abc import Iterator
 from functools import cache
@@ -42,12 +43,12 @@ def copies(own: Held, fellows: tuple[Held, ...], rule: Rule) -> set[Held]:
 def successors(state: State, rule: Rule) -> Iterator[State]:
     for keeper, own in enumerate(state.disks):
         after = None if state.refilling == keeper else state.refilling
-        fellows = tuple(sorted(state.disks[:keeper] + state.disks[keeper + 1:], key=hash))
+        fellows = tuple(sorted(state.disks[:keeper] + state.disks[keeper + 1 :], key=hash))
         changes = [(held, after) for held in copies(own, fellows, rule)]
         changes += [(own | {it}, state.refilling) for it in POINTERS if len(own) < CAP]
         changes += [(frozenset(), keeper)] * (state.refilling is None)
         for held, refilling in changes:
-            yield State((*state.disks[:keeper], held, *state.disks[keeper + 1:]), refilling, state.used)
+            yield State((*state.disks[:keeper], held, *state.disks[keeper + 1 :]), refilling, state.used)
     yield state._replace(used=state.used | {it for it in POINTERS if sum(it in disk for disk in state.disks) + 1 >= 4})
 
 

@@ -71,7 +71,13 @@ fn host_sybils(config: Config) -> Result<()> {
 }
 
 async fn impersonate(launch: Launch, mut client: TcpStream) -> Result<()> {
-    let node = spawn_blocking(|| launch.start(|core| wrap(AdversaryKind::Sybil, core))).await??;
+    let start = move || {
+        let note = gateway::vouch_for_new_key(&launch.config.home, &launch.identity)?;
+        let node = launch.start(|core| wrap(AdversaryKind::Sybil, core));
+        _ = std::fs::remove_file(note);
+        node
+    };
+    let node = spawn_blocking(start).await??;
     let mut api = TcpStream::connect(node.api_address.context("it has no API")?).await?;
     client.set_nodelay(true)?;
     api.set_nodelay(true)?;
