@@ -251,6 +251,8 @@ impl<P> Errands<P> {
             // So may the fourth keeper of a read.
             Err(Refusal::Overloaded) if errand.quorum.has_majority() => {}
             Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
+            // The queue is at our own end of its links, so no proof reports it.
+            Err(Refusal::Backlogged) => gate.on_shed(now),
             // Or a gate that has closed would stay so, and hide the true cause from users.
             Err(_) => gate.on_refused(now),
         }
