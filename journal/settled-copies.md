@@ -60,8 +60,24 @@ Juries stay, and so does a home's memory of having held everything. Stores that 
 
 - A stray could settle before every home had heard of it, and one home then lacked it for ten minutes. It now stays listed until all have been told.
 - A copy that arrived again counted as copied. Its chapter's keepers then found nobody to whom it had been published, and carried it home. It now arrives again in the way that it came.
+- A copy of a retry was dated by its source's first try, plus the time between the two arrivals. A copy that has arrived again is older than its arrival, so that came out 15 s early. It now goes by the retry's own age too.
 
 ## What it costs
+
+At the target's load a store sends 0.42 notes of repair a second, where it sent 0.04 (`scenarios/chatter.rs`). That is 0.23 more for each publish. All of the replica's packets together are 0.6 a publish on the simulated slow machines.
+
+Three nodes at 50,000 publishes a second (`throughput.toml`, eight quiet cores, disks in memory, three runs of each in turn). The first row is a few unrelated commits older.
+
+| | publishes for a CPU-second | publish p99, ms | largest node, MB |
+|---|---|---|---|
+| before | 23,500 to 24,600 | 9 to 13 | 93 to 102 |
+| as first built | 17,500 to 19,600 | 58 to 71 | 138 to 152 |
+| **with fewer passes over the open copies, and a sort of times alone** | 20,800 to 21,800 | 25 to 27 | 109 to 119 |
+
+**Wrong guess: that a table in memory would cost nothing beside a signature.** A busy store has 25,000 copies open, of 220 bytes each, and every pass over them holds its loop up.
+Not tried: keeping a busy store's first round as plain runs, and making a table entry only for a copy whose run differs.
+
+The same 200 trial seeds, full of partitions and lost disks, gave 73,700 repeats before and 83,700 after, for 145,000 messages.
 
 - Copies of what came in the 13 s before a keeper died are new at any age, since only two can show them. If that keeper returns empty, or is voted out, those messages arrive once more.
 - A reader that had the lone copy of a failed publish gets it again.

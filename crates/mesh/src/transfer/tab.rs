@@ -140,8 +140,11 @@ impl Writes {
             Added::Arrival => RECORD_OVERHEAD,
             Added::Nothing => return None,
         };
-        let old = self.recent.partition_point(|it| wrote.arrived - it.0 > RECENT);
-        self.recent.drain(..old.max(usize::from(self.recent.len() == MAX_RECENT)));
+        while self.recent.len() == MAX_RECENT
+            || self.recent.front().is_some_and(|it| wrote.arrived - it.0 > RECENT)
+        {
+            self.recent.pop_front();
+        }
         self.recent.push_back((wrote.arrived, payer, disk));
         let allowances = ledger.allowances_mut();
         allowances.charge(now, payer, Usage { disk, ..Usage::default() });

@@ -130,8 +130,8 @@ impl Inquiry {
 
     /// Begins the first round now.
     pub fn hurry(&mut self, now: Instant) {
-        if self.rounds == 0 {
-            self.due = self.due.min(now - STAGGER);
+        if self.rounds == 0 && self.due > now {
+            self.due = now - STAGGER;
         }
     }
 
@@ -156,8 +156,8 @@ impl Inquiry {
 
     /// Those to whom it goes along with any list. At first it may still be on its way to them.
     pub fn rides_to(&self, now: Instant, panel: &Panel) -> u8 {
-        let has_landed = self.is_stray || now - self.since >= PROOF_LIFE;
-        let rides = self.is_due(now) || (self.rounds == 0 && has_landed);
+        let has_landed = || self.is_stray || now - self.since >= PROOF_LIFE;
+        let rides = self.is_due(now) || (self.rounds == 0 && has_landed());
         if rides { self.to_hear(panel) & !self.asked } else { 0 }
     }
 
@@ -188,6 +188,11 @@ impl Inquiry {
 
     pub fn has_asked(&self, fellow: usize) -> bool {
         self.asked >> fellow & 1 == 1
+    }
+
+    /// No fewer can settle it.
+    pub fn has_two_answers(&self) -> bool {
+        self.answered.count_ones() >= 2
     }
 
     pub fn is_answered(&self, panel: &Panel) -> bool {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Map, NodeId, Set, Stamp, codec, short_hash};
+use base::{COPIES, NodeId, Stamp, codec, short_hash};
 use membership::View;
 use serde::{Deserialize, Serialize};
 use store::Entry;
@@ -52,32 +52,28 @@ pub(super) struct Sent {
 
 impl Settling {
     /// A fellow has one list at a time, so a slow one gets fewer and longer ones.
-    pub(super) fn send_lists<'a>(
+    pub(super) fn send_list<'a>(
         &mut self,
         cx: &mut Context,
-        panel: impl Fn(View) -> Option<&'a Panel>,
+        peer: NodeId,
+        panels: impl Iterator<Item = (View, &'a Panel)>,
     ) {
-        let (now, mut due) = (cx.now.instant, Map::<View, u8>::default());
-        for it in self.marks.open.values().filter(|it| it.is_due(now)) {
-            *due.entry(it.view).or_default() |=
-                panel(it.view).map_or(0, |to| it.calls_for(now, to));
+        if self.lists.contains_key(&peer) {
+            return;
         }
-        let due = due.into_iter().filter_map(|(view, mask)| Some(panel(view)?.members(mask)));
-        let due: Set<_> = due.flatten().filter(|id| !self.lists.contains_key(id)).collect();
-        for peer in due {
-            let rides = self.marks.open.values().map(|it| {
-                panel(it.view)
-                    .is_some_and(|to| to.members(it.rides_to(now, to)).any(|id| id == peer))
-            });
-            self.send_list(cx, peer, rides.collect());
-        }
-    }
-
-    /// `rides` says of each open copy, in order, whether the list is for it.
-    fn send_list(&mut self, cx: &mut Context, peer: NodeId, mut rides: Vec<bool>) {
-        let (open, mut unshown) = (&self.marks.open, self.unshown(cx, &peer));
+        let seats = panels.filter_map(|(view, it)| {
+            Some((view, (it, it.fellows.iter().position(|id| *id == peer)?)))
+        });
+        let (seats, open) = (seats.collect::<Vec<_>>(), &self.marks.open);
+        let rides = open.values().map(|it| {
+            of(&seats, it.view)
+                .is_some_and(|(to, at)| it.rides_to(cx.now.instant, to) >> at & 1 == 1)
+        });
+        let mut rides: Vec<_> = rides.collect();
+        let last = open.keys().zip(&rides).filter(|it| *it.1).map(|it| it.0.key.sent_at).max();
+        let mut unshown = self.unshown(&self.shared_homes(cx, &peer), last.unwrap_or_default());
         let length = |at: &usize| {
-            let splits = open[*at].splits[self.place_of(cx, &peer, open[*at].view)?];
+            let splits = open[*at].splits[of(&seats, open[*at].view)?.1];
             RUN_LENGTHS.get(usize::from(splits)).copied()
         };
         let fits_a_run = |at: &usize| !open[*at].is_stray && length(at).is_some();
@@ -98,24 +94,20 @@ impl Settling {
         }
         unshown.iter().filter(|_| is_long).for_each(|at| rides[*at] = false);
 
-        let riders = open.iter().zip(rides).filter(|it| it.1).take(MAX_ENTRIES);
-        let named = riders.map(|((&entry, it), _)| Named {
-            entry,
-            arrived: it.arrived,
-            is_stray: it.is_stray,
+        let singles: Vec<_> = (0..rides.len()).filter(|at| rides[*at]).take(MAX_ENTRIES).collect();
+        let named = singles.iter().map(|&at| Named {
+            entry: open.keys()[at],
+            arrived: open[at].arrived,
+            is_stray: open[at].is_stray,
         });
-        let (id, named) = (cx.port.next_id(), named.collect::<Vec<_>>());
-        let sent = Sent {
-            id,
-            named: named.iter().map(|it| it.entry).collect(),
-            runs: runs.iter().map(|run| self.entries(run)).collect(),
-        };
-        let runs = runs.into_iter().map(|run| self.run(run)).collect();
-        cx.port.send(peer, Body::Arrivals { id, named, runs });
-        for entry in sent.entries() {
-            self.shared_with(cx, &peer, entry).into_iter().for_each(|(at, it)| it.on_asked(at));
+        let (id, digests) = (cx.port.next_id(), runs.iter().map(|run| self.run(run)).collect());
+        cx.port.send(peer, Body::Arrivals { id, named: named.collect(), runs: digests });
+        for &at in runs.iter().copied().flatten().chain(&singles) {
+            let it = &mut self.marks.open[at];
+            of(&seats, it.view).into_iter().for_each(|seat| it.on_asked(seat.1));
         }
-        self.lists.insert(peer, sent);
+        let runs = runs.into_iter().map(|run| self.entries(run)).collect();
+        self.lists.insert(peer, Sent { id, named: self.entries(&singles), runs });
     }
 
     pub fn on_arrivals(
@@ -138,13 +130,15 @@ impl Settling {
             let is_keeper = cx.directory.group(entry.topic.prefix()).keepers.contains(&peer);
             (!is_keeper).then_some(Word::Unknown)
         });
-        let unshown = if runs.is_empty() { Vec::new() } else { self.unshown(cx, &peer) };
-        let words = runs.iter().map(|theirs| self.on_run(cx, &peer, &unshown, theirs));
+        let homes = self.shared_homes(cx, &peer);
+        let unshown =
+            runs.last().map(|it| self.unshown(&homes, it.sent.last())).unwrap_or_default();
+        let words = runs.iter().map(|theirs| self.on_run(&homes, &unshown, theirs));
         let answering = answering.with(words);
         self.answers.insert(peer, answering);
     }
 
-    fn on_run(&mut self, cx: &Context, peer: &NodeId, unshown: &[usize], theirs: &Run) -> Word {
+    fn on_run(&mut self, homes: &[(View, usize)], unshown: &[usize], theirs: &Run) -> Word {
         let first = unshown.partition_point(|at| self.sent_at(*at) < theirs.sent.first);
         let end = unshown.partition_point(|at| self.sent_at(*at) <= theirs.sent.last());
         let ours = self.run(&unshown[first..end]);
@@ -153,9 +147,11 @@ impl Settling {
         if ours.digest != theirs.digest || both.last() - both.first > MAX_SPREAD {
             return Word::Unknown;
         }
-        for entry in self.entries(&unshown[first..end]) {
-            let shared = self.shared_with(cx, peer, &entry).into_iter();
-            shared.for_each(|(at, it)| it.on_word(at, Word::Within(theirs.arrived)));
+        for &at in &unshown[first..end] {
+            let it = &mut self.marks.open[at];
+            of(homes, it.view)
+                .into_iter()
+                .for_each(|at| it.on_word(at, Word::Within(theirs.arrived)));
         }
         Word::Within(ours.arrived)
     }
@@ -187,20 +183,29 @@ impl Settling {
         }
     }
 
-    /// The places of the open copies whose homes include us and `peer`, and that it has not shown, in
-    /// the order of sending. A list tells both sides, so `peer` has the same for us.
-    fn unshown(&self, cx: &Context, peer: &NodeId) -> Vec<usize> {
+    /// The groups whose homes include us and `peer`, each with its place among our fellows.
+    fn shared_homes(&self, cx: &Context, peer: &NodeId) -> Vec<(View, usize)> {
         let shared = self.groups.iter().filter_map(|(view, keepers)| {
             let homes = keepers.get(..COPIES).filter(|homes| homes.contains(&cx.me))?;
             Some((*view, homes.iter().filter(|id| **id != cx.me).position(|id| id == peer)?))
         });
-        let shared: Map<_, _> = shared.collect();
-        let unshown = self.marks.open.iter().enumerate().filter(|(_, (_, it))| {
-            shared.get(&it.view).is_some_and(|at| it.words[*at].arrived().is_none())
+        shared.collect()
+    }
+
+    /// The places of the open copies that were sent `until` then, and that a fellow in these `homes` has not
+    /// shown, in the order of sending. A list tells both sides, so the fellow has the same for us.
+    fn unshown(&self, homes: &[(View, usize)], until: Stamp) -> Vec<usize> {
+        let open = &self.marks.open;
+        let unshown = open.iter().enumerate().filter(|(_, (entry, it))| {
+            entry.key.sent_at <= until
+                && of(homes, it.view).is_some_and(|at| it.words[at].arrived().is_none())
         });
-        let mut unshown: Vec<_> = unshown.map(|(at, (it, _))| (it.key, it.topic, at)).collect();
-        unshown.sort();
-        unshown.into_iter().map(|it| it.2).collect()
+        let mut unshown: Vec<_> = unshown.map(|(at, (it, _))| (it.key.sent_at, at)).collect();
+        unshown.sort_unstable_by_key(|it| it.0);
+        for ties in unshown.chunk_by_mut(|a, b| a.0 == b.0) {
+            ties.sort_unstable_by_key(|it| open.keys()[it.1]);
+        }
+        unshown.into_iter().map(|it| it.1).collect()
     }
 
     fn run(&self, places: &[usize]) -> Run {
@@ -224,4 +229,9 @@ impl Sent {
     fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.named.iter().chain(self.runs.iter().flatten())
     }
+}
+
+/// A store is in so few groups that this is quicker than a map.
+fn of<T: Copy>(groups: &[(View, T)], view: View) -> Option<T> {
+    groups.iter().find(|it| it.0 == view).map(|it| it.1)
 }

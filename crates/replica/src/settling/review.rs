@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Map, NodeId};
+use base::{COPIES, Map, NodeId, Set};
 use membership::View;
 use store::Entry;
 
 use super::Settling;
 use super::inquiry::Panel;
-use super::rule::{Verdict, Word, judge, most_publishes};
+use super::rule::{Verdict, judge, most_publishes};
 use crate::Action;
 use crate::context::Context;
 use crate::note::{Body, MAX_ENTRIES, MAX_FETCH};
@@ -29,20 +29,33 @@ impl Settling {
         let panels = panels.map(|(view, it)| (view, (Panel::new(cx, shares, view, &it), it)));
         let panels: Map<_, _> = panels.collect();
         self.judge_all(cx, shares, |view| &panels[&view].0);
-        for view in self.marks.open.values().map(|it| it.view) {
-            self.groups.entry(view).or_insert_with(|| panels[&view].1.clone());
+        // The groups that are still in use, each with the fellows whose lists are due.
+        let (now, mut due) = (cx.now.instant, Vec::<(View, u8)>::new());
+        let landed = now - BRIEFLY;
+        for (later, it) in self.marks.open.values_mut().rev().enumerate() {
+            // A busy store cannot keep a whole period's copies open.
+            if later >= 2 * MAX_UNREVIEWED || (later >= MAX_ENTRIES && it.since <= landed) {
+                it.hurry(now);
+            }
+            let panel = it.is_due(now).then(|| panels.get(&it.view)).flatten();
+            let calls = panel.map_or(0, |panel| it.calls_for(now, &panel.0));
+            match due.iter_mut().find(|known| known.0 == it.view) {
+                Some(known) => known.1 |= calls,
+                None => due.push((it.view, calls)),
+            }
         }
-        self.hurry_if_busy(cx.now.instant);
-        self.send_lists(cx, |view| panels.get(&view).map(|it| &it.0));
-        self.marks.open.shrink_to(4 * self.marks.open.len());
-    }
-
-    /// A busy store cannot keep a whole period's copies open.
-    fn hurry_if_busy(&mut self, now: Instant) {
-        let all = self.marks.open.values_mut().rev().enumerate().skip(MAX_ENTRIES);
-        let old =
-            all.filter(|(later, it)| now - it.since >= BRIEFLY || *later >= 2 * MAX_UNREVIEWED);
-        old.for_each(|(_, it)| it.hurry(now));
+        let mut peers = Set::default();
+        for (view, calls) in due {
+            let Some((panel, keepers)) = panels.get(&view) else { continue };
+            self.groups.insert(view, keepers.clone());
+            peers.extend(panel.members(calls));
+        }
+        for peer in peers {
+            self.send_list(cx, peer, panels.iter().map(|(view, it)| (*view, &it.0)));
+        }
+        if self.marks.open.len() < MAX_ENTRIES {
+            self.marks.open.shrink_to(4 * self.marks.open.len());
+        }
     }
 
     fn judge_all<'a>(
@@ -57,7 +70,7 @@ impl Settling {
         let (mut batch, mut calls) = (Vec::new(), Map::<NodeId, Vec<Entry>>::default());
         let mut aside = Vec::new();
         marks.open.retain(|entry, it| {
-            if !it.is_due(now) && it.words == <[Word; GROUP]>::default() {
+            if !it.is_due(now) && it.rounds == 0 && !it.has_two_answers() {
                 return true;
             }
             let (panel, position) = (panel(it.view), entry.topic.prefix());
