@@ -24,3 +24,5 @@ These were weighed on paper.
 
 **What went.** The anchors of pages and of chapters, the notes of hold-ups, and two flags of the cursor that no user was ever given. Their tests now join first. Those that could only ask for a warning beside cut-off keepers now get the message.
 While stores lose power, a first answer over chapters repeated messages from up to 17 s before, and at times over 200 of them: what any resume from that cursor gets. The guess had been 15 s at most, which the old rule gave every time.
+
+**Repeats.** Under load, 8 of 60 runs of a test with no fault gave messages that the channel had shown as late ones. The cause was not traced. The trail's entries name what was shown, so an answer now leaves those out.

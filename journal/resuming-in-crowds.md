@@ -23,6 +23,8 @@ Shared streams are never merged, since their listeners would need each other's m
 
 **Wrong guess.** That a stream should move to a shared one as soon as its backlog ends. For a lone reader that is one more read and saves nothing, so it starts one only at its first live message.
 
+**A fault of the first version.** When a shared read was incomplete, each who had waited started the next in turn: with two keepers down, 20 readers took up to 9.7 s against 2.2 s. Now nobody waits twice.
+
 ## Measured
 
 Seven nodes and a Python client on one machine, which was busy with builds. Single runs. Five users share each topic, and all share one more.
@@ -34,6 +36,16 @@ Seven nodes and a Python client on one machine, which was busy with builds. Sing
 | the same | 8 | 21.5 s, none refused | 12.8 s |
 
 No publish of the bystander was refused in any. The room of 3,000 resumed streams got every message. The queue and the sharing were not measured apart.
+
+With 3,000 users on three cores, old and new in turn:
+
+| | seconds | subscribes refused | a bystander's publishes refused |
+|---|---|---|---|
+| 04958a8 | 45.3, 54.0, 46.8 | over 400,000 each | 25%, 14%, 19% |
+| new | 6.4, 5.4, 8.0 | none | 0%, 0%, 5% |
+
+In seven more runs, of 7.5 to 9.1 s, two had one publish refused and one had 40 subscribes. The publishes were refused by the core, as `Backlogged`, and not for memory.
+Fewer backlogs at once might end that, but on a long line 64 are few already. The number should follow the core's strain. That was not built.
 
 **The target of 10 s is missed.** The node's core thread is then busy throughout, and over half of its samples check signatures, most likely of the reports with which each topic's stream starts. Fresh subscriptions pay those too.
 The gateway takes 21% of the node's time, and the client 14 s of its one thread. So the next step is to check those signatures in batches or on other cores.

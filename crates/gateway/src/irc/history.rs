@@ -96,6 +96,8 @@ struct Scan {
     window: Window,
     found: BTreeMap<Key, Post>,
     late: BTreeMap<Key, Post>,
+    /// They would be repeats, and not late.
+    had: Vec<Key>,
     /// For those, and the lines that they become.
     memory: Vec<Lease>,
     /// Where the last page was asked from.
@@ -232,7 +234,11 @@ impl Client {
         }
         let start = |(purpose, window, cursor): (_, Window, Option<_>)| {
             let cursor = cursor.unwrap_or_else(|| Cursor::at(topic, window.start()));
-            let scan = Scan::new(self.new_tag(), (channel.clone(), topic), purpose, window, cursor);
+            let mut scan =
+                Scan::new(self.new_tag(), (channel.clone(), topic), purpose, window, cursor);
+            if let Some(Point { first, last }) = window.seen {
+                scan.had = self.session.shown_on_trail(topic, first..=last, MAX_LATE);
+            }
             if !matches!(purpose, Purpose::Late { .. }) {
                 scan.read(&mut self.session);
             }
@@ -322,6 +328,7 @@ impl Scan {
             window,
             found: BTreeMap::new(),
             late: BTreeMap::new(),
+            had: Vec::new(),
             memory: Vec::new(),
             cursor,
             reached: None,
@@ -377,7 +384,11 @@ impl Scan {
             false => self.blocked_pages += 1,
         }
         let is_late = |key: Key| window.seen.is_some() && key <= window.after;
-        let is_owed = |key: Key| is_late(key) && window.seen.is_some_and(|it| it.first != key);
+        let is_owed = |key: Key| {
+            is_late(key)
+                && window.seen.is_some_and(|it| it.first != key)
+                && !self.had.contains(&key)
+        };
         for message in page.messages.iter().filter(|it| is_owed(it.key) && is_shown(it)) {
             self.late.insert(message.key, Post::new(self.channel.topic(), message, here));
         }

@@ -85,7 +85,8 @@ enum Stage {
 
 impl Resuming {
     fn new(cursor: Cursor) -> Self {
-        let seeker = Seeker { cursor, is_level: false, may_start: true, waits_at: None };
+        let seeker =
+            Seeker { cursor, is_level: false, may_start: true, has_waited: false, waits_at: None };
         let (pages, has_stream, has_moved, is_interrupted, remembered) = Default::default();
         let stage = Stage::Waiting;
         Self { seeker, stage, pages, has_stream, has_moved, is_interrupted, remembered }

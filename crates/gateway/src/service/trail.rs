@@ -144,13 +144,27 @@ impl Trail {
         {
             return Some(cursor);
         }
-        let last = stay?.end.map_or(self.count, |end| end.0);
+        self.had(stay?, named).last().map(|it| &*it.cursor)
+    }
+
+    /// Some of what the channel had shown `user` by then, newest first. A read may repeat those.
+    pub fn shown(&self, user: &str, named: RangeInclusive<Key>) -> impl Iterator<Item = Key> {
+        let mut stays = self.members.get(user).into_iter().flat_map(|it| &it.stays);
+        let stay = stays.rfind(|it| it.after < *named.start());
+        let (had, after) = stay.map_or((&[][..], Key::MAX), |it| (self.had(it, named), it.after));
+        let keys = had.iter().rev().filter(|it| it.news >= News::Key).map(|it| it.greatest);
+        keys.take_while(move |key| *key > after)
+    }
+
+    /// The entries that one had passed in a `stay`, by the time they saw one of the `named` messages.
+    fn had(&self, stay: &Stay, named: RangeInclusive<Key>) -> &[Entry] {
+        let (first, last) = (*named.start(), stay.end.map_or(self.count, |end| end.0));
         let news = if first == *named.end() { News::Key } else { News::Millisecond };
-        let is_had = |it: &&Entry| {
+        let is_had = |it: &Entry| {
             it.number <= last
                 && (it.greatest < first || it.news >= news && named.contains(&it.greatest))
         };
-        self.entries.iter().rfind(is_had).map(|it| &*it.cursor)
+        &self.entries[..self.entries.iter().rposition(is_had).map_or(0, |at| at + 1)]
     }
 
     pub fn entries(&self) -> usize {

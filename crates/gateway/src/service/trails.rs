@@ -139,6 +139,18 @@ impl Session {
         Cursor::decode(state.all.get(&topic)?.find(&self.user.key, named)?, topic).ok()
     }
 
+    /// The `most` recent messages that this user is known to have had by then.
+    pub fn shown_on_trail(
+        &self,
+        topic: TopicId,
+        named: RangeInclusive<Key>,
+        most: usize,
+    ) -> Vec<Key> {
+        let state = self.service.trails.state.lock();
+        let shown = state.all.get(&topic).map(|it| it.shown(&self.user.key, named));
+        shown.into_iter().flatten().take(most).collect()
+    }
+
     pub fn trail_position(&self, topic: TopicId) -> u64 {
         self.service.trails.state.lock().all.get(&topic).map_or(0, Trail::position)
     }

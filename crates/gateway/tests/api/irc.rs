@@ -269,3 +269,17 @@ async fn a_client_that_names_an_echo_gets_what_that_overtook() {
     let said = catch_up(&node, TOKEN, "AFTER", &echo).await;
     assert!(said[0].contains("held up") && texts(&said[1..]) == ["bob", "next"], "{said:?}");
 }
+
+#[tokio::test]
+async fn what_a_channel_has_shown_is_not_late_though_a_read_repeats_it() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ :message-tags server-time").await;
+    node.core().plant(&IDENTITY, "a", 1000, "seen");
+    irc.next().await;
+    node.core().repetitive = true;
+    node.core().plant(&IDENTITY, "a", 2000, "new");
+    irc.next().await;
+    let said = irc.ask("CHATHISTORY AFTER #a timestamp=2030-01-01T00:00:00.001Z 9").await;
+    assert_eq!(texts(&said), ["new"]);
+}

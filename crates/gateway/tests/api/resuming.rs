@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use bytesize::ByteSize;
+use client::wire;
+use futures_util::SinkExt;
 use serde_json::json;
 
 use crate::fake::{IDENTITY, Node};
@@ -140,4 +142,19 @@ async fn a_storm_of_resumes_waits_its_turn_and_leaves_publishes_their_memory() {
             assert_ne!(answer["type"], "error", "{answer}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_one() {
+    let node = Node::start();
+    let (after, mut frame) = (newest(&node, "a").await, Vec::new());
+    node.core().is_thin = true;
+    node.core().pages = 0;
+    let request = wire::Request::Subscribe { topic: "a", after: Some(&after) };
+    (1..=20_u64).for_each(|tag| wire::put(&mut frame, &(tag, &request)));
+    let mut socket = Socket::open(&node, wire::PROTOCOL).await;
+    socket.0.send(frame.into()).await.unwrap();
+    eventually(async || node.core().subscriptions() == 20).await;
+    eventually(async || node.core().pages >= 21).await;
+    assert_eq!(node.core().pages, 21);
 }

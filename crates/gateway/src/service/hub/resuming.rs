@@ -27,6 +27,8 @@ pub struct Seeker {
     pub is_level: bool,
     /// Whether a feed may be started for it.
     pub may_start: bool,
+    /// It has waited for one feed to read. If that was in vain, another would only make it later.
+    pub has_waited: bool,
     /// The feed that is kept for it.
     pub waits_at: Option<u64>,
 }
@@ -168,6 +170,7 @@ impl State {
             let feed = &self.feeds[number];
             let at = feed.tail.find(after)?;
             let is_of_use = match feed.source {
+                Source::Reading if seeker.has_waited && !seeker.is_level => false,
                 Source::Stopped => !seeker.is_level && feed.tail.has_messages_after(at),
                 _ => feed.can_be_joined() && feed.interruption.is_none(),
             };
@@ -202,7 +205,10 @@ impl Feed {
         let joins = is_live && replay.as_ref().is_some_and(|it| it.is_last);
         if joins { &mut self.listeners } else { &mut self.waiting }.insert(call, mailbox.clone());
         seeker.waits_at = (!joins).then_some(number);
-        let Some(replay) = replay else { return Found::Soon };
+        let Some(replay) = replay else {
+            (seeker.has_waited, seeker.may_start) = (true, false);
+            return Found::Soon;
+        };
         let has_paid = self.backlog.as_ref().is_some_and(|it| it.starter.0 == call);
         Found::Tail {
             replay: replay.into(),
