@@ -34,9 +34,13 @@ With neither the wait nor the pause, a simulated publish takes 221 packets and n
 | the first budgets, on the old transport, twice | 66%, 59% | refused | never | 222, 278 |
 | with the new transport | 100% | 294 ms | 972 ms | 106 |
 | and its next step, with the smaller budget for checks | 100% | 200 ms | 784 ms | 105 |
+| as it now stands | 100% | 188 ms | 688 ms | 104 |
 | 175 µs, with three cores full | 96.8% | refused | 40 s | 120 |
 | 175 µs with the smaller budget, and nearly all cores full | 75% | refused | 61 s | 187 |
-| a burst | 98.2% | | 13 s | 116, and 16 s to recover |
+| 175 µs as it now stands, with one core full | 99.6% | 3.4 s | 15 s | 112 |
+| a burst, before and with the smaller budget | 98.2%, 98.3% | refused | 13 s, 13 s | 116, 119; 16 and 18 s to recover |
+
+In all but the first of these the lab's sybils were locked out by a fault in its tokens, so they had too little hostile load. Both runs on the old transport, and the first two at 175 µs, ended with deliveries still missing: 1,921, 1,606, 2 and 529. Whether those came later was not checked.
 
 **The streams alone could not end it.** On the old transport, 2,400 links ended in 40 s, and that is evidence.
 
