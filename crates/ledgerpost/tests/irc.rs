@@ -250,6 +250,17 @@ async fn history_is_read_from_any_point_through_any_node() {
         }
     }
 
+    let token = add_user(here, "newcomer", 100, 100).await;
+    let mut newcomer = Irc::joined(here, &token, MODERN, "#log").await;
+    for (kind, tag) in [("msgid", "msgid"), ("timestamp", "time")] {
+        for (verb, index, expected) in [("LATEST", 6, "789"), ("AFTER", 3, "456")] {
+            let point = sent[index].tag(tag).unwrap();
+            let said = newcomer.ask(&format!("CHATHISTORY {verb} #log {kind}={point} 3")).await;
+            let posts = said.iter().filter(|line| line.body.starts_with("PRIVMSG"));
+            assert_eq!(posts.map(Line::text).collect::<String>(), expected, "{verb} {kind}");
+        }
+    }
+
     // More bytes than one page of the network holds.
     let api = Client::connect(there.endpoint()).await.unwrap();
     for _ in 0..100 {

@@ -2,10 +2,10 @@
 
 use base::{Key, MessageId, Set, Stamp, codec};
 use gateway::Trail;
-use mesh::{Call, Command, Cursor, Reply};
+use mesh::{Call, Command, Cursor, Reply, Start};
 use sim::{Node, World};
 
-use crate::{SECOND, topic};
+use crate::{SECOND, ids, topic};
 
 const USER: &str = "ada";
 
@@ -13,6 +13,8 @@ pub struct Member {
     pub node: Node,
     pub stream: Call,
     trail: Trail,
+    /// That as it was saved at the join.
+    first_trail: Vec<u8>,
     /// What the channel has shown, in its order.
     pub shown: Vec<Key>,
 }
@@ -24,7 +26,7 @@ impl Member {
         let mut trail = Trail::default();
         // A test may publish within this same millisecond.
         trail.join(world.wall(node, world.now()) - SECOND / 1000, USER, &cursor);
-        Self { node, stream, trail, shown: Vec::new() }
+        Self { node, stream, first_trail: codec::encode(&trail), trail, shown: Vec::new() }
     }
 
     /// Takes what the channel has shown since this was last called.
@@ -53,6 +55,20 @@ impl Member {
         let start = Key::first_at(Stamp(named.sent_at.0 / 1000 * 1000));
         let first = if named.id == Key::MAX.id { start } else { named };
         Some(Cursor::decode(self.trail.find(USER, first..=named)?, topic(0).id()).unwrap())
+    }
+
+    /// All that it would be given, had its channel shown nothing, and `named` come as an echo.
+    pub fn answer_to_echo(&self, world: &mut World, named: Key) -> Set<MessageId> {
+        let mut trail: Trail = codec::decode(&self.first_trail).unwrap();
+        trail.on_shown(named, trail.position());
+        let text = trail.find(USER, named..=named).unwrap();
+        let (mut cursor, mut read) = (Cursor::decode(text, topic(0).id()).ok(), Set::default());
+        while let Some(after) = cursor {
+            let page = world.page(self.node, &topic(0), Start::After(after), 500).unwrap();
+            read.extend(ids(&page.messages));
+            cursor = page.more.then_some(page.newer);
+        }
+        read
     }
 
     /// What the channel showed before anything as late as `named`.

@@ -28,6 +28,8 @@ fn what_keepers_have_copied_since_the_named_message_is_not_late_in_any_part() {
         for &last in busy.acknowledged.iter().step_by(100) {
             let after = Start::After(member.after(&mut busy.world, last).unwrap());
             let mut page = busy.world.page(reader, &topic(0), after, 200).unwrap();
+            let age = last.sent_at - page.messages[0].key.sent_at;
+            assert!(age < 20 * SECOND, "seed {seed}: a first answer repeats the last {age:?}");
             while page.messages.iter().all(|it| it.key < last) && page.more {
                 page = busy.world.page(reader, &topic(0), Start::After(page.newer), 200).unwrap();
             }
@@ -76,4 +78,24 @@ fn an_answer_after_a_pause_has_what_came_late_meanwhile() {
         [late, last].map(|it| read.contains(&it))
     });
     assert_eq!(given, [[true; 2]; 2]);
+}
+
+#[test]
+fn only_a_cursor_that_begins_afresh_gives_at_once_what_came_late_during_its_lap() {
+    let mut busy = Busy::new(Settings { largest_chapter: u64::MAX, ..lossy(1, 12, 4) });
+    let (node, start) = (busy.world.relays()[0], busy.world.now());
+    let publish = |busy: &mut Busy, stamp_s| {
+        let record = busy.world.seal(node, start + stamp_s * SECOND, &topic(0), b"chat");
+        busy.send(node, record.clone());
+        busy.run_for(2 * SECOND);
+        record.id()
+    };
+    let page = |busy: &mut Busy, start| busy.world.page(node, &topic(0), start, 1).unwrap();
+    publish(&mut busy, 9);
+    let newer = page(&mut busy, Start::Latest).newer;
+    let [_, second] = [2, 3].map(|stamp_s| publish(&mut busy, stamp_s));
+    let cursor = page(&mut busy, Start::After(newer)).newer;
+    let late = publish(&mut busy, 1);
+    let next = |after| page(&mut busy, Start::After(after)).messages[0].key.id;
+    assert_eq!([cursor.clone(), cursor.afresh()].map(next), [second, late]);
 }

@@ -150,6 +150,7 @@ fn it_does_so_at_once_though_its_source_has_yet_to_copy_what_it_missed() {
         let last = world.history(reader, &topic(0)).unwrap().pop().unwrap().key;
         let mut read = answer(&mut world, &mut member, last);
         read.extend(member.had_before(last));
+        assert!(member.answer_to_echo(&mut world, last).contains(&missed));
         assert!(read.contains(&missed), "it skips what home {home} lacks");
     }
 }
@@ -172,6 +173,7 @@ fn a_returning_homes_backlog_is_neither_repeated_nor_skipped() {
     let read = answer(&mut world, &mut member, last);
     assert!(read.is_disjoint(&old), "{} are repeats", read.len());
     assert!(read.contains(&missed) || member.had_before(last).contains(&missed));
+    assert!(member.answer_to_echo(&mut world, last).contains(&missed));
 }
 
 /// The reader saw it at its first try. Its retry goes to the same keepers, or to a later chapter.

@@ -22,6 +22,7 @@ fn fate(world: &mut World, member: &mut Member, named: Key, late: MessageId) -> 
     let Some(after) = member.after(world, named) else { return Fate::Warned };
     let page = world.page(member.node, &topic(0), Start::After(after), 500).unwrap();
     assert!(!page.more);
+    assert!(member.answer_to_echo(world, named).contains(&late), "it skips one that was not shown");
     match ids(&page.messages).contains(&late) {
         true => Fate::Given,
         false if member.had_before(named).contains(&late) => Fate::Had,
