@@ -12,10 +12,48 @@ use crate::keeper::Keeper;
 use crate::link::{Link, Links};
 use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
-use crate::wire::frame::Halt;
+use crate::wire::frame::{Halt, PROTOCOL};
 
 /// After this long, a node serves with the neighbours that it has, since others may be down.
 const LINKING: Duration = Duration::from_secs(4);
+
+/// The nodes that have lately answered a dial in another link protocol.
+#[derive(Default)]
+pub struct Mismatches(Map<SocketAddr, (Instant, u16)>);
+
+impl Mismatches {
+    const MAX: usize = 64;
+    const KEPT: Duration = Duration::from_secs(300);
+
+    pub fn note(&mut self, now: Instant, address: SocketAddr, protocol: u16) {
+        self.0.shift_remove(&address);
+        self.0.shift_insert(0, address, (now, protocol));
+        self.0.truncate(Self::MAX);
+    }
+
+    fn describe(&self, now: Instant, links: &Links) -> Option<String> {
+        let is_linked = |at| links.all().any(|it| it.reached_at == at || it.address == Some(at));
+        let mut all = self.0.iter().filter(|(at, it)| now - it.0 < Self::KEPT && !is_linked(**at));
+        let (address, &(_, protocol)) = all.next()?;
+        let who = match all.filter(|(_, it)| it.1 == protocol).count() {
+            0 => format!("the node at {address} runs but speaks"),
+            more => format!("the node at {address} and {more} more run but speak"),
+        };
+        Some(format!("{who} {}", mismatch(protocol)))
+    }
+}
+
+/// Names a link protocol that is not ours, and the remedy.
+pub fn mismatch(protocol: u16) -> String {
+    let (release, older) = match protocol {
+        1 => ("release 0.1.0", "that"),
+        ..PROTOCOL => ("release 0.2.0 or earlier", "that"),
+        _ => ("a later release", "this node"),
+    };
+    format!(
+        "link protocol {protocol}, of {release}, which cannot link to this node's {PROTOCOL}; upgrade {older}"
+    )
+}
 
 /// A look at the other parts.
 pub struct Health<'a> {
@@ -30,6 +68,7 @@ pub struct Health<'a> {
     pub linked: bool,
     pub standstill: &'a Standstill,
     pub twin: &'a Twin,
+    pub mismatches: &'a Mismatches,
     pub keeper: Option<&'a Keeper>,
     pub save_fault: Option<DiskFault>,
 }
@@ -42,15 +81,23 @@ impl Health<'_> {
             .or_else(|| self.not_joined())
             .or_else(|| store?.replica.not_ready.clone())
             .or_else(|| self.too_few_stores())
+            .map(|reason| match self.mismatches.describe(self.now.instant, self.links) {
+                Some(mismatch) => format!("{mismatch}. Meanwhile: {reason}"),
+                None => reason,
+            })
     }
 
     /// Trouble that leaves the node fit to serve its users.
     pub fn warning(&self, store: Option<&StoreStatus>) -> Option<String> {
         let excused = store.map_or(&[][..], |it| &it.replica.excused);
-        (self.twin.warning().or_else(|| self.shortfall()))
-            .or_else(|| self.thin_group(excused))
-            .or_else(|| self.keeper?.warning())
-            .or_else(|| self.lacks_serials())
+        (self
+            .twin
+            .warning()
+            .or_else(|| self.mismatches.describe(self.now.instant, self.links))
+            .or_else(|| self.shortfall()))
+        .or_else(|| self.thin_group(excused))
+        .or_else(|| self.keeper?.warning())
+        .or_else(|| self.lacks_serials())
     }
 
     pub fn is_member(&self) -> bool {

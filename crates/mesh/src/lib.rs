@@ -21,6 +21,7 @@ mod transfer;
 mod wire;
 
 pub use api::*;
+pub use health::mismatch;
 pub use keeper::chapter_limit;
 pub use machine::*;
 pub use wire::bundle::Bundle;

@@ -55,6 +55,11 @@ pub enum Input {
     DialFailed {
         address: SocketAddr,
     },
+    /// Follows that, if the node there speaks this link protocol and not ours.
+    OtherVersion {
+        address: SocketAddr,
+        protocol: u16,
+    },
     /// Somebody at this address has answered an [`Output::Knock`]. That may be forged.
     KnockAnswered {
         address: SocketAddr,

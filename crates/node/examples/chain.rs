@@ -117,9 +117,10 @@ fn station(
                     net.dial(now, address, None);
                     continue;
                 }
-                Event::Overdue { .. } | Event::Slow { .. } | Event::KnockAnswered { .. } => {
-                    continue;
-                }
+                Event::Overdue { .. }
+                | Event::Slow { .. }
+                | Event::KnockAnswered { .. }
+                | Event::OtherVersion { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);
                     continue;

@@ -185,3 +185,16 @@ fn only_one_node_is_ever_set_up_as_the_first() {
     assert!(!join(2, 0, ""), "it replaces the first node");
     assert!(join(3, 0, " --first"));
 }
+
+#[test]
+fn health_names_a_bootstrap_node_whose_release_cannot_link() {
+    let mut network = Network::found();
+    let old = std::net::UdpSocket::bind(network.address(0)).unwrap();
+    old.set_read_timeout(Some(super::PATIENCE)).unwrap();
+    network.add_store(1);
+    let mut call = [0; 2000];
+    let (_, caller) = old.recv_from(&mut call).unwrap();
+    old.send_to(&[&[0xc0, 0, 0, 0, 0, 0], &call[5..10], b"LP\0\x03"].concat(), caller).unwrap();
+    let named = format!("{} runs but speaks link protocol 3, of release 0.2.0", network.address(0));
+    network.await_output(&at(1, "status --json"), |it| it.contains(&named));
+}

@@ -33,6 +33,7 @@ use crate::calls::OpenCalls;
 use crate::chapters::Chapters;
 use crate::client::Client;
 use crate::clocks::Clocks;
+use crate::health::Mismatches;
 use crate::keeper::Keeper;
 use crate::keeper::auditor::Auditor;
 use crate::link::Links;
@@ -68,6 +69,7 @@ pub struct Core {
     twin: Twin,
     clocks: Clocks,
     standstill: Standstill,
+    mismatches: Mismatches,
     transfer: Transfer,
     keeper: Option<Box<Keeper>>,
     auditor: Auditor,
@@ -181,6 +183,7 @@ impl Core {
             auditor,
             client,
             clocks: Clocks::new(now),
+            mismatches: Mismatches::default(),
             standstill: Standstill::default(),
             keys: KeyCache::default(),
             streams: Streams::default(),
@@ -223,6 +226,9 @@ impl Core {
             }
             Input::LinkDown { link } => self.overlay(|overlay, cx| overlay.on_link_down(cx, link)),
             Input::Overdue { link, overdue } => self.on_overdue(link, overdue),
+            Input::OtherVersion { address, protocol } => {
+                self.mismatches.note(self.now.instant, address, protocol)
+            }
             Input::DialFailed { address } => self.on_dial_failed(address),
             Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),
             Input::Frame { link, frame } => self.on_frame(link, frame),

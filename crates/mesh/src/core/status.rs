@@ -59,6 +59,7 @@ impl Core {
             linked: self.overlay.is_linked(&self.links),
             standstill: &self.standstill,
             twin: &self.twin,
+            mismatches: &self.mismatches,
             keeper: self.keeper.as_deref(),
             save_fault: self.save_fault,
         };

@@ -17,6 +17,8 @@ use crate::wire::proof::{Lock, Proof};
 pub use crate::wire::reading::*;
 pub use crate::wire::stream::*;
 
+/// Nodes link only if they agree on this number. New frames and fields do not change it.
+pub const PROTOCOL: u16 = 4;
 /// No encoded frame is longer.
 pub const MAX_FRAME: usize = 400 << 10;
 /// The most record bytes in one keeper's answer to a read.

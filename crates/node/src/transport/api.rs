@@ -46,6 +46,11 @@ pub enum Event {
     DialFailed {
         address: SocketAddr,
     },
+    /// Follows that, if the node there speaks this link protocol and not ours.
+    OtherVersion {
+        address: SocketAddr,
+        protocol: u16,
+    },
     KnockAnswered {
         address: SocketAddr,
     },
@@ -69,6 +74,7 @@ impl Event {
             Self::Slow { link, delay } => Input::Slow { link, delay },
             Self::DialFailed { address } => Input::DialFailed { address },
             Self::KnockAnswered { address } => Input::KnockAnswered { address },
+            Self::OtherVersion { address, protocol } => Input::OtherVersion { address, protocol },
             Self::Batch { .. } => return None,
         })
     }

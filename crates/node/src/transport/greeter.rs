@@ -40,6 +40,7 @@ pub struct Greeted {
 pub enum Action {
     Send(SocketAddr, Vec<u8>),
     DialFailed(SocketAddr),
+    OtherVersion(SocketAddr, u16),
 }
 
 pub struct Greeter {
@@ -271,17 +272,14 @@ impl Greeter {
     }
 
     pub fn on_foreign_call(&mut self, now: Instant, address: SocketAddr, version: u32) {
-        let problem = match version {
-            1 => "speaks link protocol 1, of release 0.1.0, and must be upgraded",
-            0x4c50_0002 => "speaks link protocol 2, and must be upgraded",
-            _ => "speaks another link protocol than 3; upgrade whichever node is older",
-        };
-        self.warn(now, address, problem);
+        let problem = mesh::mismatch(version as u16);
+        self.warn(now, address, &format!("speaks {problem}"));
     }
 
-    pub fn on_foreign_answer(&mut self, now: Instant, route: Route) {
+    pub fn on_foreign_answer(&mut self, now: Instant, route: Route, version: u32) {
         if self.fail(route) {
-            self.on_foreign_call(now, route.address, 0);
+            self.on_foreign_call(now, route.address, version);
+            self.actions.push_back(Action::OtherVersion(route.address, version as u16));
         }
     }
 

@@ -294,8 +294,8 @@ impl Transport {
                 self.greeter.on_foreign_call(now, from, version);
                 return self.send_plain(now, from, local_ip, &packet::other_version(ids));
             }
-            Some(Packet::ForeignAnswer(number)) => {
-                return self.greeter.on_foreign_answer(now, route(number, true));
+            Some(Packet::ForeignAnswer(number, version)) => {
+                return self.greeter.on_foreign_answer(now, route(number, true), version);
             }
             None => return,
         };
@@ -379,6 +379,9 @@ impl Transport {
         while let Some(action) = self.greeter.poll() {
             match action {
                 Action::Send(to, packet) => self.send_plain(now, to, None, &packet),
+                Action::OtherVersion(address, protocol) => {
+                    self.events.push_back(Event::OtherVersion { address, protocol })
+                }
                 Action::DialFailed(address) => self.events.push_back(Event::DialFailed { address }),
             }
         }

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 /// The version of everything that crosses a link: `LP`, and its number.
-pub const VERSION: u32 = 0x4c50_0004;
+pub const VERSION: u32 = 0x4c50_0000 | mesh::frame::PROTOCOL as u32;
 /// The UDP payload that every path carries, and the largest in a packet of 1,500 bytes.
 pub const SAFE_SIZE: usize = 1232;
 pub const ETHERNET_SIZE: usize = 1452;
@@ -97,7 +97,7 @@ pub enum Packet<'a> {
         ids: [&'a [u8]; 2],
     },
     /// The answer to our call from a node of another version.
-    ForeignAnswer([u8; 4]),
+    ForeignAnswer([u8; 4], u32),
 }
 
 impl<'a> Packet<'a> {
@@ -114,7 +114,10 @@ impl<'a> Packet<'a> {
         };
         let ids = [id()?, id()?];
         match version {
-            0 => Some(Self::ForeignAnswer(ids[1].try_into().ok()?)),
+            0 => Some(Self::ForeignAnswer(
+                ids[1].try_into().ok()?,
+                u32::from_be_bytes(*rest.last_chunk()?),
+            )),
             // No answer may be longer than its call, or a forged sender would gain by it.
             _ if bytes.len() < 1200 => None,
             VERSION => {
