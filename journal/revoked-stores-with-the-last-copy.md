@@ -59,3 +59,18 @@ For each, an honest island and a store that makes things up after its revocation
 | what exceeds the allowance, until that has room again | Filling every disk. Charging each message's origin would let it spend anybody's allowance, since keepers cannot check a signature. | `so_does_what_exceeds_the_strangers_allowance`, `revoked_stores_get_the_strangers_allowance…` |
 
 Only a person can tell the two apart, by inviting the same key again. No command does that for a folder with data.
+
+## A person decides: `import`
+
+A store could already carry another's message of any age to its topic's home, at its own cost. `ledgerpost import` reads a stopped store's log and has the operator's own store do that, with no daily limit but its allowance.
+So keepers need no new trust, and nothing new is on the wire.
+
+| question | chosen | lost |
+|---|---|---|
+| Pointers | None is imported. The messages of a chapter that no pointer names go home. | Importing them lets a folder make a topic's pages depend on keepers of its choice. |
+| What the network has already | One read for up to 128 keys finds it, in the chapter and then at home. | Carrying everything is shorter, but charges for a whole disk, and gives cursors every chapter's messages again. |
+| Where the progress is kept | Nowhere. The command repeats a request until nothing is lacking. | The strays' list is saved to disk, holds 16 MB, and reports to nobody. |
+
+One rule changed: a store may also carry old messages that it published itself. It could bring those as a former keeper anyway.
+
+The four tests above stay as limits, in `revoked::beyond_the_assumptions`, and three `an_import_…` tests show that every message is saved. Large folders have not been timed.

@@ -201,6 +201,13 @@ impl Endpoint {
         self.call(Method::POST, "/v1/users-confirmation", Vec::new()).await.map(drop)
     }
 
+    /// One step of `ledgerpost import`.
+    #[doc(hidden)]
+    pub async fn import<T: DeserializeOwned>(&self, records: Vec<u8>) -> Result<T, Error> {
+        let body = self.call(Method::POST, "/v1/imports", records).await?;
+        serde_json::from_slice(&body).map_err(Error::protocol)
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         let body = self.call(Method::GET, path, Vec::new()).await?;
         serde_json::from_slice(&body).map_err(Error::protocol)

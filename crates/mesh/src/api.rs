@@ -30,6 +30,7 @@ pub const MAX_PAGE: usize = 500;
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
 /// The most messages for a reader that is catching up. It reads forwards, and several stretches at once.
 pub const MAX_WIDE_PAGE: usize = 17 * MAX_PAGE;
+pub const MAX_IMPORT: usize = 128;
 
 /// Ties replies to their command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,6 +89,9 @@ pub enum Command {
     Membership,
     /// Spreads a revocation. Answered by [`Reply::Revoked`].
     Revoke(Box<membership::Revocation>),
+    /// Has this store bring in those of these messages that the network lacks. They are up to
+    /// [`MAX_IMPORT`] records of one topic or chapter. Answered by [`Reply::Imported`].
+    Import(Vec<Record>),
 }
 
 #[derive(Clone, Debug)]
@@ -119,6 +123,14 @@ pub enum Reply {
     GivenUp(bool),
     Revoked(Result<(), membership::Error>),
     Membership(Box<Membership>),
+    Imported(Result<Imported, Refusal>),
+}
+
+/// One command adds only a few, so it is repeated while some are `lacking`.
+#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
+pub struct Imported {
+    pub added: usize,
+    pub lacking: usize,
 }
 
 /// All that it takes to show that this node is invited, and to check that another is.

@@ -142,7 +142,7 @@ impl Health<'_> {
                 }
                 _ if self.keeper.is_some_and(|it| it.is_leaving()) => "this store has left",
                 _ if self.is_barred() => {
-                    "its invitation was revoked, so it is no store; leave it running until it has handed over"
+                    "its invitation was revoked, so it is no store; leave it running until it has handed over. If that does not end, the others refuse some of its messages: stop it, and have a store's operator run `ledgerpost import` on its data folder"
                 }
                 _ if directory.is_barred(&self.id) => {
                     "this store has changed its listing so often that its fellows have barred it for an hour; make sure that its key runs only once"

@@ -44,6 +44,12 @@ impl Disk {
         store::list_ids(&self.log, |id| ids.push(id)).expect("a disk in memory can be read");
         ids
     }
+
+    pub fn records(&self) -> Vec<base::Record> {
+        let mut records = Vec::new();
+        store::list_records(&self.log, |record, _| records.push(record)).expect("it is readable");
+        records
+    }
 }
 
 /// How a process ends.

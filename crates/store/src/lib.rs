@@ -29,4 +29,4 @@ pub use config::{Config, SECRET_NUMBERS};
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk, is_refusal};
 pub use expired::{Expired, Outline};
 pub use ops::*;
-pub use store::{Store, list_ids};
+pub use store::{Store, list_ids, list_records};

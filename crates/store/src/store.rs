@@ -293,3 +293,17 @@ pub fn list_ids(disk: &impl Disk, mut each: impl FnMut(MessageId)) -> Result<(),
     }
     Ok(())
 }
+
+/// The same with the records, and when each was stored.
+pub fn list_records(
+    disk: &impl Disk,
+    mut each: impl FnMut(base::Record, Stamp),
+) -> Result<(), StoreError> {
+    for (number, len) in segment_lengths(&disk.list()?.into_iter().collect()) {
+        let len = len.try_into().unwrap_or(u32::MAX);
+        crate::frame::scan(disk, number, 0..len, len, |frame| {
+            frame.record.into_iter().for_each(|record| each(record, frame.row.stored_at()))
+        })?;
+    }
+    Ok(())
+}

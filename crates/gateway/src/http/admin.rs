@@ -62,6 +62,11 @@ pub async fn revoke_invitation(admin: Admin, body: Body) -> Result<StatusCode> {
     Ok(StatusCode::NO_CONTENT)
 }
 
+pub async fn import(admin: Admin, body: Body) -> Result<Json<mesh::Imported>> {
+    let records = base::codec::decode(&extract::body(body, 1 << 20).await?).map_err(invalid)?;
+    Ok(Json(admin.service()?.import(records).await?))
+}
+
 pub async fn users(admin: Admin) -> Result<Json<Value>> {
     Ok(Json(on_disk(admin, |users| Ok(users.report())).await?))
 }

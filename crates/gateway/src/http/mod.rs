@@ -62,6 +62,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/activity", get(admin::activity))
         .route("/v1/leave", post(admin::leave))
         .route("/v1/stores/{id}", delete(admin::give_up))
+        .route("/v1/imports", post(admin::import))
         .route("/v1/revocations", post(admin::revoke_invitation))
         .route("/v1/users", get(admin::users).post(admin::create_user))
         .route("/v1/users/{name}", delete(admin::revoke_user))

@@ -300,6 +300,17 @@ impl Service {
         }
     }
 
+    pub async fn import(&self, records: Vec<base::Record>) -> Result<mesh::Imported, Refusal> {
+        match self.call(Command::Import(records)).await? {
+            Reply::Imported(Err(base::Refusal::Invalid)) => Err(invalid(format!(
+                "an import needs a listed store, and 1 to {} records of one topic",
+                mesh::MAX_IMPORT
+            ))),
+            Reply::Imported(result) => result.map_err(refused),
+            other => unreachable!("the core answered Import with {other:?}"),
+        }
+    }
+
     async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
         let answer = async {
             let _turn = self.reports.acquire().await;

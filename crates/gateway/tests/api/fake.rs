@@ -189,7 +189,9 @@ impl Core {
             })),
             Command::Peers => Reply::Peers(Vec::new()),
             Command::Operators => Reply::Operators(Box::default()),
-            Command::Leave | Command::GiveUp(_) => unreachable!("this is no store"),
+            Command::Leave | Command::GiveUp(_) | Command::Import(_) => {
+                unreachable!("this is no store")
+            }
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));

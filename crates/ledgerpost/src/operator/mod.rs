@@ -5,6 +5,7 @@ mod doctor;
 mod found;
 mod give_up;
 mod history;
+mod import;
 mod invite;
 mod join;
 mod leave;
@@ -45,6 +46,8 @@ pub enum Command {
     Leave(leave::Args),
     /// Tells a dead store's fellows to stop waiting for it.
     GiveUp(give_up::Args),
+    /// Brings in the messages on a stopped store's disk that the network lacks, at this store's cost.
+    Import(import::Args),
     /// Adds, lists and revokes a node's users.
     User(user::Args),
     /// Shows a node's readiness, links, storage and totals.
@@ -85,6 +88,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Revoke(args) => revoke::run(args).await,
         Command::Leave(args) => leave::run(args).await,
         Command::GiveUp(args) => give_up::run(args).await,
+        Command::Import(args) => import::run(args).await,
         Command::User(args) => user::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Peers(args) => peers::run(args).await,

@@ -1,4 +1,4 @@
-//! Revocations outlast the machine that made them.
+//! What old disks may bring back, and what they may not.
 
 use std::fs;
 use std::process::Command;
@@ -31,4 +31,36 @@ fn a_backup_on_a_new_machine_revives_no_token_though_a_retention_has_passed() {
         network.refused(&at(3, &format!("publish t again --token-file {token}")), "revoked");
     }
     assert_eq!(network.json(3, "user list")[0]["users"], serde_json::json!([]));
+}
+
+#[test]
+fn an_import_brings_in_what_only_a_stopped_stores_folder_holds() {
+    let mut network = Network::running();
+    let copy = |network: &Network, from: &str, to: &str| {
+        _ = fs::remove_dir_all(network.path(to));
+        succeed(Command::new("cp").args(["-a", from, to]).current_dir(&network.folder));
+    };
+    let publish_and_stop = |network: &mut Network, text: &str| {
+        (0..3).for_each(|n| network.await_ready(n));
+        network.ok(&at(1, &format!("publish t {text}")));
+        network.running.clear();
+    };
+    publish_and_stop(&mut network, "first");
+    (0..3).for_each(|n| copy(&network, &format!("n{n}/data"), &format!("old{n}")));
+    (0..3).for_each(|n| network.start(n));
+    publish_and_stop(&mut network, "second");
+    copy(&network, "n0/data", "kept");
+    (0..3).for_each(|n| copy(&network, &format!("old{n}"), &format!("n{n}/data")));
+    (0..3).for_each(|n| network.start(n));
+    (0..3).for_each(|n| network.await_ready(n));
+    assert_eq!(network.json(2, "history t").len(), 1);
+
+    for is_repeat in [false, true] {
+        let said = network.ok(&at(2, "import kept"));
+        assert_eq!(said.contains("; 0 were added"), is_repeat, "{said}");
+        assert_eq!(network.json(0, "history t").len(), 2);
+    }
+    network.refused(&at(2, "import n0"), "give a store's data folder");
+    fs::write(network.path("kept/network"), "0".repeat(64)).unwrap();
+    network.refused(&at(2, "import kept"), "another network");
 }

@@ -63,6 +63,8 @@ pub enum Purpose {
     /// Looking for failed publishes in their chapter, and taking the one of this call home.
     Seek,
     BringHome(Call),
+    /// The same two steps for the import of this call.
+    Import(Call),
 }
 
 #[derive(Default)]
@@ -110,10 +112,10 @@ impl Calls {
         self.actions.push_back(Action::Consult { call, work, all: true });
     }
 
-    /// Has this node take the stray of the call `stray` to its topic's home.
-    pub fn carry(&mut self, stray: Call, (me, record): (NodeId, Record)) {
+    /// Has this node take a message to its topic's home.
+    pub fn carry(&mut self, purpose: Purpose, (me, record): (NodeId, Record)) {
         let work = Work::Store(Bundle::carried(record, me));
-        let call = self.begin(Call::NOBODY, Purpose::BringHome(stray));
+        let call = self.begin(Call::NOBODY, purpose);
         self.actions.push_back(Action::Consult { call, work, all: false });
     }
 

@@ -10,12 +10,14 @@
 //! | [`contents`], [`book`] | what this node has read of the contents, and where it may write |
 //! | [`writes`] | sends a publish to the open chapter, or home |
 //! | [`strays`] | brings home what a failed publish has left in a chapter |
+//! | [`imports`] | and what an operator has on a stopped store's disk |
 //! | [`page`], [`stream`], [`place`] | reading the home and the chapters as one topic |
 //! | [`order`] | keeps a sender's order across them |
 
 mod book;
 mod calls;
 mod contents;
+mod imports;
 mod order;
 mod page;
 mod place;
@@ -63,6 +65,7 @@ pub struct Chapters {
     rng: fastrand::Rng,
     books: Map<TopicId, Book>,
     writes: Writes,
+    imports: imports::Imports,
     /// Pages that are being read from the home alone, which may turn out not to be enough. Each has
     /// its [`Spanning::delay`].
     plain: Map<Call, (Request, Refusal)>,
@@ -88,6 +91,7 @@ impl Chapters {
             rng,
             books,
             writes,
+            imports: <_>::default(),
             plain,
             pages,
             page_numbers,
@@ -292,6 +296,9 @@ impl Chapters {
             }
             Some(Purpose::BringHome(stray)) if is_whole => self.writes.strays.forget(stray),
             Some(Purpose::BringHome(stray)) => self.writes.strays.postpone(cx.now.instant, stray),
+            Some(Purpose::Import(call)) => {
+                self.imports.on_findings((cx.id, &mut self.calls), call, findings, is_whole)
+            }
             _ => unreachable!("only these consult the keepers"),
         }
     }
@@ -448,6 +455,7 @@ impl Chapters {
         (book.updated, book.readers) = (cx.now.instant, book.readers - 1);
         self.writes.on_updated(cx.now.instant, (book, cx.directory), &mut self.calls, is_fresh);
         self.writes.strays.on_updated(cx.now.instant, book, is_fresh);
+        self.imports.on_updated(cx.id, &mut self.calls, book, is_fresh);
         self.plan(cx, topic, |planner, desk| planner.on_updated(desk, is_fresh));
     }
 

@@ -259,7 +259,7 @@ impl Strays {
                     || record.origin() == cx.id
                     || self.carried.take(now, cx.carrying, record.bytes().len() as f64);
                 match *is_paid_for {
-                    true => calls.carry(call, (cx.id, record.clone())),
+                    true => calls.carry(Purpose::BringHome(call), (cx.id, record.clone())),
                     false => self.postpone(now, call),
                 }
             } else if is_whole && target.keepers.iter().copied().all(has_answered) {

@@ -311,6 +311,10 @@ impl Core {
             Command::Leave => self.leave(),
             Command::GiveUp(store) => self.give_up(call, store),
             Command::Revoke(revocation) => self.revoke(call, *revocation),
+            Command::Import(records) => {
+                let (chapters, cx) = self.chapters();
+                chapters.import(&cx, call, records)
+            }
         }
     }
 

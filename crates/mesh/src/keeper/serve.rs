@@ -109,7 +109,7 @@ impl Keeper {
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
             if !is_timely(record.sent_at(), now.wall) {
-                return self.look_for_untimely(now, duty, bundle);
+                return self.look_for_untimely(now, host, duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
                 self.weigh(now, record, true);

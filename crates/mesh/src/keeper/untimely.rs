@@ -4,7 +4,7 @@
 //! A lone record is therefore refused for its time only if we lack it, and no chapter was named for
 //! that time by a clock as wrong. Such a chapter may hold it, and may have closed.
 //!
-//! A store may [carry](super::carried) home another's record of any age, since it could bring that as a
+//! A store may [carry](super::carried) home a record of any age, since it could bring that as a
 //! former keeper anyway.
 
 use base::{Key, Now, Record, Refusal, Topic, codec};
@@ -13,7 +13,7 @@ use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
 use super::backlog::{Line, Party};
 use super::serve::{Duty, MAX_WAITING, refusal_for};
-use super::{Keeper, Lookup};
+use super::{Host, Keeper, Lookup};
 use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::wire::bundle::Bundle;
 use crate::wire::chapter::{Pointer, longest_lease};
@@ -25,11 +25,12 @@ impl Keeper {
     pub(super) fn look_for_untimely(
         &mut self,
         now: Now,
+        host: &impl Host,
         duty: Duty,
         bundle: &Bundle,
     ) -> Result<(), Refusal> {
         let [record] = &bundle[..] else { return Err(Refusal::BadClock) };
-        if bundle.sender() != record.origin() {
+        if bundle.is_carried() && host.is_store(&bundle.sender()) && record.sent_at() < now.wall {
             return self.write_untimely(now, duty, bundle);
         }
         if self.lookups.len() >= MAX_WAITING || self.writes.is_writing(record) {

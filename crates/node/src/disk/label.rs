@@ -15,7 +15,7 @@ pub const NODE: &str = "node";
 /// Refuses the folder of another network or node, and labels one that has no labels yet. Returns
 /// whether it had the node's.
 pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<bool> {
-    let labels = [("network", charter.network().to_string()), (NODE, me.to_string())];
+    let labels = [(super::NETWORK_LABEL, charter.network().to_string()), (NODE, me.to_string())];
     let [network, node] = labels.each_ref().map(|(name, ours)| says(&data.join(name), ours));
     let (network, node, had_label) = (network?, node?, data.join(NODE).exists());
     ensure!(

@@ -31,6 +31,8 @@ use crate::config::Rate;
 
 /// The folder of the message log, within a node's data folder.
 pub const LOG_FOLDER: &str = "log";
+/// The file there that names its network.
+pub const NETWORK_LABEL: &str = "network";
 const STATE_FILE: &str = "state.redb";
 /// Threads for queries that a user may be waiting for.
 const READERS: usize = 2;

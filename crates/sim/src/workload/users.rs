@@ -222,7 +222,8 @@ impl Users {
             | Reply::Operators(_)
             | Reply::Membership(_)
             | Reply::GivenUp(_)
-            | Reply::Revoked(_) => {
+            | Reply::Revoked(_)
+            | Reply::Imported(_) => {
                 unreachable!("users only chat")
             }
         }

@@ -107,16 +107,13 @@ fn none_brings_one_in_another_nodes_name() {
     assert!(copies == 0 && ISLAND[1..].iter().all(|&store| !has_handed_over(&mut world, store)));
 }
 
-/// Nothing tells it from a forged one.
-#[test]
-#[should_panic(expected = "only revoked stores have it")]
-fn an_unsigned_message_of_another_node_survives_their_revocation_too() {
-    assert!(copies_of_anothers_unsigned_message().1 >= 3, "only revoked stores have it");
-}
-
 /// The island names a chapter, and takes so many messages of 60 kB there. Returns how many of them a page
 /// and a stream of the rest have, when they meet `hours` later.
 fn saved_from_a_chapter(seed: u64, count: u8, hours: i64) -> [usize; 2] {
+    saved_from_a_chapter_with(seed, count, hours, |_| {})
+}
+
+fn saved_from_a_chapter_with(seed: u64, count: u8, hours: i64, help: fn(&mut World)) -> [usize; 2] {
     let mut settings = lossy(seed, 3);
     settings.log.max_bytes = 400 << 20;
     let (mut world, cut) = with_an_island(settings);
@@ -137,6 +134,7 @@ fn saved_from_a_chapter(seed: u64, count: u8, hours: i64) -> [usize; 2] {
     let stream = world.subscribe(relay, &topic, None).unwrap();
     world.heal(cut);
     world.run_for(90 * SECOND);
+    help(&mut world);
     [world.history(relay, &topic).unwrap().len(), world.events(stream).len()]
 }
 
@@ -145,19 +143,6 @@ fn the_messages_of_a_chapter_survive_without_its_pointer() {
     for (seed, hours) in [(0, 0), (1, 0), (2, 25), (3, 25)] {
         assert_eq!(saved_from_a_chapter(seed, 2, hours), [2; 2], "seed {seed}");
     }
-}
-
-#[test]
-#[should_panic(expected = "no page has the rest")]
-fn so_do_more_than_its_keepers_may_carry() {
-    assert_eq!(saved_from_a_chapter(0, 20, 0), [20; 2], "no page has the rest");
-}
-
-/// Nothing tells it from a made-up one.
-#[test]
-#[should_panic(expected = "its chapter cannot be found")]
-fn a_pointer_that_was_acknowledged_apart_survives_their_revocation_too() {
-    assert!(copies_of_a_made_up_record(0, pointer).1 >= 3, "its chapter cannot be found");
 }
 
 #[test]
@@ -183,16 +168,68 @@ fn revoked_stores_get_the_strangers_allowance_and_hold_no_read_up() {
     });
 }
 
-#[test]
-#[should_panic(expected = "only revoked stores have the rest")]
-fn so_does_what_exceeds_the_strangers_allowance() {
+/// How many of the island's 600 messages are in a page of the rest.
+fn saved_beyond_the_strangers_allowance(help: fn(&mut World)) -> usize {
     let mut settings = lossy(0, 3);
     settings.log.max_bytes = 40 << 20;
     let (mut world, cut) = with_an_island(settings);
     (0..600).for_each(|_| _ = world.publish(ISLAND[0], &topic(0), &[0; 10_000]).unwrap());
     revoke_and_meet(&mut world, 0, cut);
-    let held = world.history(world.relays()[0], &topic(0)).unwrap().len();
-    assert_eq!(held, 600, "only revoked stores have the rest");
+    help(&mut world);
+    world.history(world.relays()[0], &topic(0)).unwrap().len()
+}
+
+/// The rest's operators import a revoked store's disk, each as far as its allowance goes.
+fn import(world: &mut World) {
+    world.stop(ISLAND[1]);
+    let mut records = world.disk(ISLAND[1]).records();
+    records.sort_by_key(Record::topic);
+    let stores = joined(world);
+    let mut step = |store, records: &[Record]| {
+        let call = world.command(store, Command::Import(records.to_vec()));
+        let Reply::Imported(Ok(imported)) = world.wait(call) else { panic!("it is refused") };
+        imported
+    };
+    let (places, mut turn) = (records.chunk_by(|a, b| a.topic() == b.topic()), 0);
+    for records in places.flat_map(|it| it.chunks(mesh::MAX_IMPORT)) {
+        while let imported @ mesh::Imported { lacking: 1.., .. } = step(stores[turn], records) {
+            turn += usize::from(imported.added == 0);
+        }
+        assert_eq!(step(stores[0], records).added, 0, "a second import adds more");
+    }
+    world.run_for(5 * SECOND);
+}
+
+#[test]
+fn an_import_saves_an_unsigned_message_of_another_node() {
+    let (mut world, _) = copies_of_anothers_unsigned_message();
+    import(&mut world);
+    assert!(world.disk(ISLAND[1]).messages().iter().all(|id| copies(&world, id) >= 3));
+}
+
+#[test]
+fn an_import_gives_pages_and_streams_all_of_a_large_chapter_whose_pointer_is_lost() {
+    for hours in [0, 25] {
+        assert_eq!(saved_from_a_chapter_with(0, 20, hours, import), [20; 2]);
+    }
+}
+
+#[test]
+fn an_import_saves_what_exceeds_the_strangers_allowance() {
+    assert_eq!(saved_beyond_the_strangers_allowance(import), 600);
+}
+
+#[test]
+fn a_store_imports_old_messages_of_its_own_too_and_a_relay_imports_nothing() {
+    let mut world = filled(lossy(0, 5));
+    for (node, expected) in [(world.stores()[0], Some(1)), (world.relays()[0], None)] {
+        let record = world.seal(node, world.now(), &topic(0), b"old");
+        world.nodes().for_each(|it| world.set_clock(it, 25 * 3_600_000));
+        world.run_for(60 * SECOND);
+        let call = world.command(node, Command::Import(vec![record]));
+        let Reply::Imported(result) = world.wait(call) else { unreachable!() };
+        assert_eq!(result.ok().map(|it| it.added), expected);
+    }
 }
 
 /// Each half of the stores is revoked through a node that knows nothing of the other half's revocation.
@@ -289,5 +326,46 @@ fn so_they_do_for_listed_stores_that_took_over_unseen() {
         successors.into_iter().for_each(|store| world.start(store));
         world.run_for(60 * SECOND);
         assert!((0..TOPICS).all(|n| world.history(new[0], &topic(n)).unwrap().len() == 1));
+    }
+}
+
+/// With no operator's word. The tests of `import` show that it saves every message.
+mod beyond_the_assumptions {
+    use super::*;
+
+    /// A revoked store that forges one sends the same bytes.
+    /// Taking it would let that store write in any name.
+    #[test]
+    #[should_panic(expected = "only revoked stores have it")]
+    fn an_unsigned_message_of_another_node_survives_its_holders_revocation() {
+        assert!(copies_of_anothers_unsigned_message().1 >= 3, "only revoked stores have it");
+    }
+
+    /// A revoked store can make up any number of such messages.
+    /// Carrying all would spend the keepers' allowances.
+    #[test]
+    #[should_panic(expected = "no page has the rest")]
+    fn a_chapter_past_the_limits_on_carrying_survives_its_holders_revocation() {
+        assert_eq!(saved_from_a_chapter(0, 20, 0), [20; 2], "no page has the rest");
+    }
+
+    /// Nothing tells it from a made-up one.
+    /// That would make pages depend on keepers of the revoked store's choice.
+    #[test]
+    #[should_panic(expected = "its chapter cannot be found")]
+    fn a_pointer_that_was_acknowledged_apart_survives_its_holders_revocation() {
+        assert!(copies_of_a_made_up_record(0, pointer).1 >= 3, "its chapter cannot be found");
+    }
+
+    /// A revoked store that makes messages up sends the same bytes.
+    /// Taking them all would let it fill every disk.
+    #[test]
+    #[should_panic(expected = "only revoked stores have the rest")]
+    fn what_exceeds_the_strangers_allowance_survives_its_holders_revocation() {
+        assert_eq!(
+            saved_beyond_the_strangers_allowance(|_| {}),
+            600,
+            "only revoked stores have the rest"
+        );
     }
 }
