@@ -68,8 +68,6 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.workers.stop();
-        self.service.chat.close();
-        self.service.users.close();
-        self.service.trails.save();
+        self.service.close();
     }
 }

@@ -62,7 +62,7 @@ pub use users::{Profile, Purpose, Users};
 use crate::{Blocked, Config, Host, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::{Stamper, Steps};
-use hub::Hub;
+use hub::{Hub, Shown};
 use key_log::Keys;
 use limits::Pools;
 use revocations::Revocations;
@@ -79,6 +79,7 @@ const AGREEING_SECONDS: f64 = 3600.0;
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
 const KEYS_FOLDER: &str = "idempotency";
+const TOPIC_TIMES_FILE: &str = "topic-times";
 
 pub struct Service {
     pub id: NodeId,
@@ -128,6 +129,7 @@ impl Service {
         let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(&host));
         let pools = Pools::new(config, connections);
         let trails = Trails::open(host.data.join(trails::FOLDER));
+        let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE));
         let max_backlog = limits::bytes(config.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =
@@ -141,7 +143,7 @@ impl Service {
             users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,
             blocked,
             chat,
-            hub: Hub::new(switch.clone(), trails.clone()),
+            hub: Hub::new(switch.clone(), trails.clone(), shown),
             trails,
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
             switch,
@@ -169,6 +171,14 @@ impl Service {
             self.clone().keep_revocations(),
             self.clone().roll_usage()
         );
+    }
+
+    /// Saves what the next start needs. No request may follow.
+    pub fn close(&self) {
+        self.chat.close();
+        self.users.close();
+        self.trails.save();
+        self.hub.shown.save(clock::wall_clock());
     }
 
     pub fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {

@@ -119,3 +119,59 @@ async fn a_fast_clock_moves_no_stamp_of_another_topic_and_a_wild_one_none() {
         assert!(times.iter().all(|it| *it <= SystemTime::now()), "{topic}");
     }
 }
+
+/// A node that has shown a message from a fast clock in topic `a`, and the time of its user's last reply.
+async fn replied_ahead() -> (Node, SystemTime) {
+    let node = Node::start();
+    let client = node.client().await;
+    from_ahead(&node, "a", 7);
+    client.history("a", client::Start::Latest, 1).await.unwrap();
+    let replied = reply_times(&node, &client, "a").await[2];
+    (node, replied)
+}
+
+async fn next_time(node: &Node, topic: &str) -> SystemTime {
+    let receipt = send(node.post(&format!("/v1/topics/{topic}/messages"), "next")).await.1;
+    humantime::parse_rfc3339(receipt["sent_at"].as_str().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_sender_keeps_its_order_over_a_restart_while_the_topics_time_is_ahead() {
+    let (mut node, replied) = replied_ahead().await;
+    node.restart();
+    node.restart();
+    assert!(next_time(&node, "a").await > replied, "the later message stands first");
+    assert!(next_time(&node, "other").await <= SystemTime::now());
+}
+
+#[tokio::test]
+async fn a_retry_that_is_stamped_by_the_topics_time_is_taken_after_a_restart() {
+    let (mut node, replied) = replied_ahead().await;
+    let sent_at = replied.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros() as u64 + 1;
+    let stamp = json!({"sent_at": sent_at, "salt": 1});
+    let request = json!({"type": "publish", "tag": 1, "topic": "a", "text": "!", "stamp": stamp});
+    let first = Socket::of(&node, TOKEN).await.ask(&request).await;
+    assert_eq!(first["type"], "published");
+    node.restart();
+    assert_eq!(Socket::of(&node, TOKEN).await.ask(&request).await, first);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the later message stands first")]
+async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() {
+    let (mut node, replied) = replied_ahead().await;
+    let file = node.home.path().join("data/topic-times");
+    let before_the_stop = std::fs::read(&file).unwrap_or_default();
+    node.stop();
+    std::fs::write(file, before_the_stop).unwrap();
+    node.restart();
+    assert!(next_time(&node, "a").await > replied, "the later message stands first");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the later message stands first")]
+async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_that_is_ahead() {
+    let (node, replied) = replied_ahead().await;
+    let next = reply_times(&node, &node.client().await, "a").await[0];
+    assert!(next > replied, "the later message stands first");
+}

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use self::resuming::Backlog;
 pub use self::resuming::{Found, Seeker};
-use self::shown::Shown;
+pub use self::shown::Shown;
 use self::tail::{Cause, Tail};
 use super::limits::Pool;
 use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};
@@ -103,9 +103,9 @@ enum Source {
 }
 
 impl Hub {
-    pub fn new(switch: Arc<Switch>, trails: Arc<Trails>) -> Self {
+    pub fn new(switch: Arc<Switch>, trails: Arc<Trails>, shown: Shown) -> Self {
         let (line, tails) = (switch.connect(MAX_BACKLOG), Pool::new(MAX_TAILS));
-        Self { shown: Shown::default(), line, switch, tails, trails, state: Mutex::default() }
+        Self { shown, line, switch, tails, trails, state: Mutex::default() }
     }
 
     /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed.

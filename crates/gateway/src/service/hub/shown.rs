@@ -2,24 +2,45 @@
 //!
 //! History is in the order of stamps, so a reply must be stamped after its question.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::{Stamp, TopicId};
+use base::{Stamp, TopicId, codec};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
 /// A time is followed only up to this far ahead of this node's own clock, so no chain of replies adds to it.
 const MAX_FOLLOWED: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Shown {
+    file: PathBuf,
     topics: Mutex<HashMap<TopicId, Stamp>>,
     /// Of all of them. While clocks agree it lies in the past, and nothing takes the lock.
     latest: AtomicU64,
 }
 
 impl Shown {
+    /// Takes up the times that were [saved](Self::save) in `file`, and have yet to pass.
+    pub fn open(now: Stamp, file: PathBuf) -> Self {
+        let bytes = std::fs::read(&file).unwrap_or_default();
+        let saved: Vec<(TopicId, Stamp)> = codec::decode(&bytes).unwrap_or_default();
+        let shown = Self { file, topics: Mutex::default(), latest: AtomicU64::new(0) };
+        saved.into_iter().for_each(|(topic, latest)| shown.note(now, topic, latest));
+        shown
+    }
+
+    /// For a node that stops: it may be back before its clock has passed what it has stamped.
+    pub fn save(&self, now: Stamp) {
+        let ahead: Vec<_> =
+            self.topics.lock().iter().map(|it| (*it.0, *it.1)).filter(|it| it.1 >= now).collect();
+        if ahead.is_empty() {
+            _ = std::fs::remove_file(&self.file);
+        } else if let Err(error) = durable::write_private(&self.file, &codec::encode(&ahead)) {
+            tracing::warn!(%error, "cannot save the times of topics that are ahead of the clock");
+        }
+    }
+
     pub fn note(&self, now: Stamp, topic: TopicId, sent_at: Stamp) {
         if sent_at < now || sent_at - now > MAX_FOLLOWED {
             return;
