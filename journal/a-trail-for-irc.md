@@ -26,3 +26,22 @@ These were weighed on paper.
 While stores lose power, a first answer over chapters repeated messages from up to 17 s before, and at times over 200 of them: what any resume from that cursor gets. The guess had been 15 s at most, which the old rule gave every time.
 
 **Repeats.** Under load, 8 of 60 runs of a test with no fault gave messages that the channel had shown as late ones. The cause was not traced. The trail's entries name what was shown, so an answer now leaves those out.
+
+## The fast message seen elsewhere, tested
+
+That gap was known only from reading. It is real, and still open. In the test, over the fake core, a user sees the message through one node, joins another, and names it to `AFTER`. An older message that they lack had reached the second node before the join.
+
+| the named message reaches that node's stream | the older message |
+|---|---|
+| before the join | is not skipped silently |
+| after the join, and before the query | is skipped with no warning |
+| after the query | is skipped with no warning |
+
+The last two are expected to fail. The last is wider than was thought: the channel need never have shown the message, since an open stay takes every key above its start for its own.
+
+**Cause.** A stamp is the trail's only sign of whether a message was seen before the join, and a fast clock makes that false. In the second case the node sees exactly what it would of a user who first saw the message here, and is owed nothing older.
+
+| option, on paper | why not |
+|---|---|
+| Start each stay 10 s after the join. | All who name a message of their first 10 s would get a warning in place of their late messages, with right clocks too. A faster clock still gets through. |
+| Count an open stay only up to the greatest key shown. | It mends the last case alone, and only until the message comes. A client that names a time with no message, or whose channel lags, would lose its cursor. |

@@ -55,3 +55,25 @@ The gateway takes 21% of the node's time, and the client 14 s of its one thread.
 A shared stream may have given a failed publish that one keeper had, and then have read history, which clears its note of that. One who joins with a cursor that never read that keeper does not get the message if a retry then succeeds. A fresh subscriber of a shared stream has always had that gap.
 
 Users of a quiet topic who each hold the cursor of their own page share a read only if theirs is no older than the first to come.
+
+## The skipped retry, tested
+
+That gap was known only from reading. It is real, and still open.
+
+On real nodes (five stores and three relays, one run), three stores were cut off, and a keyed publish to each of 20 topics got `503`. One relay's open streams showed all 20. Subscribers came 4 s after the heal, and then every retry was acknowledged through another relay.
+
+| a fresh subscriber | retries heard within 20 s |
+|---|---|
+| of the relay whose streams had shown the first tries | 0 of 20, though each heard the next message |
+| of a relay that had no stream | 20 of 20 |
+
+The gateway's tests now have it, expected to fail, for a fresh and a resumed subscriber, and a lone one as the control. The fake core had dropped every retry, so it needed a memory for each stream, and copies that no read finds.
+Its cursors carry no note of such a copy, so it starts from where a read has cleared that. The resumed case was not run on real nodes.
+
+**Cause.** The core's stream drops the retry as a repeat, so the gateway never hears of it. What is a repeat differs for each listener, and the stream has one memory for all.
+
+| option, on paper | why not |
+|---|---|
+| Deliver it when this node acknowledges the retry. | The sender may use any node, as it did above. |
+| Never share a stream that has given a message within 10 minutes. | That is every busy topic. |
+| Let the core pass on a retry, marked with when the stream first gave it, for the listeners who came since. | This removes the cause. It changes the core's events and the tail, and was not built. |

@@ -28,6 +28,8 @@ pub struct Core {
     pub black_hole: Option<TopicId>,
     /// Publishes are acknowledged and delivered, but not kept.
     pub forgetful: bool,
+    /// Publishes reach one keeper, which streams hear and reads do not ask. A retry arrives anew.
+    pub keeps_one_copy: bool,
     /// A read from a cursor starts one message early, as it may when other keepers answer it.
     pub repetitive: bool,
     /// The next publish is delivered, and then every stream gets this.
@@ -54,6 +56,8 @@ pub struct Core {
     subscribed: HashMap<Call, TopicId>,
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
     logs: HashMap<TopicId, Log>,
+    /// The messages with one copy that each stream has given. Like a real one, it gives none again.
+    given: base::Set<(Call, base::MessageId)>,
     replies: Vec<(Call, Reply)>,
     events: Vec<(Call, Reply)>,
 }
@@ -65,6 +69,8 @@ struct Log {
     cursors: Vec<Cursor>,
     repetitive: bool,
     ids: base::Set<base::MessageId>,
+    /// The places of the records that no read finds.
+    unread: Vec<usize>,
 }
 
 impl Core {
@@ -212,9 +218,12 @@ impl Core {
 
     pub fn store(&mut self, record: Record) {
         let (id, forgetful) = (record.topic(), self.forgetful);
+        let is_lone = self.keeps_one_copy;
         let log = self.log(id);
         if !forgetful {
-            if !log.ids.insert(record.id()) {
+            if is_lone {
+                log.unread.push(log.records.len());
+            } else if !log.ids.insert(record.id()) {
                 return;
             }
             log.records.push(record.clone());
@@ -224,7 +233,11 @@ impl Core {
         let Some((topic, calls)) = self.subscribers.get(&id) else { return };
         let cursor = self.logs[&id].cursors.last().unwrap().clone();
         let event = Box::new(Event { message: topic.open(&record).unwrap(), cursor });
-        self.events.extend(calls.iter().map(|&call| (call, Reply::Event(event.clone()))));
+        let lacking = calls.iter().filter(|&&call| !self.given.contains(&(call, record.id())));
+        self.events.extend(lacking.map(|&call| (call, Reply::Event(event.clone()))));
+        if is_lone {
+            self.given.extend(calls.iter().map(|&call| (call, record.id())));
+        }
         if !self.streams_lag {
             self.replies.append(&mut self.events);
         }
@@ -265,10 +278,11 @@ impl Log {
             Start::Before(cursor) => ending(place(cursor)),
             Start::After(cursor) => starting(place(cursor).saturating_sub(self.repetitive.into())),
         };
+        let found = (first..end).filter(|at| !self.unread.contains(at));
         Page {
             signs: <_>::default(),
-            messages: self.records[first..end].iter().map(|it| topic.open(it).unwrap()).collect(),
-            cursors: if forward { self.cursors[first + 1..=end].to_vec() } else { Vec::new() },
+            messages: found.clone().map(|at| topic.open(&self.records[at]).unwrap()).collect(),
+            cursors: found.filter(|_| forward).map(|at| self.cursors[at + 1].clone()).collect(),
             older: (first > 0).then(|| self.cursors[first].clone()),
             newer: self.cursors[end].clone(),
             more: if forward { end < count } else { first > 0 },

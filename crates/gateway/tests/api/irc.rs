@@ -283,3 +283,52 @@ async fn what_a_channel_has_shown_is_not_late_though_a_read_repeats_it() {
     let said = irc.ask("CHATHISTORY AFTER #a timestamp=2030-01-01T00:00:00.001Z 9").await;
     assert_eq!(texts(&said), ["new"]);
 }
+
+/// When a message that its reader saw through another node reaches this node's source.
+#[derive(PartialEq)]
+enum Arrival {
+    BeforeJoin,
+    BeforeQuery,
+    AfterQuery,
+}
+
+/// Whether one who names that message, from a fast clock, gets an older one that they lack, or a warning.
+async fn learns_of_a_late_message(arrival: Arrival) -> bool {
+    let plant = |node: &Node| node.core().plant(&IDENTITY, "a", 2000, "fast");
+    let (there, here) = (Node::start(), Node::start());
+    let mut irc = Irc::joined(&there).await;
+    irc.ask("CAP REQ message-tags").await;
+    plant(&there);
+    let named = msgid(&irc.next().await);
+
+    here.core().plant(&IDENTITY, "a", 1000, "late");
+    if arrival == Arrival::BeforeJoin {
+        plant(&here);
+    }
+    let mut irc = Irc::joined(&here).await;
+    here.core().streams_lag = arrival == Arrival::AfterQuery;
+    plant(&here);
+    if arrival == Arrival::BeforeQuery {
+        assert_eq!(texts(&[irc.next().await]), ["fast"]);
+    }
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
+    assert!(!said.iter().any(|it| it.contains(" FAIL ")), "{said:?}");
+    texts(&said).iter().any(|it| *it == "late" || it.contains(" LATE_MESSAGES #a "))
+}
+
+#[tokio::test]
+async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_came_before_the_join() {
+    assert!(learns_of_a_late_message(Arrival::BeforeJoin).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "skipped with no warning")]
+async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_came_after_the_join() {
+    assert!(learns_of_a_late_message(Arrival::BeforeQuery).await, "skipped with no warning");
+}
+
+#[tokio::test]
+#[should_panic(expected = "skipped with no warning")]
+async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_has_yet_to_come() {
+    assert!(learns_of_a_late_message(Arrival::AfterQuery).await, "skipped with no warning");
+}

@@ -8,7 +8,7 @@ use futures_util::SinkExt;
 use serde_json::json;
 
 use crate::fake::{IDENTITY, Node};
-use crate::support::{Events, Socket, eventually};
+use crate::support::{Events, Socket, eventually, send};
 
 async fn publish(node: &Node, numbers: Range<usize>) {
     let client = node.client().await;
@@ -157,4 +157,46 @@ async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_on
     eventually(async || node.core().subscriptions() == 20).await;
     eventually(async || node.core().pages >= 21).await;
     assert_eq!(node.core().pages, 21);
+}
+
+/// A publish fails, a subscriber comes, and the retry is acknowledged.
+async fn hears_a_retry(is_shared: bool, resumes: bool) -> bool {
+    let node = Node::start();
+    let fresh = || Events::open(node.get("/v1/topics/a/events"));
+    let post = || send(node.post("/v1/topics/a/messages", "0").header("idempotency-key", "k"));
+    let mut earlier = fresh().await;
+    node.core().keeps_one_copy = true;
+    node.core().refusal = Some(base::Refusal::Unreachable);
+    assert_eq!(post().await.0, 503);
+    node.core().keeps_one_copy = false;
+    node.core().refusal = None;
+    publish(&node, 1..2).await;
+    expect(&mut earlier, 0..2).await;
+    if !is_shared {
+        drop(earlier);
+        eventually(async || node.core().subscriptions() == 0).await;
+    }
+    let page = node.client().await.history("a", client::Start::Latest, 9).await.unwrap();
+    assert_eq!(page.messages.len(), 1, "history has the failed publish");
+    let mut later = if resumes { resumed(&node, &page.newer).await } else { fresh().await };
+    assert!(post().await.1["id"].is_string());
+    publish(&node, 2..3).await;
+    later.next().await.unwrap()["text"] == "0"
+}
+
+#[tokio::test]
+async fn a_lone_subscriber_gets_the_retry_of_a_publish_that_failed_before_it_came() {
+    assert!(hears_a_retry(false, false).await && hears_a_retry(false, true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry is skipped")]
+async fn one_who_joins_a_shared_stream_gets_the_retry_of_a_failed_publish_that_it_has_shown() {
+    assert!(hears_a_retry(true, false).await, "the retry is skipped");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the retry is skipped")]
+async fn one_who_resumes_into_a_shared_stream_gets_the_retry_of_a_failed_publish_it_never_read() {
+    assert!(hears_a_retry(true, true).await, "the retry is skipped");
 }
