@@ -409,7 +409,12 @@ mod tests {
             let charter: membership::Charter = serde_json::from_slice(&charter).unwrap();
             let folder = home.join("data/idempotency");
             let (then, _) = files(&folder).unwrap()[0];
-            let key = KeyId::new("ada", charter.namespace().topic("general").unwrap().id(), b"k1");
+            let users = fs::read(home.join("users.json")).unwrap();
+            let mut users: serde_json::Value = serde_json::from_slice(&users).unwrap();
+            let ada: super::super::user_file::Account =
+                serde_json::from_value(users["users"][0].take()).unwrap();
+            let key =
+                KeyId::new(ada.key(), charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then.wall };
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
             assert_eq!(known.digest, shortened(digest(b"once")));

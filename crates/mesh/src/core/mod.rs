@@ -301,7 +301,7 @@ impl Core {
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),
             Command::Operators => self.reply(call, Reply::Operators(Box::new(self.operators()))),
             Command::Membership => {
-                let membership = crate::Membership {
+                let membership = crate::api::Membership {
                     charter: self.gossip.charter().clone(),
                     credential: self.credential.clone(),
                     directory: self.gossip.directory().clone(),
