@@ -113,16 +113,20 @@ fn a_subscriber_that_is_shed_makes_no_storm_and_misses_nothing() {
 
 #[test]
 fn repair_does_not_let_one_topic_fill_a_disk() {
-    [false, true].into_iter().for_each(crowd_a_small_home);
+    for (allowances, is_giver) in [(false, false), (true, true), (true, false)] {
+        crowd_a_small_home(allowances, is_giver);
+    }
 }
 
-fn crowd_a_small_home(allowances: bool) {
+fn crowd_a_small_home(allowances: bool, is_giver: bool) {
     const ROOM: u64 = 8_000_000;
     let ledger = ledger::Config { allowances, ..Default::default() };
     let mut world = World::running(Settings { ledger, ..lossy(1, 5, 1) });
-    let (user, flooded) = (world.relays()[0], topic(1000));
+    let flooded = topic(1000);
     let home = world.setup(Node(0)).directory.group(flooded.id().prefix()).keepers[0];
     let small = world.node(home).unwrap();
+    let giver = world.stores().into_iter().find(|store| is_giver && *store != small);
+    let user = giver.unwrap_or(world.relays()[0]);
     world.kill(small);
     world.log_mut(small).max_bytes = ROOM;
     world.start(small);
@@ -134,8 +138,9 @@ fn crowd_a_small_home(allowances: bool) {
     world.run_for(30 * SECOND);
     assert_eq!(outcomes(&mut world, user), [Ok(()); 1500]);
     let used = world.status(small).store.unwrap().log.bytes;
-    // The user runs no store, so its allowance ends long before its topic crowds the home.
-    let expected = if allowances { ROOM / 50..ROOM / 20 } else { ROOM / 2..ROOM * 85 / 100 };
+    // A taker's allowance ends long before its topic crowds the home.
+    let expected =
+        if allowances && !is_giver { ROOM / 50..ROOM / 20 } else { ROOM / 2..ROOM * 85 / 100 };
     assert!(expected.contains(&used), "{used}");
 }
 
