@@ -479,3 +479,14 @@ fn lone_deliveries_to_a_busy_peer_share_their_acknowledgements() {
     });
     assert_eq!(packets, [8, 5]);
 }
+
+#[test]
+fn a_node_that_waits_for_its_own_cpu_keeps_a_silent_link_for_eight_seconds() {
+    for (wait, is_kept) in [(MS, false), (250 * MS, true)] {
+        let mut pair = Pair::new(|_| true);
+        (0..8).for_each(|_| pair.ends[0].node.on_wait(pair.now, wait));
+        pair.send(0, request(), 0, 100);
+        pair.run(8000 * MS);
+        assert_eq!(pair.ends[0].broken.is_none(), is_kept);
+    }
+}
