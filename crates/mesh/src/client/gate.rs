@@ -122,6 +122,10 @@ impl Gate {
             self.pressure = 2.0;
             self.observe(now, hidden.div_duration_f32(TARGET));
         }
+        // No errand tells an idle gate that the queue has gone.
+        if self.under_way == 0 && !self.is_strained(now) {
+            self.pressure /= 2.0;
+        }
         let served = std::mem::take(&mut self.served);
         self.offered = 0.0;
         self.carried = match self.is_strained(now) {

@@ -65,9 +65,10 @@ const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 const BUSY: Duration = Duration::from_millis(12);
 /// What waits for company is then acknowledged so many times later, mostly by a packet that leaves anyway.
 const LAZY_ACKS: u32 = 8;
-/// It also waits for so many times that backlog more, up to this.
-const MERGING_BACKLOGS: u32 = 4;
-const LONGEST_MERGING: Duration = Duration::from_secs(1);
+/// Such packets leave further apart by so many times what the backlog is above this, up to the longest.
+const MERGING_BACKLOGS: u32 = 8;
+const MERGING_FROM: Duration = Duration::from_millis(50);
+const LONGEST_MERGING: Duration = Duration::from_secs(4);
 /// A peer with this backlog gets no second copies. Below it, finding a loss would cost more time than they do.
 const SATURATED: Duration = Duration::from_millis(200);
 
@@ -171,8 +172,9 @@ impl Channel {
 
     /// The later either end is, the fewer and fuller are the packets between them.
     fn merging_until(&self, now: Instant, handling: Handling) -> Option<Instant> {
-        let backlog = self.trip.backlog(now).max(self.own_backlog).checked_sub(BUSY)?;
-        let until = self.last_cut + (MERGING_BACKLOGS * backlog).min(LONGEST_MERGING);
+        let backlog = self.trip.backlog(now).max(self.own_backlog);
+        let excess = (backlog >= BUSY).then(|| backlog.saturating_sub(MERGING_FROM))?;
+        let until = self.last_cut + (MERGING_BACKLOGS * excess).min(LONGEST_MERGING);
         let ack = self.arrivals.due().filter(|_| handling.is_receipt);
         ack.max(Some(until)).filter(|&at| at > now && handling.wait == Wait::ForCompany)
     }
