@@ -54,6 +54,27 @@ A room adds about a millisecond and no packet. On loopback that is 1.06 to 1.44 
 times in an earlier run, where the aim is 1.1. Over real round trips it should be far less, but that was not measured,
 and nor was a quiet private room.
 
+## What wrong clocks and restores found
+
+Scripts against real nodes found nine faults. None was in the rules. Most were places where rooms had gone round something
+that topics and tokens already had. Each mend has a test, and its script now passes.
+
+| fault | cause | mend | not chosen, on paper |
+|---|---|---|---|
+| With a clock 8 s slow, a page read `r0 r1 q0 q1`. | Rooms stamped by the clock alone. | Pages and updates note what they show, [as topics do](a-reply-before-its-question.md), with the same 10 s bound. | A time for each topic: a room can move between question and reply. |
+| A restore revived used and closed sign-up codes. | Only `accounts.db` knew. | Each use, and each closed code, is a hash in the list of revoked tokens, which the network keeps. A sign-up waits for that list as a token does. | Closing all codes at a restore: a disk rolled back whole shows no sign, and good codes would die. |
+| One start on an older `users.json` gave the missing users new accounts for good. | Retiring forgot whose the account was. | The owner's row stays, and a start that finds the user again takes the account back. | Retiring only revoked tokens: earlier releases' users are filed by name, and the driver would read rooms that nobody pays for. |
+| After `rooms.db` was lost, a client never heard of a deletion. | A message that came already hidden got no number. | It gets one if it and the membership may be older than this start. | A flag that says to load all again: each client would need it, and IRC cannot. |
+| `recover` just after a revocation found nothing. | Only the tick retired accounts. The test retried, and so hid that. | The call does it first. | |
+| 李雷 was `x` in IRC, and on the command line. | One function made users' names and shown names. | Only users' names are ASCII. | |
+| A damaged `rooms.db` was only in the log. | | It is the node's warning. | |
+
+The mend for deletions tells too much: since a sender's clock may be 15 minutes ahead, blocked messages from that long after a
+start are also named as deleted, by id.
+
+The ninth is open, with a test that is expected to fail: a restore loses the rooms joined since the backup. The list of rooms
+would have to be kept in the network too.
+
 ## What is left
 
 | | |

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::wire::{Answer, Request, Stamp};
 use lab::cluster::{Cluster, Process, Shape};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerpost");
 const RELAY: usize = 3;
@@ -168,4 +168,36 @@ async fn a_waiting_sender_keeps_its_order_after_a_step_forward() {
         let [.., second_last, last] = &page["messages"].as_array().unwrap()[..] else { panic!() };
         assert!(second_last["id"] == over_http["id"] && last["text"] == "after", "{to}: {page}");
     }
+}
+
+#[tokio::test]
+async fn in_a_room_a_reply_from_a_slow_clock_follows_its_question_though_the_room_moves() {
+    let Some(mut network) = Network::open() else { return };
+    network.set_clocks(RELAY..4, "-8");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let call = async |node: usize, name: &str, mut fields: Value| {
+        fields["type"] = name.into();
+        network.cluster.nodes()[node].endpoint().chat::<Value>(&fields).await.unwrap()
+    };
+    let room = call(0, "create", json!({ "name": "Garden" })).await;
+    call(RELAY, "join", call(0, "link", room.clone()).await).await;
+    let say = |node, text| call(node, "send", json!({ "room": room["room"], "text": text }));
+    let news = json!({ "after": call(RELAY, "me", json!({})).await["cursor"] });
+    for (question, reply, read, fields) in
+        [("q0", "r0", "updates", &news), ("q1", "r1", "messages", &room)]
+    {
+        say(0, question).await;
+        let shown = async {
+            while !call(RELAY, read, fields.clone()).await.to_string().contains(question) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), shown).await.unwrap();
+        call(0, "close_links", room.clone()).await;
+        say(RELAY, reply).await;
+    }
+    let page = call(RELAY, "messages", room.clone()).await;
+    let texts: Vec<_> = page["messages"].as_array().unwrap().iter().map(|it| &it["text"]).collect();
+    assert_eq!(texts, ["q0", "r0", "q1", "r1"]);
 }

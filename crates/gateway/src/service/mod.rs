@@ -226,7 +226,7 @@ impl Service {
             Reply::Status(mut status) => {
                 let own = self.users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
                 let owed = || self.owes_revocations().then(|| client::REVOCATIONS_OWED.into());
-                status.warning = own.or(status.warning).or_else(owed);
+                status.warning = own.or(status.warning).or_else(|| self.chat.fault()).or_else(owed);
                 status.not_ready = status.not_ready.or(self.users.doubt().map(str::to_owned));
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);

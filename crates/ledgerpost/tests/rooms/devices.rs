@@ -113,9 +113,53 @@ async fn revoking_a_user_ends_their_devices_and_only_the_operator_can_hand_the_a
     let (namesake, admin) = (Person::new(&bob.node, "bob").await, Person::admin(&bob.node));
     assert_eq!(namesake.me().await["rooms"], json!([]));
 
-    let recovered =
-        async || admin.call("recover", json!({ "user": "bob" })).await["accounts"][0].clone();
-    eventually(true, async || recovered().await.is_string()).await;
-    namesake.call("import", json!({ "account": recovered().await })).await;
+    let recovered = admin.call("recover", json!({ "user": "bob" })).await["accounts"][0].take();
+    namesake.call("import", json!({ "account": recovered })).await;
     assert_eq!((namesake.id().await, namesake.texts(&room).await), (id, vec!["for Bob".into()]));
+}
+
+#[tokio::test]
+async fn a_restore_revives_no_use_of_a_sign_up_link_and_takes_none_away() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
+    let file = admin.node.config.with_file_name("accounts.db");
+    for (is_closed, left) in [(false, 2), (true, 0)] {
+        let code = admin.call("sign_up_link", json!({ "uses": 3 })).await["code"].take();
+        let (form, backup) =
+            (json!({ "code": code, "name": "Ada" }), std::fs::read(&file).unwrap());
+        admin.call("sign_up", form.clone()).await;
+        if is_closed {
+            admin.call("close_sign_ups", json!({})).await;
+        }
+        let owed =
+            async || admin.endpoint().status().await.unwrap().other["revocations_owed"].clone();
+        eventually(false, owed).await;
+        cluster.wipe(RELAYS[0]).unwrap();
+        std::fs::write(&file, backup).unwrap();
+        cluster.restart(RELAYS[0]).unwrap();
+        for _ in 0..left {
+            admin.call("sign_up", form.clone()).await;
+        }
+        assert_eq!(admin.refusal("sign_up", form).await, Some(Code::Forbidden));
+    }
+}
+
+#[tokio::test]
+async fn a_user_whom_one_start_lacked_has_their_account_at_the_next() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let cy = Person::new(&cluster.nodes()[RELAYS[1]], "cy").await;
+    let (admin, file) = (Person::admin(&cy.node), cy.node.config.with_file_name("users.json"));
+    let wrong = std::fs::read(&file).unwrap();
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    ada.say(&room, "for Bob").await;
+    let (id, right) = (bob.id().await, std::fs::read(&file).unwrap());
+    for users in [wrong, right] {
+        cluster.kill(RELAYS[1]);
+        std::fs::write(&file, users).unwrap();
+        cluster.restart(RELAYS[1]).unwrap();
+        admin.me().await;
+    }
+    admin.endpoint().confirm_users().await.unwrap();
+    assert_eq!(bob.id().await, id);
+    assert_eq!(bob.texts(&room).await, ["for Bob"]);
 }

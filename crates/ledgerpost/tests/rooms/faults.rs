@@ -47,8 +47,27 @@ async fn a_damaged_timeline_stops_only_rooms_and_only_until_it_is_removed() {
     eventually(true, async || client::Client::connect(bob.endpoint()).await.is_ok()).await;
     assert_eq!(code(bob.try_once("me", json!({})).await), Some(Code::Unavailable));
     client::Client::connect(bob.endpoint()).await.unwrap().publish("topic", "x").await.unwrap();
+    let warns = async || {
+        bob.node.endpoint().status().await.unwrap().warning.is_some_and(|it| it.contains("rooms"))
+    };
+    eventually(true, warns).await;
     std::fs::remove_file(&file).unwrap();
     assert_eq!(bob.texts(&room).await, ["hello"]);
+    assert!(!warns().await);
+}
+
+#[tokio::test]
+async fn a_client_hears_of_a_deletion_though_its_node_has_lost_the_message() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let gone = ada.say(&room, "gone").await;
+    bob.sees(&room, &["gone"]).await;
+    let news = json!({ "after": bob.me().await["cursor"] });
+    cluster.wipe(RELAYS[1]).unwrap();
+    ada.call("delete", json!({ "room": room, "message": gone })).await;
+    cluster.restart(RELAYS[1]).unwrap();
+    assert_eq!(bob.texts(&room).await, [""; 0]);
+    assert_eq!(each(&bob.call("updates", news).await["deleted"], "id"), [gone]);
 }
 
 #[tokio::test]
@@ -137,4 +156,19 @@ async fn senders_who_retry_while_each_node_is_killed_leave_every_message_once_an
         assert!(shown == kept && !kept.is_empty(), "{} shown of {}", shown.len(), kept.len());
     }
     println!("{} messages", kept.len());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the room is forgotten")]
+async fn a_restored_account_has_the_rooms_that_it_made_since_the_backup() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let (id, file) = (ada.id().await, ada.node.config.with_file_name("accounts.db"));
+    let backup = std::fs::read(&file).unwrap();
+    let room = ada.call("create", json!({ "name": "Garden" })).await;
+    cluster.kill(RELAYS[0]);
+    std::fs::write(&file, backup).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    assert_eq!(ada.id().await, id);
+    assert_eq!(ada.refusal("messages", room).await, None, "the room is forgotten");
 }

@@ -161,15 +161,13 @@ impl Engine {
     }
 
     /// Answers the calls that need no account.
-    fn administer(&self, is_admin: bool, call: &Call) -> Result<Option<Value>, Failure> {
+    fn administer(&mut self, is_admin: bool, call: &Call) -> Result<Option<Value>, Failure> {
         let now = clock::wall_clock();
         match call {
             Call::SignUp { name, .. } if !rooms::record::is_name(name) => {
                 return Err(Error::Name.into());
             }
-            Call::SignUp { code, .. } => {
-                self.registry.use_sign_up(code, now)?.then_some(()).ok_or_else(no_sign_up)?
-            }
+            Call::SignUp { code, .. } => self.use_sign_up(code)?,
             Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
                 return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
             }
@@ -178,13 +176,30 @@ impl Engine {
                 self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires)?;
                 return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
             }
-            Call::CloseSignUps {} => self.registry.close_sign_ups()?,
+            Call::CloseSignUps {} => {
+                self.service.users.revoke_secrets(&self.registry.open_sign_ups()?)?;
+                self.registry.close_sign_ups()?
+            }
             Call::Recover { user } => {
+                self.retire_orphans()?;
                 return Ok(Some(json!({ "accounts": self.registry.retired(user)? })));
             }
             _ => return Ok(None),
         }
         Ok(Some(json!({})))
+    }
+
+    /// Each use is revoked as a token is, so that no restore gives it back.
+    fn use_sign_up(&self, code: &str) -> Result<(), Failure> {
+        let users = &self.service.users;
+        while let Some(it) = self.registry.use_sign_up(code, clock::wall_clock())?
+            && !users.is_revoked(&it.code_hash)
+        {
+            if !users.is_revoked(&it.use_hash) {
+                return Ok(users.revoke_secrets(&[it.use_hash])?);
+            }
+        }
+        Err(no_sign_up().into())
     }
 
     fn step(&mut self, asker: &Asker, call: Call) -> Result<Step, Failure> {
@@ -300,6 +315,7 @@ impl Engine {
         }
         let id = self.driver.add_account(account)?;
         self.retire(asker.account)?;
+        self.registry.remove_owner(asker.account)?;
         Ok(self.adopt(id, &asker.user)?)
     }
 }

@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use base::Stamp;
 use client::{Code, Refusal};
 use mesh::Command;
-use rooms::{AccountId, Output, RoomId, Ticket};
+use rooms::{Account, AccountId, Message, Output, RoomId, Ticket};
 use serde_json::Value;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
@@ -61,6 +63,7 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
         while let Err(error) =
             async { Engine::open(service.clone()).await?.run(&mut errands).await }.await
         {
+            service.chat.is_failing.store(true, Relaxed);
             if Instant::now() >= next_report {
                 next_report = Instant::now() + REPORT_INTERVAL;
                 tracing::error!("rooms are out of service: {error:#}");
@@ -111,12 +114,30 @@ impl Engine {
             rooms_with_news: BTreeSet::new(),
             accounts_with_news: BTreeSet::new(),
         };
-        engine
-            .registry
-            .owners()?
-            .into_iter()
-            .for_each(|(account, owner)| engine.seat(account, owner, None));
+        let users = engine.service.users.by_key();
+        for (account, owner) in engine.registry.owners()? {
+            if engine.driver.account(account).is_some() {
+                engine.seat(account, owner, None);
+            } else if users.contains_key(&owner.key) {
+                engine.reinstate(account, owner)?;
+            }
+        }
         Ok(engine)
+    }
+
+    /// Its user was missing at an earlier start, and was not revoked.
+    fn reinstate(&mut self, id: AccountId, owner: Owner) -> Result<()> {
+        for export in self.registry.retired(&owner.name)? {
+            if let Ok(account) = Account::import(&export, self.driver.network())
+                && account.id() == id
+                && self.driver.add_account(account).is_ok()
+            {
+                self.registry.reinstate(&owner.name, &export)?;
+                self.seat(id, owner, None);
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn run(mut self, errands: &mut UnboundedReceiver<Errand>) -> Result<()> {
@@ -154,7 +175,7 @@ impl Engine {
     pub fn retire(&mut self, id: AccountId) -> Result<()> {
         let Some((owner, _)) = self.owners.remove(&id) else { return Ok(()) };
         let export = self.driver.account(id).map(|account| account.export(self.driver.network()));
-        self.registry.retire(id, &owner.name, &export.unwrap_or_default())?;
+        self.registry.retire(&owner.name, &export.unwrap_or_default())?;
         self.accounts.remove(&owner.key);
         self.driver.drop_account(id);
         Ok(())
@@ -171,6 +192,10 @@ impl Engine {
         let crate::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
         self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
+        self.retire_orphans()
+    }
+
+    pub fn retire_orphans(&mut self) -> Result<()> {
         // One token may have ended, or the user may be gone.
         if self.owners.values().any(|(_, user)| user.as_ref().is_none_or(|it| it.check().is_err()))
         {
@@ -199,6 +224,14 @@ impl Engine {
 
     fn readers(&self, ticket: Ticket) -> Vec<Arc<User>> {
         self.driver.readers(ticket).into_iter().filter_map(|account| self.user(account)).collect()
+    }
+
+    /// Whether a client may have had it before this start, from a timeline that has lost it since.
+    fn may_have_shown(&self, room: RoomId, message: &Message) -> bool {
+        let start = Stamp(self.timeline.first);
+        let joined = |id| self.driver.account(id)?.rooms.get(&room);
+        message.sent_at <= start + mesh::MAX_AHEAD
+            && self.driver.joined(room).filter_map(joined).any(|it| it.at < start)
     }
 
     fn drain(&mut self) -> Result<()> {
@@ -240,8 +273,9 @@ impl Engine {
             Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
             Output::Save(row) => self.timeline.database.save(row)?,
             Output::Keep(room, message) => {
-                let is_news =
-                    self.timeline.keep(room, &message, self.driver.shows(room, &message))?;
+                let is_shown = self.driver.shows(room, &message);
+                let is_told = is_shown || self.may_have_shown(room, &message);
+                let is_news = self.timeline.keep(room, &message, is_shown, is_told)?;
                 self.rooms_with_news.extend(is_news.then_some(room));
             }
             Output::Review(room, scope) => {
@@ -270,6 +304,7 @@ impl Engine {
         // Accounts go first: a room that the timeline lacks is read again.
         self.registry.0.commit()?;
         self.timeline.commit()?;
+        self.service.chat.is_failing.store(false, Relaxed);
         self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
         while let Some(room) = self.rooms_with_news.pop_first() {
             self.accounts_with_news.extend(self.driver.joined(room));

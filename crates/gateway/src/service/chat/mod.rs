@@ -26,6 +26,7 @@ mod words;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -59,6 +60,8 @@ pub struct Chat {
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
     sign_ups: Semaphore,
+    /// The engine has failed, and has committed nothing since.
+    is_failing: AtomicBool,
 }
 
 /// A call on its way to the engine. Only a sign-up has no user.
@@ -78,7 +81,12 @@ impl Chat {
             engine: Mutex::default(),
             bells: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
+            is_failing: AtomicBool::new(false),
         }
+    }
+
+    pub(super) fn fault(&self) -> Option<String> {
+        self.is_failing.load(Relaxed).then(|| "rooms are out of service; the log says why".into())
     }
 
     /// Waits for the engine to close its databases, as the node stops.
@@ -108,7 +116,8 @@ impl Service {
         if self.chat.engine.lock().is_none() {
             return Err(dispatch::no_sign_up());
         }
-        let user = handle(&name, &Token::generate().0);
+        self.users.await_trust().await?;
+        let user = names::user_name(&name, &Token::generate().0);
         self.run_errand(None, Call::SignUp { code, name: name.clone() }).await?;
         // The user's own token is dropped, so that they can revoke each one that they have.
         let token = self.with_users(move |users| {
@@ -118,6 +127,7 @@ impl Service {
         let token = token.await?;
         let user = self.authenticate(&token.0)?;
         self.run_errand(Some(user.clone()), Call::Rename { name }).await?;
+        self.await_revocations().await;
         Ok(json!({ "user": user.name, "token": token }))
     }
 
@@ -198,6 +208,11 @@ impl Caller {
                 service.with_users(move |users| users.revoke_device(&owner, &name)).await?;
                 service.await_revocations().await;
                 Ok(json!({}))
+            }
+            Call::CloseSignUps {} => {
+                let answer = self.ask(call).await?;
+                service.await_revocations().await;
+                Ok(answer)
             }
             call => self.ask(call).await,
         }

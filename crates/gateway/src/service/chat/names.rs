@@ -11,16 +11,28 @@ use super::engine::Engine;
 use crate::service::invalid;
 
 const SHORT: usize = 8;
-const MAX_STEM: usize = 23;
+/// In bytes, so that a handle fits a nick in IRC, and the other a user's name.
+const MAX_STEM: usize = 34;
+const MAX_USER_STEM: usize = 23;
 
-/// Such as `Ada-1f2e3d4c`. It is safe in IRC and as a user's name, and calls take it for the id.
+/// Such as `Ada-1f2e3d4c` or `李雷-1f2e3d4c`. It is safe in IRC, and calls take it for the id.
 pub fn handle(name: &str, id: &impl Display) -> String {
-    let words = name.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+    join(name, char::is_alphanumeric, MAX_STEM, id)
+}
+
+/// The same in ASCII.
+pub fn user_name(name: &str, id: &impl Display) -> String {
+    join(name, |it| it.is_ascii_alphanumeric(), MAX_USER_STEM, id)
+}
+
+fn join(name: &str, stays: fn(char) -> bool, max_stem: usize, id: &impl Display) -> String {
+    let words = name.split(|it| !stays(it)).filter(|it| !it.is_empty());
     let mut stem = words.collect::<Vec<_>>().join("_");
-    if !stem.starts_with(|first: char| first.is_ascii_alphabetic()) {
+    if !stem.starts_with(char::is_alphabetic) {
         stem.insert(0, 'x');
     }
-    format!("{stem:.MAX_STEM$}-{:.SHORT$}", id.to_string())
+    stem.truncate(stem.floor_char_boundary(max_stem));
+    format!("{stem}-{:.SHORT$}", id.to_string())
 }
 
 /// The one of `known` whose id starts as `name` ends. Eight digits can be matched by trying keys, so
@@ -67,8 +79,10 @@ mod tests {
     #[test]
     fn a_handle_is_plain_whatever_the_name_and_finds_only_an_id_that_has_no_double() {
         assert_eq!(handle("Ada :Love\r\nlace", &"1f2e3d4c5b"), "Ada_Love_lace-1f2e3d4c");
-        assert_eq!(handle("ボブ", &"1f2e3d4c5b"), "x-1f2e3d4c");
-        assert_eq!(handle(&"a".repeat(64), &"1f2e3d4c5b").len(), 32);
+        assert_eq!(handle("ボ\u{202e}ブ", &"1f2e3d4c5b"), "ボ_ブ-1f2e3d4c");
+        assert_eq!(handle(&"李".repeat(64), &"1f2e3d4c5b").len(), 42);
+        assert_eq!(user_name("ボブ", &"1f2e3d4c5b"), "x-1f2e3d4c");
+        assert_eq!(user_name(&"a".repeat(64), &"1f2e3d4c5b").len(), 32);
         let find = |name| find("id", name, ["1f2e3d4c00", "1f2e3d4c11", "abcdef0122"].into_iter());
         assert_eq!(find("&Ada-ABCDEF01").ok(), Some("abcdef0122"));
         assert_eq!(find("1f2e3d4c1").ok(), Some("1f2e3d4c11"));

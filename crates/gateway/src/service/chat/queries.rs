@@ -133,6 +133,7 @@ impl Engine {
             has_more = found.len() == limit || bytes >= MAX_BYTES;
             if !has_more && !ignored.contains(&message.post.author) {
                 bytes += size(&message);
+                self.uplink.note_shown(room, message.sent_at);
                 found.push(message);
             }
             !has_more
@@ -189,6 +190,7 @@ impl Engine {
                 updates.deleted.push(Deleted { room, id });
             } else if is_news && !account.ignored.contains(&author) {
                 asker.charge(size(&kept.message));
+                self.uplink.note_shown(room, kept.message.sent_at);
                 updates.messages.push(answer::Message::new(room, kept.message));
             }
         }

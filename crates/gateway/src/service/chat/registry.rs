@@ -31,11 +31,18 @@ pub struct Owner {
     pub name: String,
 }
 
+/// One use of a code, by the names under which the code and that use are revoked.
+pub struct SignUp {
+    pub code_hash: String,
+    pub use_hash: String,
+}
+
 impl Registry {
     pub fn open(path: &Path) -> Result<Self> {
         Database::open(path, SCHEMA).map(Self)
     }
 
+    /// With those of retired accounts whose users have gone, and may be back.
     pub fn owners(&self) -> Result<Vec<(AccountId, Owner)>> {
         self.0.all("SELECT account, user_key, user FROM owners", [], |row| {
             let (account, key, name): (String, _, _) = row.try_into()?;
@@ -45,17 +52,25 @@ impl Registry {
 
     pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
         self.0
-            .write("INSERT INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))
+            .write("REPLACE INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))
             .map(drop)
     }
 
-    /// Keeps the `export` of an account that its user no longer has.
-    pub fn retire(&self, account: AccountId, user: &str, export: &str) -> Result<()> {
-        self.0.write("DELETE FROM owners WHERE account = ?", [account.to_string()])?;
+    pub fn remove_owner(&self, account: AccountId) -> Result<()> {
+        self.0.write("DELETE FROM owners WHERE account = ?", [account.to_string()]).map(drop)
+    }
+
+    /// Keeps the `export` of an account that is no longer served.
+    pub fn retire(&self, user: &str, export: &str) -> Result<()> {
         self.0.write("INSERT INTO retired VALUES (?, ?)", (user, export))?;
         let oldest = "DELETE FROM retired WHERE rowid IN
             (SELECT rowid FROM retired WHERE user = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)";
         self.0.write(oldest, (user, MAX_RETIRED)).map(drop)
+    }
+
+    /// The account is served again.
+    pub fn reinstate(&self, user: &str, export: &str) -> Result<()> {
+        self.0.write("DELETE FROM retired WHERE user = ? AND export = ?", (user, export)).map(drop)
     }
 
     /// The latest first.
@@ -70,10 +85,21 @@ impl Registry {
             .map(drop)
     }
 
-    /// Returns whether `code` had a use left.
-    pub fn use_sign_up(&self, code: &str, now: Stamp) -> Result<bool> {
-        let sql = "UPDATE sign_ups SET uses = uses - 1 WHERE hash = ? AND uses > 0 AND expires > ?";
-        Ok(self.0.write(sql, (hash(code), integer(now.0)))? > 0)
+    /// Takes one of the uses that this file has left for `code`, which may be too many after a restore.
+    pub fn use_sign_up(&self, code: &str, now: Stamp) -> Result<Option<SignUp>> {
+        let (hash, now) = (hash(code), integer(now.0));
+        let sql = "SELECT uses FROM sign_ups WHERE hash = ? AND uses > 0 AND expires > ?";
+        let left = self.0.all(sql, (hash, now), |row| Ok(row.get::<_, u32>(0)?))?.pop();
+        let Some(left) = left else { return Ok(None) };
+        self.0.write("UPDATE sign_ups SET uses = uses - 1 WHERE hash = ?", [hash])?;
+        let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
+        Ok(Some(SignUp { code_hash: hex::encode(hash), use_hash }))
+    }
+
+    /// The hashes of the codes that have uses left.
+    pub fn open_sign_ups(&self) -> Result<Vec<String>> {
+        let sql = "SELECT lower(hex(hash)) FROM sign_ups WHERE uses > 0";
+        self.0.all(sql, [], |row| Ok(row.get(0)?))
     }
 
     pub fn close_sign_ups(&self) -> Result<()> {

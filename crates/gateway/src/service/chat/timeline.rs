@@ -46,7 +46,7 @@ pub struct Timeline {
 pub struct Kept {
     pub message: Message,
     pub is_shown: bool,
-    /// Zero if it was never shown.
+    /// Zero if no client is told of it.
     pub number: u64,
 }
 
@@ -75,11 +75,17 @@ impl Timeline {
         self.database.commit()
     }
 
-    /// Returns whether the room shows more than before.
-    pub fn keep(&mut self, room: RoomId, message: &Message, is_shown: bool) -> Result<bool> {
+    /// A new message gets a number if clients are to be told of it. Returns whether it got one.
+    pub fn keep(
+        &mut self,
+        room: RoomId,
+        message: &Message,
+        is_shown: bool,
+        is_told: bool,
+    ) -> Result<bool> {
         let Message { post, origin, sent_at } = message;
         let (key, id, sent_at) = (room.0.0, post.id.0.0, integer(sent_at.0));
-        let number = is_shown.then_some(integer(self.number + 1));
+        let number = is_told.then_some(integer(self.number + 1));
         let row = (key, id, post.author.0.0, origin.0, sent_at, is_shown, number, &post.bytes[..]);
         if self
             .database
@@ -90,10 +96,10 @@ impl Timeline {
                 "UPDATE messages SET sent_at = ?3 WHERE room = ?1 AND id = ?2 AND sent_at > ?3";
             return self.database.write(earlier, (key, id, sent_at)).map(|_| false);
         }
-        if is_shown {
+        if is_told {
             self.number_in(room);
         }
-        Ok(is_shown)
+        Ok(is_told)
     }
 
     /// Asks `shows` again of each message in `scope`. Returns whether any answer is new.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use base::{Draft, Key, Stamp, Topic};
+use base::{Draft, Key, Stamp, Topic, TopicId};
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Network, RoomId, Ticket};
@@ -66,8 +66,9 @@ impl Uplink {
             (clock::wall_clock(), topic.id().into(), MESSAGE_OVERHEAD + payload.len());
         payer.usage.check(Kind::Publish)?;
         payer.usage.check_at(now, Kind::Publish, place)?;
-        let Service { id, stamper, topics, .. } = &*self.service;
-        let sent_at = stamper.next(now);
+        let Service { id, stamper, topics, hub, .. } = &*self.service;
+        let own = stamper.next(now);
+        let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
         let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
         self.submit(ticket.number, Command::Publish(topics.seal_alone(topic, draft)?));
         payer.usage.add(Kind::Publish, bytes);
@@ -75,6 +76,11 @@ impl Uplink {
         let work = Work::Publish { payer, sent_at, bytes, may_be_kept: false };
         self.calls.insert(ticket.number, (ticket, place, work));
         Ok(())
+    }
+
+    /// A client is shown a message of this time, so what the room is sent next is stamped later.
+    pub fn note_shown(&self, room: RoomId, sent_at: Stamp) {
+        self.service.hub.shown.note(clock::wall_clock(), as_topic(room), sent_at);
     }
 
     pub fn read(
@@ -227,6 +233,11 @@ impl Drop for Uplink {
 pub fn network(service: &Service, membership: mesh::Membership) -> Network {
     let mesh::Membership { charter, credential, directory } = membership;
     Network { node: service.id, charter, credential, directory, retention: mesh::RETENTION }
+}
+
+/// A room has one time for all its topics, since it may move between a question and the reply.
+fn as_topic(room: RoomId) -> TopicId {
+    TopicId(room.0.0)
 }
 
 /// A room is read for as long as any of its readers may read.

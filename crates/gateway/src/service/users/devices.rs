@@ -88,6 +88,26 @@ impl Users {
         file.put(with_live_devices(file, user)?).map_err(unsaved)
     }
 
+    /// Revokes secrets that would get a token, as if they were tokens. Waits for the disk.
+    pub fn revoke_secrets(&self, hashes: &[String]) -> Result<(), Refusal> {
+        let file = &mut self.state.lock().file;
+        let listed = file.list_revoked(hashes);
+        self.note_revocations(file);
+        listed.map_err(unsaved)
+    }
+
+    /// May wait for the disk.
+    pub fn is_revoked(&self, hash: &str) -> bool {
+        self.state.lock().file.is_revoked(hash)
+    }
+
+    /// Refuses while no user would be admitted, after the wait that one would get.
+    pub async fn await_trust(&self) -> Result<(), Refusal> {
+        self.continuity.wait().await;
+        let hindrance = self.suspension().or(self.doubt());
+        hindrance.map_or(Ok(()), |reason| Err(Refusal::new(Code::Unavailable, reason)))
+    }
+
     /// Ends the sessions of devices whose time is up.
     pub async fn expire_devices(&self) {
         let has_expired = |user: &Arc<User>| user.device.as_ref().is_some_and(Device::has_expired);
