@@ -34,6 +34,27 @@ and twice that on the slowest. *One drowned* gives the slowest 900 µs, about tw
 | hedges wait for the link's slowness, and a late request is not retried without budget | 300 | 117 packets | 115 |
 | a resend that crossed its answer brings no second one | 300 | 114.7 packets | 114.8: nothing, once few resends are in vain |
 
+A small network then took 3.3 s to catch up after a burst. Merging for eight times the backlog and up to 4 s, in place of four times and 1 s, took four seeds from 3.3, 8.2, 1.1 and 1.5 s
+to 2.0, 5.0, 0.5 and 1.2. It now begins at 50 ms, to spare a machine that is only busy. So one seed in four still misses 3 s; never passing a keeper over made that 2.4 s, but refused a fifth more.
+Some of those runs had reads refused long after the burst. With an idle gate's pressure fading, none of four did.
+
+## Real processes
+
+Eight imitated machines, with the changes to the streams too. The runs are of successive builds, and those marked * had too little load from sybils.
+
+| | acknowledged | packets a publish | publish p99, ms | delivery p99, ms |
+|---|---|---|---|---|
+| by default | 100% four times | 99*, 105, 103, 106 | 237*, 252, 253, 222 | 972*, 936, 848, 1,120 |
+| the same, with lazy acknowledgements only from 48 ms, and copies from busy nodes | 100% | 113* | 243* | 616* |
+| 175 µs a packet | 99.15%*, 99.88%*, 99.91% | 121*, 106*, 113 | 4,160*, 680*, 1,168 | 15,680*, 4,832*, 9,152 |
+
+A burst was over after 4 s* and 2 s.
+
+**What stops the rest.** At 175 µs the slowest machine is 95 to 100% busy, and a ninth of the publishes start there, so only fewer packets can bring the p99 to 200 ms. Deliveries take 40 packets and
+what confirms them nearly 30, as most travel alone. Acknowledging three times later still saved 4, and a lost delivery then waits as much longer.
+Beside a drowned machine the others refuse 3% of their publishes, and all packets grow by a quarter. About one group in a hundred has three keepers there, and quiet links that never heard of its backlog still end after 2 s.
+That was only simulated: real processes at that cost did not start in the script's 150 s.
+
 ## Tried and dropped
 
 | | |
