@@ -73,6 +73,8 @@ Once slow peers kept their links, handshakes fell from about 25 packets a publis
 ## Wrong guesses
 
 - Merging deliveries and preferring the quicker entry both gained nothing beside a drowned machine, and were deleted. They came back when a burst and a machine at 90% were tried.
+- Hedges first had no exception at all. A hung disk then used the budget up, as its node still acknowledges packets, and trial seed 38004253 refused a publish beside that one fault.
+  A second without an answer, beyond all that slowness explains, now counts as evidence.
 - Second copies to a busy peer looked like waste. But its timeouts are long, so a lost packet sets the p99.
 - Each family's share first held a quarter of the hedges back even in a network of one family. One seed in 160 of `keepers_that_fail_in_the_middle_of_a_backlog…` then repeated a whole backlog, against none without.
   That may well be chance: the cause was not found.

@@ -23,6 +23,10 @@ const HICCUP: Duration = Duration::from_millis(100);
 /// A keeper is passed over if it is twice as slow as the next, and this much more. A copy on a spare
 /// must be carried home, so a smaller gain is not worth it.
 const FAR_SLOWER: Duration = Duration::from_millis(150);
+/// No queue explains an answer that takes this long, and so many times its link's slowness. That is
+/// evidence, as of a hung disk, so a spare is asked whatever the budget.
+const STUCK: Duration = Duration::from_secs(1);
+const STUCK_TRIPS: u32 = 8;
 /// What is still unanswered after this long is refused.
 const JOB_LIFE: Duration = Duration::from_secs(5);
 
@@ -183,8 +187,10 @@ impl Transfer {
             return;
         }
         if job.idle != 0 {
-            let fault = job.links_of(net, late).next();
-            if !self.may_retry(net, fault.unwrap_or(LOCAL)) {
+            let fault = job.links_of(net, late).next().unwrap_or(LOCAL);
+            let queues = self.slowness(net.now, fault).max(self.hidden_queue());
+            let is_stuck = net.now - job.since >= STUCK + STUCK_TRIPS * queues;
+            if !self.may_retry(net, fault) && !is_stuck {
                 self.send_answers(net, number);
                 return self.set_timer(net, net.now, number);
             }
