@@ -180,3 +180,56 @@ Testers of the fixes, who wrote none of them, checked the first three rows. **No
 | `revoked_stores_bring_no_pointer…`, `they_bring_no_more…` | a store's unsigned message in its own name is now taken | They followed [the fix](revoked-stores-with-the-last-copy.md). |
 | `it_brings_them_not_even_one_old_message` | runs the three seeds of 100 that failed | It passes, and the bound beside it is back at none. |
 | `two_new_disks_of_three…`, `mix_retentions`, the fuzz test's first seed | followed their fixes | Their authors hold them as strict. |
+
+## A sixth review
+
+It covers 04958a8 to 8e0f009, and was made by a model that wrote none of those changes. It went by reading, but where a row gives a run.
+The simulator's tests of dead, slow and withholding peers, the trials' checks and the older workloads did not change. The tests that moved to `beyond_the_assumptions` have the same runs and expected panics.
+The other tests that lost their mark changed at most their set-up, but for the first row.
+
+### Found looser, and restored
+
+| test | what had happened | outcome |
+|---|---|---|
+| `so_is_what_a_home_has_missed_in_a_long_one`, and four more in `undated.rs` and `named.rs` | A message that the channel had shown no longer counted as skipped. Run with the old demand, all five failed: the live stream was passing them. | Each now also names an echo on a channel that has shown nothing, and must be given the message. |
+| `nor_on_a_topic_with_chapters` | became `an_old_message_is_not_repeated…`, which could find no skip | It has that demand too. |
+| `an_answer_that_begins_afresh…` | expected the same with and without `afresh` | `only_a_cursor_that_begins_afresh…` tells them apart again. |
+| `history_is_read_from_any_point_through_any_node` | Its reader joined before the messages. | A newcomer asks `AFTER` and `LATEST` too. |
+| `repair_does_not_let_one_topic_fill_a_disk` | With allowances its taker is now stopped at 5%, so nothing crowded the disk. | A giver must meet the old bounds. |
+| `a_long_wait_brings_patience_for_a_while` | deleted with its mechanism | `a_node_that_waits_for_its_own_cpu…` tests the effect. |
+| `packets_a_publish_have_not_grown_by_a_twentieth` | Its base went from 83.2 to 85.6 after a change that cost packets. Steps like that would never fail it. | The base is 83.2 again. The run gives 85.9, and the limit is 87.4. |
+
+### Still looser
+
+| test | what had happened | verdict |
+|---|---|---|
+| `catching_up_gives_what_was_stamped_before…`, `catching_up_by_time…`, and the simulator's readers that name a message | They join first. | One who was not joined on that node got the late messages, and now gets a warning. That is the cost of [the trail](a-trail-for-irc.md). Two new tests that are expected to fail, `naming_a_fast_message_seen_elsewhere…`, show a skip with no warning. |
+| `what_keepers_have_copied_since_the_named_message…` | Its bound of 3 s moved from the first answer to the next. | A run showed first answers that repeat up to 17 s. They are now bounded at 20 s, which is fitted to that run. The old bound was for one who had the message from history. |
+| `one_keeper_alone_can_spare_no_span_nor_keep_four_from_sparing_one` | deleted with its mechanism | `new_stores_spare_no_span…` stays. No successor was found for the second half: one source's outline can bring a warning in vain. |
+| `a_network_that_an_earlier_release_ran…` | Its admin shows the node's files as well as the token. | It follows the design: a lone node cannot read its revocations. |
+| `creditors_come_first` | After a pause the creditor makes up 0.1 s, not 1 s. | A gentler load, and right: the old burst took nearly all of the store's patience by itself. A run under 90% of the rate now fails. |
+| `cheats_are_refused` | A non-signer may be held in place of being counted. | Right. But one poll is enough to show that it got no more. |
+| `cheats_get_little` | A taker counts from 2.5% of a disk, not from its first refusal. | Right, as that is the documented gift, and a taker that is never refused now counts. But one record's share fell from 0.57% to 0.04%. |
+
+### As strict, or rightly gone
+
+| test | what had happened |
+|---|---|
+| the replays of seeds 9504761, 9506203 and 9501341 | They are the scripts `a_newcomer_dates_no_copy_by_one_fellows_wild_count`, `a_failed_publish_is_carried_home_though_a_liar…` and `a_cursor_gets_a_failed_publish_that_spreads_while…`. |
+| `a_message_that_only_a_cut_off_keeper_has_shown_can_be_named` | Deleted. `nothing_is_skipped_for_a_message_that_only_a_cut_off_keeper_had` has that case. |
+| `a_reader_that_names_a_message_asks_about_a_copy…` | Deleted with wary cursors. `what_came_late_is_given_though_only_copies…` tests the effect. |
+| `nor_can_one_of_three…`, `a_step_of_the_arrival_clock…` | They publish a message, since they had demanded `expired` of an empty topic. |
+| `a_cursor_gets_one_whose_keeper_was_never_cut_off…` | Repair is held back, or the message would spread before the disks are lost. |
+| the gateway's tests of memory and turns, and its fake core | Their set-up defeats the sharing of streams and reads. The limits are the same. |
+| `work_that_meets_queues_earns_no_retries` | It allows 38 retries, not 48. |
+| the simulator's transport | It keeps a link on which anything comes for 8 s, as the real one now does. A silent one still ends after 2 s. |
+| the liars, the fuzzer, `false_tips_without_end…`, the store's model, the replica's harness, and the tests of formats and cursors | They followed their code. |
+| every other name that is gone | renamed |
+
+### Passing, but with little to spare
+
+These are their author's findings, and were not run again.
+
+- `keepers_that_fail_in_the_middle…` failed for a while and passes unchanged, probably by chance: 1 run of 320 repeats a whole backlog. The cause is unknown.
+- The test of a burst allows 3 s, and one of three other seeds took 5.5.
+- Seed 38004253 is mended, and has no test.

@@ -23,7 +23,7 @@ fn run(costs: [u64; 4], adjust: impl FnOnce(&mut Workload)) -> Report {
 #[test]
 fn packets_a_publish_have_not_grown_by_a_twentieth() {
     /// Lower it with each change that saves packets.
-    const PACKETS: f64 = 85.6;
+    const PACKETS: f64 = 83.2;
     let report = run([115, 70, 170, 230], |_| {});
     assert_eq!(report.publishes.acknowledged, report.publishes.offered);
     let packets = report.counters["packets_sent"] / report.publishes.offered as f64;
