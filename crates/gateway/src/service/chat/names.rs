@@ -17,7 +17,7 @@ const MAX_USER_STEM: usize = 23;
 
 /// Such as `Ada-1f2e3d4c` or `李雷-1f2e3d4c`. It is safe in IRC, and calls take it for the id.
 pub fn handle(name: &str, id: &impl Display) -> String {
-    join(name, char::is_alphanumeric, MAX_STEM, id)
+    join(name, unicode_ident::is_xid_continue, MAX_STEM, id)
 }
 
 /// The same in ASCII.
@@ -81,6 +81,7 @@ mod tests {
         assert_eq!(handle("Ada :Love\r\nlace", &"1f2e3d4c5b"), "Ada_Love_lace-1f2e3d4c");
         assert_eq!(handle("ボ\u{202e}ブ", &"1f2e3d4c5b"), "ボ_ブ-1f2e3d4c");
         assert_eq!(handle(&"李".repeat(64), &"1f2e3d4c5b").len(), 42);
+        assert_eq!(handle("लक्ष्मी น้ำ", &"1f2e3d4c5b"), "लक्ष्मी_น้ำ-1f2e3d4c");
         assert_eq!(user_name("ボブ", &"1f2e3d4c5b"), "x-1f2e3d4c");
         assert_eq!(user_name(&"a".repeat(64), &"1f2e3d4c5b").len(), 32);
         let find = |name| find("id", name, ["1f2e3d4c00", "1f2e3d4c11", "abcdef0122"].into_iter());
