@@ -408,7 +408,7 @@ mod tests {
             let charter = fs::read(home.join("charter.json")).unwrap();
             let charter: membership::Charter = serde_json::from_slice(&charter).unwrap();
             let folder = home.join("data/idempotency");
-            let (then, _) = files(&folder).unwrap()[0];
+            let (then, file) = files(&folder).unwrap().remove(0);
             let users = fs::read(home.join("users.json")).unwrap();
             let mut users: serde_json::Value = serde_json::from_slice(&users).unwrap();
             let ada: super::super::user_file::Account =
@@ -417,7 +417,8 @@ mod tests {
                 KeyId::new(ada.key(), charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then.wall };
             let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
-            assert_eq!(known.digest, shortened(digest(b"once")));
+            let (is_old, whole) = (file.extension().unwrap() == OLD_EXTENSION, digest(b"once"));
+            assert_eq!(known.digest, if is_old { shortened(whole) } else { whole });
         }
     }
 
