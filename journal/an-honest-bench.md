@@ -28,3 +28,8 @@ With that mended, nine runs of nine had no unanswered request, and their priorit
 | **Publish it through the API, with payloads that the plan decides** | Chosen. One node publishes a topic's in order, so any checker can tell a forged or a missing one with no memory. |
 
 24 nodes of a development build published 36,000 such messages and made 7,150 subscriptions in 8 s. `fleet drive` has not run with a past yet.
+
+## The polling of the emulated delay
+
+It was thought to be 30% of the CPU that the bench reports. `main.toml` for 30 s, in turn, took 515, 510 and 442 CPU-seconds on 04958a8, and 509, 437 and 443 on 4aff698, which does not poll.
+The host was contended in the first three runs, so there is no gain: 7.4 ms a publish on both. Other changes may have spent what it saved; it was not timed alone. The largest node grew from 56 to 69 MB.
