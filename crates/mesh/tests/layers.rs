@@ -1,7 +1,7 @@
 //! The core's imports run one way.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+#[path = "layers/check.rs"]
+mod check;
 
 /// Each module may name only those of earlier rows.
 const LAYERS: &[&[&str]] = &[
@@ -17,38 +17,7 @@ const LAYERS: &[&[&str]] = &[
     &["core"],
 ];
 
-fn layer(module: &str) -> Option<usize> {
-    LAYERS.iter().position(|row| row.contains(&module))
-}
-
-fn files(path: PathBuf) -> Vec<PathBuf> {
-    match fs::read_dir(&path) {
-        Ok(entries) => entries.flat_map(|entry| files(entry.unwrap().path())).collect(),
-        Err(_) => vec![path],
-    }
-}
-
 #[test]
 fn a_module_names_only_those_below_it() {
-    let (root, mut wrong) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), Vec::new());
-    for file in files(root.clone()).into_iter().filter(|file| !file.ends_with("lib.rs")) {
-        let path = file.strip_prefix(&root).unwrap().with_extension("");
-        let own = path.iter().next().unwrap().to_str().unwrap();
-        let rank = layer(own).unwrap_or_else(|| panic!("give `{own}` a layer"));
-        // So many `super`s lead to the crate's root.
-        let depth = path.iter().count() - usize::from(path.ends_with("mod"));
-        let text = fs::read_to_string(&file).unwrap();
-        let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
-        for line in code.lines().filter(|line| !line.trim_start().starts_with("//")) {
-            let mut named = line.split("crate::").skip(1).map(|rest| {
-                rest.split(|it: char| !it.is_alphanumeric() && it != '_').next().unwrap()
-            });
-            if named.any(|other| other != own && layer(other).is_none_or(|it| it >= rank))
-                || line.contains(&"super::".repeat(depth))
-            {
-                wrong.push(format!("{}: {line}", path.display()));
-            }
-        }
-    }
-    assert!(wrong.is_empty(), "{wrong:#?}");
+    check::assert_imports_follow(LAYERS);
 }

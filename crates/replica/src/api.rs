@@ -7,7 +7,7 @@ use base::{Identity, NodeId, Record, Span, Stamp};
 use serde::{Deserialize, Serialize};
 use store::{Came, Condition, Outline, Query};
 
-use crate::Note;
+use crate::note::Note;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

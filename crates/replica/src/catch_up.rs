@@ -10,14 +10,14 @@ use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
 use self::room::{Aim, Room};
+use crate::api::{Access, Action};
 use crate::context::Context;
 use crate::generation::Generation;
+use crate::heirs;
 use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status};
+use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status, Stay};
 use crate::quorum::{Quorum, has_lost_data};
-use crate::relief::Stay;
-use crate::{Access, Action, heirs};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
 /// spare has nothing to copy; with two, it must copy everything.

@@ -30,7 +30,7 @@ const NEWS: Duration = Duration::from_secs(1);
 /// The most that a wall clock is believed about an outage.
 const MAX_OUTAGE: Duration = Duration::from_secs(12 * 3600);
 /// How far a horizon lies beyond the save that set it.
-const HORIZON: Duration = Duration::from_secs(300);
+pub(crate) const HORIZON: Duration = Duration::from_secs(300);
 /// The most time between saves.
 const RENEWAL: Duration = Duration::from_secs(60);
 /// A publish must lie this far before the horizons, since its copies can be stamped later.
@@ -38,11 +38,6 @@ pub(crate) const COPY_MARGIN: Duration = Duration::from_secs(17);
 /// Three keepers' clocks must have come this near to a stamp. A mark further ahead could lie beyond
 /// the date of a later copy from one of them.
 pub(crate) const MAX_LAG: Duration = Duration::from_secs(3);
-
-impl crate::Replica {
-    /// No keeper dates a publish further beyond a time that three have been heard to reach.
-    pub const HORIZON: Duration = HORIZON;
-}
 
 /// The shared clock and our wall clock, at one moment when the first was in use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

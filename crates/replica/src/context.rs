@@ -5,8 +5,8 @@ use std::time::Duration;
 use base::{COPIES, Instant, NodeId, Now, Set, Stamp};
 use membership::{Directory, Heirs};
 
-use crate::Config;
 use crate::absent::Absent;
+use crate::api::Config;
 use crate::fellows::Fellows;
 use crate::generation::Generation;
 use crate::lives::{Known, Lives};
@@ -14,6 +14,9 @@ use crate::memory::{Disk, Memory, Stage};
 use crate::note::{Health, Integrity};
 use crate::port::{Port, Saves, Throttle};
 use crate::retries::Outages;
+
+/// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
+const SLACK: f64 = 16.0;
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -150,6 +153,16 @@ impl Context {
         let taken =
             hearsay.find(|id| stores.contains(id) && self.is_dead(id) && !self.is_surely_dead(id));
         stores.iter().copied().filter(|id| self.is_surely_dead(id)).chain(taken).collect()
+    }
+
+    /// A former keeper has brought so many `bytes`, and paid for them.
+    pub fn credit_hold(&mut self, bytes: usize) {
+        self.hold_paid_until =
+            self.hold_paid_until.max(self.now.instant) + self.time_to_bring(bytes);
+    }
+
+    pub fn time_to_bring(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(SLACK * bytes as f64 / self.config.repair_rate.max(1) as f64)
     }
 
     /// Takes what somebody knows of another store. See [`Saves::pledges`].

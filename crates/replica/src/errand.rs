@@ -8,8 +8,8 @@ use base::{Instant, Map, NodeId};
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge};
-use crate::note::Role;
-use crate::relief::{RETRY, Stay, merge_from};
+use crate::note::{Role, Stay};
+use crate::relief::{RETRY, merge_from};
 
 #[derive(Debug, Default)]
 pub(crate) struct Errands {

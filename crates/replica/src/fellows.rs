@@ -4,25 +4,14 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, Map, NodeId, Set, Stamp};
 use membership::Directory;
-use serde::{Deserialize, Serialize};
 
 use crate::clock::Basis;
-use crate::lives::Known;
-use crate::memory::Epoch;
+use crate::lives::{Known, Term};
+use crate::memory::{Epoch, Seen};
 use crate::note::{Beat, Health, Role, Status};
-use crate::terms::Term;
 
 /// About how long a link outlasts its peer while it is in use.
 const TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How far a fellow's disk is known to have come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seen {
-    life: u64,
-    latest: Stamp,
-    /// What `latest` was when the fellow last restarted.
-    pub earlier: Option<Stamp>,
-}
 
 #[derive(Debug)]
 pub(crate) struct Fellow {

@@ -4,9 +4,9 @@ use base::{NodeId, Span, Stamp, codec};
 use membership::{Directory, Heirs};
 use serde::Deserialize;
 
+use crate::arrivals::Watermark;
 use crate::generation::Generation;
 use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
-use crate::settling::Watermark;
 
 const FORMAT: u8 = 4;
 /// It ends before [`Saved::watermark`], and each memory ends in a [`Cut`].

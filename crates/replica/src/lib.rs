@@ -11,10 +11,13 @@
 
 mod absent;
 mod api;
+mod arrivals;
 mod catch_up;
 mod clock;
 mod context;
+mod delays;
 mod errand;
+mod excuse;
 mod fellows;
 mod forebears;
 mod formats;
@@ -40,14 +43,9 @@ mod terms;
 mod vote;
 mod whole;
 
-use std::time::Duration;
-
 pub use api::{Access, Action, Arrival, Config, Holding, Intact, Occasion, Report, Setup};
+pub use delays::PROOF_LIFE;
 pub use note::Note;
 pub use quorum::majority;
 pub use replica::Replica;
 pub use terms::Terms;
-
-/// A publisher must count a keeper's proof only within this long of asking for it. A store that
-/// may have lost its disk waits this long before the merge that makes it ready.
-pub const PROOF_LIFE: Duration = Duration::from_secs(3);

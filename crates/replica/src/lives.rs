@@ -9,9 +9,14 @@ use std::sync::Arc;
 use base::{Identity, Map, NodeId, Signature, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
-use crate::terms::Term;
-
 const MAX_WAITED: usize = 6;
+
+/// A stretch of one store's service. A start begins a new life, and a fence ends a round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Term {
+    pub life: u32,
+    pub round: u32,
+}
 
 /// One start of a store. It is signed, so that fellows can pass it on and cannot make one up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,12 +6,11 @@ use serde::{Deserialize, Serialize};
 use store::Condition;
 
 use crate::absent::Absent;
+use crate::arrivals::Watermark;
 use crate::clock::Anchor;
-use crate::fellows::Seen;
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Life, Unsealed};
-use crate::settling::Watermark;
 use crate::whole::Whole;
 
 /// Groups that a span may pass through while a store is never ready in it.
@@ -242,6 +241,15 @@ fn last_holders(directory: &Directory, span: Span) -> impl Iterator<Item = Past>
         settled: never,
         left_behind: Vec::new(),
     })
+}
+
+/// How far a fellow's disk is known to have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub life: u64,
+    pub latest: Stamp,
+    /// What `latest` was when the fellow last restarted.
+    pub earlier: Option<Stamp>,
 }
 
 /// Tells one state of a log's damage from another. The count alone can start again from zero.

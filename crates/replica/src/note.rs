@@ -9,13 +9,12 @@ use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry, Outline, Stored};
 
 use crate::absent::Absence;
+use crate::arrivals::{Named, Run, Shown, Word};
 use crate::clock::{Basis, Reading};
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::Known;
 use crate::memory::{Epoch, Past};
-use crate::relief::Stay;
-use crate::settling::{Named, Run, Shown, Word};
 
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
@@ -163,6 +162,13 @@ pub(crate) struct Status {
     pub errand: Option<u64>,
     /// It is a home, and has compared everything since all the others fenced this keeper.
     pub without: Option<Absence>,
+}
+
+/// One stay of one store in an epoch. It takes no more writes for earlier groups, so one merge will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stay {
+    pub process: u64,
+    pub entered: Generation,
 }
 
 /// What a store can tell of its own disk, in one span.

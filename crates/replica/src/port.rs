@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use base::{Instant, NodeId, Stamp};
 use store::{Query, StoreError};
 
+use crate::api::{Action, Occasion};
 use crate::memory::Epoch;
 use crate::note::{Aged, Body, Note, Question};
-use crate::{Action, Occasion};
 
 #[derive(Debug, Default)]
 pub(crate) struct Port {

@@ -7,12 +7,13 @@ use std::cmp::Reverse;
 use base::{COPIES, Map, NodeId, Set};
 use membership::Heirs;
 
+use crate::api::Access;
 use crate::context::Context;
 use crate::generation::Generation;
+use crate::heirs;
 use crate::memory::{Disk, MAX_HISTORY, Memory, Past};
 use crate::merge::Merge;
 use crate::note::{Integrity, Standing};
-use crate::{Access, heirs};
 
 /// How many keepers of a group stand for it, in a read or a merge.
 ///

@@ -13,28 +13,18 @@ mod lost;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::hold::credit;
 use self::hold::{Hold, Party, party};
 use self::lost::Showings;
 use crate::context::Context;
-use crate::generation::Generation;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Source, Squeeze};
-use crate::note::{Reply, Role};
+use crate::note::{Reply, Role, Stay};
 
 /// The pause after a merge that failed. A spare also waits this long for the homes to go first.
 pub(crate) const RETRY: Duration = Duration::from_secs(3);
 /// How long a revoked store can keep us busy at a time.
 const REVOKED_TURN: Duration = Duration::from_secs(60);
-
-/// One stay of one store in an epoch. It takes no more writes for earlier groups, so one merge will do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stay {
-    pub process: u64,
-    pub entered: Generation,
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct Relief {

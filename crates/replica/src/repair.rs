@@ -11,12 +11,12 @@ use base::{COPIES, Instant, NodeId, Stamp};
 
 use self::pickups::Pickups;
 use crate::absent::Absence;
+use crate::arrivals::{Named, Word};
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Recount, Source};
 use crate::note::{Health, Role};
 use crate::retries::{Doubt, is_retry};
-use crate::settling::{Named, Word};
 use crate::whole::Certainty;
 
 /// The time between comparisons while nothing is known to be amiss.

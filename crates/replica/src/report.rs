@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{COPIES, Instant, NodeId};
 use store::Condition;
 
-use crate::Report;
+use crate::api::Report;
 use crate::context::Context;
 use crate::note::Health;
 use crate::share::{Share, State};

@@ -6,11 +6,13 @@ use std::time::Duration;
 use base::{Bucket, Instant, Map, NodeId, Rate, Span, Stamp};
 use store::{Answer, Entry, Query, StoreError};
 
+use crate::arrivals::Shown;
 use crate::context::Context;
-use crate::note::{Aged, Body, Question, Reply, SHIFTS, Standing};
-use crate::note::{MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES};
+use crate::note::{
+    Aged, Body, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES, Question, Reply, SHIFTS,
+    Standing,
+};
 use crate::port::{Throttle, weigh};
-use crate::settling::Shown;
 
 /// Questions that one peer may have waiting.
 const MAX_WAITING: usize = 512;

@@ -2,16 +2,17 @@
 
 use base::{COPIES, GROUP, Instant, NodeId, Set};
 
-use crate::absent::{self, Absence};
+use crate::absent::Absence;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::errand::Errands;
+use crate::excuse;
 use crate::generation::Generation;
 use crate::heirs;
 use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
 use crate::merge::Merge;
-use crate::note::{Health, MAX_LIVES, Role, Standing, Status};
-use crate::relief::{Relief, Stay};
+use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
+use crate::relief::Relief;
 use crate::repair::Repair;
 
 #[derive(Debug)]
@@ -258,7 +259,7 @@ impl Share {
             self.state = State::Ready(Repair::new(cx.now.instant));
         }
         let State::Ready(repair) = &mut self.state else { return false };
-        let silent = absent::silent_to_all(cx, &self.memory);
+        let silent = excuse::silent_to_all(cx, &self.memory);
         if silent.is_some_and(|(id, _)| cx.lives.fence(id)) {
             cx.saves.request();
         }
@@ -267,7 +268,7 @@ impl Share {
         self.relief.advance(cx, &mut self.memory, repair.role());
         self.errands.advance(cx, &self.memory, repair.role());
         if let Some(absence) = fenced
-            && absent::is_made_good(cx, &self.memory, absence, repair.without().is_some())
+            && excuse::is_made_good(cx, &self.memory, absence, repair.without().is_some())
             && cx.absent.clear(&cx.lives, self.memory.epoch.span, absence)
         {
             cx.saves.request();

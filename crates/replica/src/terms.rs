@@ -8,15 +8,9 @@
 use base::{COPIES, GROUP, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Access;
+use crate::api::Access;
 use crate::context::Context;
-
-/// A stretch of one store's service. A start begins a new life, and a fence ends a round.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Term {
-    pub life: u32,
-    pub round: u32,
-}
+use crate::lives::Term;
 
 /// By rank in the group: the answering keeper's own term, and the least that it accepts of each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

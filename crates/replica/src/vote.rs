@@ -9,7 +9,7 @@ use std::time::Duration;
 use base::{COPIES, NodeId};
 use membership::{Group, Store};
 
-use crate::Action;
+use crate::api::Action;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Health, Role};

@@ -10,34 +10,28 @@
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Stamp};
+use base::{Instant, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::PROOF_LIFE;
-use crate::context::Context;
-use crate::memory::Disk;
-use crate::settling::GATHER;
-use crate::share::{Share, State};
+use crate::delays::{GATHER, PROOF_LIFE};
 
 /// What a home has missed, a spare has named to it by then.
 const LAG: Duration = PROOF_LIFE.saturating_add(GATHER);
-/// A home saves that it is sure only after so long, or a link that flaps would keep its disk busy.
-const STEADY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whole {
     /// By the arrival clock.
     pub until: Stamp,
     /// That moves on by itself, so a saved one is older than it need be.
-    lasts: bool,
+    pub lasts: bool,
     /// The stores that have come to the group since, and that we had never heard of.
     strangers: u8,
     #[serde(skip)]
-    unsure_at: Instant,
+    pub unsure_at: Instant,
     /// Since when it has seen five keepers without a break, and when it last did. A store that was away may
     /// have missed a smaller group, so this is not saved.
     #[serde(skip)]
-    five: Option<(Stamp, Instant)>,
+    pub five: Option<(Stamp, Instant)>,
 }
 
 /// What a store knows of that just now.
@@ -49,38 +43,9 @@ pub(crate) enum Certainty {
     Sure,
 }
 
-/// Keeps what `share` remembers of that current. `clock` is the arrival clock.
-pub(crate) fn follow(cx: &mut Context, Share { memory, state, .. }: &mut Share, clock: Stamp) {
-    let certainty = match state {
-        State::Ready(repair) => repair.certainty(memory),
-        _ => Certainty::Unsure,
-    };
-    let (whole, now) = (&mut memory.whole, cx.now.instant);
-    if certainty == Certainty::Unsure {
-        whole.unsure_at = now;
-    }
-    let lasts = now - whole.unsure_at >= STEADY;
-    if memory.disk == Disk::Damaged {
-        whole.until = Stamp(0);
-    } else if certainty == Certainty::Sure {
-        whole.reach(clock - (now - cx.outages.last_heard()));
-    }
-    let is_apart = memory.keepers.iter().filter(|id| !cx.is_silent(id)).count() < COPIES;
-    let since = whole.five.filter(|it| now - it.1 <= cx.unseen()).map(|it| it.0);
-    let since = match state {
-        State::Ready(_) => since.or(Some(clock)),
-        State::CatchingUp(_) => since,
-        State::Dormant | State::Former => None,
-    };
-    whole.five = since.filter(|_| memory.keepers.len() == GROUP && !is_apart).map(|it| (it, now));
-    if std::mem::replace(&mut whole.lasts, lasts) != lasts {
-        cx.saves.request();
-    }
-}
-
 impl Whole {
     /// It was in touch with its fellows at this `time`.
-    fn reach(&mut self, time: Stamp) {
+    pub fn reach(&mut self, time: Stamp) {
         (self.until, self.strangers) = (self.until.max(time - LAG), 0);
     }
 

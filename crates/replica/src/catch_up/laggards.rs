@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::NodeId;
 
 use super::CatchUp;
-use crate::Access;
+use crate::api::Access;
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::Merge;

@@ -6,10 +6,10 @@
 use base::{COPIES, NodeId};
 
 use super::CatchUp;
+use crate::api::{Access, Action};
 use crate::context::Context;
 use crate::memory::{Disk, Memory};
 use crate::quorum::Quorum;
-use crate::{Access, Action};
 
 /// Whether our disk can take what we lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

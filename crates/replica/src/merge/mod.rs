@@ -19,14 +19,13 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
+use crate::api::{Action, Occasion};
+use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
 use crate::port::weigh;
-use crate::relief;
 use crate::retries::Doubt;
-use crate::settling::Shown;
-use crate::{Action, Occasion};
 use claims::Claims;
 pub(crate) use claims::Contents;
 use jury::Jury;
@@ -246,7 +245,7 @@ impl Merge {
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, weigh(records));
             if self.claims.by.contains(at) && self.claims.revoked.is_none() {
-                relief::credit(cx, weigh(records));
+                cx.credit_hold(weigh(records));
             }
             self.busy.swap_remove(&at);
         } else if reply == Reply::Busy

@@ -7,9 +7,9 @@ use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
 use super::{Claims, Recount, Source, Squeeze, Thrift};
-use crate::Occasion;
+use crate::api::Occasion;
+use crate::arrivals::{CLOSE, Shown, Stretch, most_close};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
-use crate::settling::{CLOSE, Shown, Stretch, most_close};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
 const SMALL: u64 = 256;

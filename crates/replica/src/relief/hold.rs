@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::{Bucket, COPIES, Instant, Map, NodeId, OperatorId, Rate, Set};
 
-use crate::Action;
+use crate::api::Action;
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::note::MAX_FETCH_BYTES;
@@ -16,8 +16,6 @@ use crate::note::MAX_FETCH_BYTES;
 /// How long in a day the stores of one family can have reads refused, beyond what they pay for.
 const FREE_HOLD: Duration = Duration::from_secs(30);
 const DAY: Duration = Duration::from_secs(86_400);
-/// A former keeper may be this many times slower than our `repair_rate`, since many copy from it at once.
-const SLACK: f64 = 16.0;
 
 /// A family, or a store that may count by itself.
 pub(super) type Party = (OperatorId, Option<NodeId>);
@@ -62,7 +60,7 @@ impl Hold {
         let (now, before) = (cx.now.instant, self.current.take());
         let paid_until = cx.hold_paid_until.max(self.believed_until);
         // Nothing is paid for until the first fetch is answered.
-        let free = (FREE_HOLD + time_to_bring(cx, MAX_FETCH_BYTES)).as_secs_f64();
+        let free = (FREE_HOLD + cx.time_to_bring(MAX_FETCH_BYTES)).as_secs_f64();
         let rate = Rate::new(free / DAY.as_secs_f64(), free);
         if let Some((family, since)) = before {
             let unpaid = now - since.max(paid_until.min(now));
@@ -82,15 +80,6 @@ impl Hold {
             cx.port.actions.push_back(Action::Changed);
         }
     }
-}
-
-/// A former keeper has brought so many `bytes`, and paid for them.
-pub(crate) fn credit(cx: &mut Context, bytes: usize) {
-    cx.hold_paid_until = cx.hold_paid_until.max(cx.now.instant) + time_to_bring(cx, bytes);
-}
-
-fn time_to_bring(cx: &Context, bytes: usize) -> Duration {
-    Duration::from_secs_f64(SLACK * bytes as f64 / cx.config.repair_rate.max(1) as f64)
 }
 
 /// What `id` adds to the [`witnesses`] of a message, at most.

@@ -1,16 +1,21 @@
 //! What the keeper asks before it stores or answers.
 
+use std::time::Duration;
+
 use base::{COPIES, Instant, NodeId, Refusal, Stamp};
 use membership::View;
 use store::in_range;
 
 use super::Replica;
-use crate::clock::{Basis, COPY_MARGIN, MAX_LAG};
+use crate::api::Access;
+use crate::clock::{Basis, COPY_MARGIN, HORIZON, MAX_LAG};
 use crate::share::{Share, State};
-use crate::terms::is_stranded;
-use crate::{Access, Terms};
+use crate::terms::{Terms, is_stranded};
 
 impl Replica {
+    /// No keeper dates a publish further beyond a time that three have been heard to reach.
+    pub const HORIZON: Duration = HORIZON;
+
     /// Whether to take a write or answer a read at `position`. Ask before the work, and again
     /// before releasing its result: that second check is what a fence relies on.
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {

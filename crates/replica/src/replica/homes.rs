@@ -4,7 +4,7 @@ use base::{NodeId, Now, Span, Stamp};
 use store::Entry;
 
 use super::Replica;
-use crate::Holding;
+use crate::api::Holding;
 use crate::merge::Merge;
 use crate::note::Role;
 use crate::repair::is_acting_home;

@@ -4,8 +4,10 @@ use base::{NodeId, Now, Stamp};
 use membership::Directory;
 
 use super::Replica;
+use crate::api::{Action, Intact, Setup};
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::delays::PROOF_LIFE;
 use crate::fellows::Fellows;
 use crate::generation::Generation;
 use crate::heart::Heart;
@@ -18,7 +20,6 @@ use crate::retries::Outages;
 use crate::serve::Server;
 use crate::settling::Settling;
 use crate::share::{Share, State};
-use crate::{Action, Intact, PROOF_LIFE, Setup};
 
 impl Replica {
     pub fn new(setup: Setup, directory: &Directory, now: Now) -> Self {

@@ -4,6 +4,7 @@ mod admission;
 mod homes;
 mod life;
 mod notes;
+mod whole;
 
 use std::time::Duration;
 
@@ -11,18 +12,23 @@ use base::{COPIES, Instant, NodeId, Now, Stamp};
 use membership::{Directory, Heirs};
 use store::{Answer, Came, Condition, Entry, StoreError};
 
+use crate::api::{Action, Arrival, Report};
+use crate::arrivals::Named;
 use crate::clock::{Clock, MAX_LAG, Reading};
 use crate::context::Context;
+use crate::delays::PROOF_LIFE;
 use crate::generation::Generation;
 use crate::heart::Heart;
+use crate::heirs;
 use crate::note::{Health, Role};
 use crate::recovery::Recovery;
 use crate::repair::is_small;
+use crate::report;
 use crate::serve::Server;
-use crate::settling::{Named, Settling, ready_at};
+use crate::settling::{Settling, ready_at};
 use crate::share::{self, Share};
 use crate::terms::recorded_round;
-use crate::{Action, Arrival, PROOF_LIFE, Report, heirs, report, vote, whole};
+use crate::vote;
 
 /// How long a failed copy makes us say that we can take no more.
 const UNABLE_FOR: Duration = Duration::from_secs(30);

@@ -5,9 +5,11 @@ use store::in_range;
 
 use super::Replica;
 use crate::absent::{Absence, MAX_ABSENT};
+use crate::api::Action;
 use crate::clock::Reading;
 use crate::context::Context;
 use crate::generation::Generation;
+use crate::heirs;
 use crate::lives::Known;
 use crate::memory::{Disk, Epoch, Memory};
 use crate::note::{
@@ -15,7 +17,6 @@ use crate::note::{
 };
 use crate::port::weigh;
 use crate::share::{Share, State};
-use crate::{Action, heirs};
 
 impl Replica {
     pub fn on_note(&mut self, now: Now, peer: NodeId, note: Note) {

@@ -6,8 +6,8 @@ use base::{Map, NodeId, Stamp, TopicId};
 use store::{Answer, Came, Entry, Query};
 
 use super::marks::Marks;
-use super::rule::{CLOSE, Shown, Word};
-use super::{Named, ready_at};
+use super::ready_at;
+use crate::arrivals::{CLOSE, Named, Shown, Word};
 use crate::context::Context;
 use crate::note::Body;
 use crate::share::Share;

@@ -9,15 +9,13 @@ use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Stamp};
 use membership::View;
 
-use super::rule::Word;
-use crate::PROOF_LIFE;
+use crate::arrivals::Word;
 use crate::context::Context;
+use crate::delays::{GATHER, PROOF_LIFE};
 use crate::note::{Health, Role};
 use crate::repair::is_acting_home;
 use crate::share::Share;
 
-/// How long a spare gathers its strays. Most that were only slow have reached their homes by then.
-pub(crate) const GATHER: Duration = Duration::from_secs(3);
 /// How long any other copy may wait for a list.
 const PERIOD: Duration = Duration::from_secs(11);
 /// One list and its answer tell both sides, so the one with the higher id waits this much longer.

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use base::{COPIES, NodeId, Stamp, codec, short_hash};
 use membership::View;
-use serde::{Deserialize, Serialize};
 use store::Entry;
 
 use super::Settling;
 use super::answers::Answering;
 use super::inquiry::Panel;
-use super::rule::{Shown, Stretch, Word};
+use crate::arrivals::{Named, Run, Shown, Stretch, Word};
 use crate::context::Context;
 use crate::note::{Body, MAX_ENTRIES};
 
@@ -25,22 +24,6 @@ const RUN_TIME: Duration = Duration::from_secs(2);
 const MAX_SPREAD: Duration = Duration::from_secs(7);
 /// So many names fit into a packet.
 const FEW: usize = 24;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Named {
-    pub entry: Entry,
-    pub arrived: Stamp,
-    /// The sender took it in a home's place.
-    pub is_stray: bool,
-}
-
-/// All the [unshown](Settling::unshown) copies that were sent in some time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Run {
-    sent: Stretch,
-    arrived: Stretch,
-    digest: [u8; 16],
-}
 
 /// A list that has yet to be answered: the copies of each name, and then of each run.
 #[derive(Debug, Default)]

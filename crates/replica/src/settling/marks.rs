@@ -7,10 +7,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use base::{Map, Span, Stamp};
-use serde::{Deserialize, Serialize};
 use store::{Came, Entry, Query};
 
 use super::inquiry::Inquiry;
+use crate::arrivals::Watermark;
 use crate::note::MAX_ENTRIES;
 
 /// About 15 MB.
@@ -19,23 +19,6 @@ const MAX_OPEN: usize = 32 * MAX_ENTRIES;
 const MAX_EXCEPTIONS: usize = 1024;
 /// A younger copy is about to settle, and not worth an exception.
 const YOUNG: Duration = Duration::from_secs(30);
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Watermark {
-    until: Stamp,
-    pub(super) exceptions: Vec<(Entry, Stamp)>,
-}
-
-impl Watermark {
-    /// For a log from a release that settled nothing.
-    pub const ALL: Self = Self { until: Stamp::MAX, exceptions: Vec::new() };
-}
-
-impl Default for Watermark {
-    fn default() -> Self {
-        Self { until: Stamp(0), exceptions: Vec::new() }
-    }
-}
 
 #[derive(Debug)]
 pub(super) struct Marks {

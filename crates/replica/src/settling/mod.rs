@@ -20,15 +20,12 @@ use membership::View;
 use store::{Answer, Came, Entry};
 
 use self::answers::Answering;
-pub(crate) use self::inquiry::GATHER;
 use self::inquiry::{Inquiry, Keepers};
 use self::lists::Sent;
-pub(crate) use self::lists::{Named, Run};
 use self::marks::Marks;
-pub(crate) use self::marks::Watermark;
 use self::renewals::Renewals;
 use self::review::MAX_UNREVIEWED;
-pub(crate) use self::rule::{CLOSE, Shown, Stretch, Word, most_close};
+use crate::arrivals::{Named, Watermark};
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::note::MAX_FETCH;

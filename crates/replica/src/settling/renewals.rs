@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use base::{Key, Stamp};
 use store::{Answer, Came, Entry, Query};
 
-use crate::Occasion;
+use crate::api::Occasion;
 use crate::context::Context;
 use crate::note::{Aged, MAX_FETCH, MAX_FETCH_BYTES};
 

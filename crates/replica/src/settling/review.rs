@@ -9,7 +9,7 @@ use store::Entry;
 use super::Settling;
 use super::inquiry::Panel;
 use super::rule::{Verdict, judge, most_publishes};
-use crate::Action;
+use crate::api::Action;
 use crate::context::Context;
 use crate::note::{Body, MAX_ENTRIES, MAX_FETCH};
 use crate::share::Share;

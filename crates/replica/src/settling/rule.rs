@@ -1,55 +1,9 @@
 //! When a copy is settled, by what the other keepers show of it.
 
-use std::time::Duration;
-
 use base::{COPIES, Stamp};
-use serde::{Deserialize, Serialize};
 use store::Came;
 
-/// Three arrivals must lie this close. A copy that is dated back lies further after any of them, and a
-/// reader looks back further still.
-pub(crate) const CLOSE: Duration = Duration::from_secs(10);
-
-/// What a keeper says of its own copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Shown {
-    /// Its latest arrival, or the one that it was dated back by.
-    pub arrived: Stamp,
-    pub is_settled: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Word {
-    /// It has not said, or is not ready to.
-    #[default]
-    Unknown,
-    Lacks,
-    Holds(Shown),
-    /// It holds it unsettled, with an arrival in this time.
-    Within(Stretch),
-}
-
-/// Two times and all between, in few bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stretch {
-    pub first: Stamp,
-    micros: u64,
-}
-
-impl Stretch {
-    pub fn at(first: Stamp) -> Self {
-        Self { first, micros: 0 }
-    }
-
-    pub fn of(times: impl Iterator<Item = Stamp> + Clone) -> Self {
-        let first = times.clone().min().unwrap_or_default();
-        Self { first, micros: times.max().unwrap_or_default().0 - first.0 }
-    }
-
-    pub fn last(self) -> Stamp {
-        Stamp(self.first.0.saturating_add(self.micros))
-    }
-}
+use crate::arrivals::{Stretch, Word, most_close};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -59,31 +13,6 @@ pub(super) enum Verdict {
     /// No three keepers hold it with close arrivals, whatever the silent ones hold.
     Short,
     Open,
-}
-
-impl Word {
-    pub fn shown(&self) -> Option<Shown> {
-        if let Self::Holds(shown) = self { Some(*shown) } else { None }
-    }
-
-    pub fn arrived(&self) -> Option<Stretch> {
-        match self {
-            Self::Unknown | Self::Lacks => None,
-            Self::Holds(shown) => Some(Stretch::at(shown.arrived)),
-            Self::Within(stretch) => Some(*stretch),
-        }
-    }
-}
-
-/// The most of these `arrivals` that are surely close to one another, and to `own` if that is given.
-pub(crate) fn most_close(
-    arrivals: impl Iterator<Item = Stretch> + Clone,
-    own: Option<Stamp>,
-) -> usize {
-    let fits = |start: Stamp, it: Stretch| it.first >= start && it.last() - start <= CLOSE;
-    let starts = arrivals.clone().map(|it| it.first);
-    let starts = starts.filter(|start| own.is_none_or(|own| fits(*start, Stretch::at(own))));
-    starts.map(|start| arrivals.clone().filter(|it| fits(start, *it)).count()).max().unwrap_or(0)
 }
 
 /// Judges a copy with our `own` arrival by the `words` of all other keepers.
@@ -120,6 +49,7 @@ pub(super) fn most_publishes(words: &[Word]) -> usize {
 mod tests {
     use super::Word::{Lacks, Unknown};
     use super::*;
+    use crate::arrivals::Shown;
 
     fn at(second: u64) -> Stamp {
         Stamp(second * 1_000_000)
