@@ -6,6 +6,7 @@
 //! of records, and says which [`Group`] of stores keeps each position of the ring.
 
 mod abilities;
+mod addresses;
 mod charter;
 mod credential;
 mod directory;
@@ -27,6 +28,7 @@ mod table;
 mod tests;
 
 pub use abilities::Abilities;
+pub use addresses::MAX_ADDRESSES;
 pub use charter::{Charter, Namespace, Topics};
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use base::{Map, NodeId, Set};
 
+use crate::addresses::Addresses;
 use crate::record::MAX_PLACES;
 use crate::revoked::Revoked;
 use crate::table::Table;
@@ -17,7 +18,10 @@ pub fn places(table: &Table, revoked: &Revoked) -> (Vec<Store>, Map<NodeId, u8>)
     // A node with several credentials is listed under each. Its latest word counts.
     places.sort_by_cached_key(|(it, _)| (it.id, Reverse(it.incarnation), it.live));
     places.dedup_by_key(|(store, _)| store.id);
-    let judge = |(it, credential): (Store, _)| Store { live: it.live && counts(credential), ..it };
+    let judge = |(it, credential): (Store, _)| {
+        let address = Addresses::of(table, &it).map_or(it.address, |said| said.all[0]);
+        Store { live: it.live && counts(credential), address, ..it }
+    };
     let mut places: Vec<_> = places.into_iter().map(judge).collect();
     let room = add_offers(table, &mut places);
     places.sort_by_cached_key(|store| store.position);

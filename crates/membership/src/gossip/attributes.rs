@@ -1,12 +1,31 @@
 //! This store's attributes.
 
+use std::net::SocketAddr;
+
 use base::{Instant, codec};
 
 use super::Gossip;
+use crate::addresses::Addresses;
 use crate::record::{Attribute, Body, Key, Listing};
-use crate::{Abilities, Record};
+use crate::{Abilities, Credential, MAX_ADDRESSES, Record};
 
 impl Gossip {
+    /// [Joins](Self::join) at the first of `addresses`, and lists the others beside it. A store that is
+    /// listed already moves there, which changes no group.
+    pub fn join_at(&mut self, now: Instant, credential: Credential, addresses: &[SocketAddr]) {
+        let id = self.id();
+        let Some(&main) = addresses.first().filter(|it| self.directory.suits(&id, **it)) else {
+            return;
+        };
+        let listed = self.directory.live_store(&id).and(self.own_listing());
+        self.join(now, credential, listed.map_or(main, |it| it.address));
+        let Some(&Listing { address, incarnation, .. }) = self.own_listing() else { return };
+        let all = addresses.iter().copied().take(MAX_ADDRESSES).collect();
+        let value =
+            (addresses != [address]).then(|| codec::encode(&Addresses { incarnation, all }));
+        self.set_attribute(now, Addresses::ATTRIBUTE, &value.unwrap_or_default());
+    }
+
     /// Lists what this store can do, if the directory says otherwise. None takes no record.
     pub fn declare(&mut self, now: Instant, abilities: Abilities) {
         let value = (abilities != Abilities::default()).then(|| codec::encode(&abilities));

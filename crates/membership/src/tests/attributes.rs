@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use super::World;
 use super::network::Network;
+use super::{World, address};
 use crate::record::Attribute;
 use crate::{Abilities, Directory, Record};
 
@@ -54,4 +54,42 @@ fn an_attribute_past_its_bounds_or_signed_by_another_is_refused() {
     assert!(is_taken(0, Attribute::KINDS - 1, Attribute::MAX_BYTES));
     assert!(!is_taken(0, Attribute::KINDS, 1) && !is_taken(0, 1, Attribute::MAX_BYTES + 1));
     assert!(!is_taken(1, 1, 1));
+}
+
+#[test]
+fn a_store_that_moves_or_adds_addresses_changes_no_group() {
+    let mut network = row();
+    let (id, credential) = (network.world.id(0), network.world.credentials[0].clone());
+    let before = network.directory(4).clone();
+    for ports in [&[0][..], &[77], &[77, 78], &[0, 78], &[0]] {
+        let addresses: Vec<_> = ports.iter().copied().map(address).collect();
+        network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &addresses));
+        network.run(SPREAD);
+        let after = network.directory(4);
+        let store = after.live_store(&id).unwrap();
+        assert_eq!((store.address, &after.addresses(store)[..]), (addresses[0], &addresses[..]));
+        assert_eq!(after.groups(), before.groups());
+    }
+}
+
+#[test]
+fn a_later_listing_overrides_the_addresses_of_an_earlier_one() {
+    let mut network = row();
+    let (id, credential) = (network.world.id(0), network.world.credentials[0].clone());
+    network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &[address(77)]));
+    network.act(0, |gossip, now| gossip.join(now, credential.clone(), address(78)));
+    network.run(SPREAD);
+    assert_eq!(network.directory(4).live_store(&id).unwrap().address, address(78));
+}
+
+#[test]
+fn addresses_that_are_none_or_nonsense_leave_a_store_where_it_joined() {
+    let mut network = row();
+    let incarnation = network.directory(0).stores().next().unwrap().incarnation as u8;
+    for value in [&[incarnation, 0][..], &[incarnation, 200, 1], &[255]] {
+        network.act(0, |gossip, now| gossip.set_attribute(now, 1, value));
+        network.run(SPREAD);
+        let store = network.directory(4).live_store(&network.world.id(0)).unwrap();
+        assert_eq!(network.directory(4).addresses(store)[..], [address(0)]);
+    }
 }
