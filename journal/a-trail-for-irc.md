@@ -29,7 +29,7 @@ While stores lose power, a first answer over chapters repeated messages from up 
 
 ## The fast message seen elsewhere, tested
 
-That gap was known only from reading. It is real, and still open. In the test, over the fake core, a user sees the message through one node, joins another, and names it to `AFTER`. An older message that they lack had reached the second node before the join.
+That gap was known only from reading. It is real. In the test, over the fake core, a user sees the message through one node, joins another, and names it to `AFTER`. An older message that they lack had reached the second node before the join.
 
 | the named message reaches that node's stream | the older message |
 |---|---|
@@ -37,7 +37,7 @@ That gap was known only from reading. It is real, and still open. In the test, o
 | after the join, and before the query | is skipped with no warning |
 | after the query | is skipped with no warning |
 
-The last two are expected to fail. The last is wider than was thought: the channel need never have shown the message, since an open stay takes every key above its start for its own.
+The last is wider than was thought: the channel need never have shown the message, since an open stay takes every key above its start for its own.
 
 **Cause.** A stamp is the trail's only sign of whether a message was seen before the join, and a fast clock makes that false. In the second case the node sees exactly what it would of a user who first saw the message here, and is owed nothing older.
 
@@ -45,3 +45,8 @@ The last two are expected to fail. The last is wider than was thought: the chann
 |---|---|
 | Start each stay 10 s after the join. | All who name a message of their first 10 s would get a warning in place of their late messages, with right clocks too. A faster clock still gets through. |
 | Count an open stay only up to the greatest key shown. | It mends the last case alone, and only until the message comes. A client that names a time with no message, or whose channel lags, would lose its cursor. |
+| Doubt whatever comes in a stay's first minute, and give the late messages as well as the warning. | It needs no clock, and so closes the gap. But every client that joins and names a message soon after is warned in vain. |
+| **Doubt only what is met before its own time in that minute.** | Chosen. With right clocks nobody is warned, and the trail's late messages are given either way. |
+
+Both tests pass with that. A message that lags by more than its clock is fast still gets through, if the join falls between its sending and its stamp.
+The node then sees exactly what it would of a right clock, so only the third option mends that. A test is expected to fail for it.

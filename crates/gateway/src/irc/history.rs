@@ -30,8 +30,8 @@ const INCOMPLETE: &str = "Too few stores answered, so messages may be missing fr
 /// The most late messages in one answer.
 const MAX_LATE: usize = 500;
 const TOO_LATE: &str = "More messages came late than fit in one answer; ask from an earlier time";
-const NO_TRAIL: &str = "You were not in this channel here when that message came, so late ones may be \
-    missing; ask from an earlier time";
+const NO_TRAIL: &str = "You may not have been in this channel here when that message came, so late ones \
+    may be missing; ask from an earlier time";
 /// A message is held as found, as written, and while it is tagged.
 const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
@@ -85,7 +85,7 @@ enum Purpose {
     Late {
         has_begun: bool,
     },
-    /// Nothing is known of the client, which must be warned unless no other message is as old as the named one.
+    /// Too little is known of the client, which must be warned unless no other message is as old as the named one.
     Warning,
 }
 
@@ -218,7 +218,11 @@ impl Client {
     fn scan(&mut self, channel: Channel, mut window: Window) -> Vec<Scan> {
         let (topic, mut plan) = (channel.id(&self.session), Vec::new());
         let place = window.seen.and_then(|named| self.place(&channel, named));
-        if let Some(named) = window.seen.filter(|_| place.is_none()) {
+        let is_in_doubt = |named: &Point| {
+            self.edge(&channel, *named).is_none()
+                && self.session.is_in_doubt_on_trail(topic, named.first)
+        };
+        if let Some(named) = window.seen.filter(|it| place.is_none() || is_in_doubt(it)) {
             let older = named.towards(Point::START, 2);
             let older = Window { before: Included(named.last), forwards: false, ..older };
             plan.push((Purpose::Warning, older, None));
@@ -252,14 +256,19 @@ impl Client {
     /// A time names any message of its millisecond, so all but the first may be new to the client.
     /// But one that goes on from the edge of its last answer has had those.
     fn place(&self, channel: &Channel, named: Point) -> Option<(Key, Cursor)> {
-        let keys = named.first..=named.last;
-        let edge = self.edges.iter().find(|it| it.channel == *channel && keys.contains(&it.key));
+        let (keys, edge) = (named.first..=named.last, self.edge(channel, named));
         let on_trail = match edge {
             Some(Edge { has_late: true, .. }) => None,
             _ => self.session.find_on_trail(channel.id(&self.session), keys),
         };
         let cursor = on_trail.or_else(|| Some(edge?.cursor.clone()))?;
         Some((edge.map_or(named.last, |it| it.key), cursor))
+    }
+
+    /// Where this connection's last answer ended, if that was with the `named` message.
+    fn edge(&self, channel: &Channel, named: Point) -> Option<&Edge> {
+        let keys = named.first..=named.last;
+        self.edges.iter().find(|it| it.channel == *channel && keys.contains(&it.key))
     }
 
     pub(super) fn on_page(&mut self, tag: Tag, page: Result<Page, Refusal>, out: &mut Output) {

@@ -93,9 +93,14 @@ impl Trails {
     }
 
     pub(super) fn on_messages<'a>(&self, topic: TopicId, all: impl Iterator<Item = &'a Delivery>) {
-        let note =
-            |trail: &mut Trail| all.for_each(|it| trail.on_message(it.message.key, &it.cursor));
-        self.state.lock().change(topic, note);
+        self.state.lock().change(topic, |trail| {
+            let mut greatest = Key::MIN;
+            for delivery in all {
+                trail.on_message(delivery.message.key, &delivery.cursor);
+                greatest = greatest.max(delivery.message.key);
+            }
+            trail.note_time(clock::wall_clock(), greatest);
+        });
     }
 }
 
@@ -137,6 +142,12 @@ impl Session {
     pub fn find_on_trail(&self, topic: TopicId, named: RangeInclusive<Key>) -> Option<Cursor> {
         let state = self.service.trails.state.lock();
         Cursor::decode(state.all.get(&topic)?.find(&self.user.key, named)?, topic).ok()
+    }
+
+    /// Whether this user may lack more than [`Self::find_on_trail`] says.
+    pub fn is_in_doubt_on_trail(&self, topic: TopicId, named: Key) -> bool {
+        let (now, state) = (clock::wall_clock(), self.service.trails.state.lock());
+        state.all.get(&topic).is_some_and(|it| it.is_in_doubt(now, &self.user.key, named))
     }
 
     /// The `most` recent messages that this user is known to have had by then.

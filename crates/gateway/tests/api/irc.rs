@@ -322,13 +322,11 @@ async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_came_
 }
 
 #[tokio::test]
-#[should_panic(expected = "skipped with no warning")]
 async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_came_after_the_join() {
     assert!(learns_of_a_late_message(Arrival::BeforeQuery).await, "skipped with no warning");
 }
 
 #[tokio::test]
-#[should_panic(expected = "skipped with no warning")]
 async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_has_yet_to_come() {
     assert!(learns_of_a_late_message(Arrival::AfterQuery).await, "skipped with no warning");
 }
