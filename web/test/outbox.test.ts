@@ -62,3 +62,29 @@ test("a message that may be stored is not called unsent because a later try was"
     assert.rejects(unsent, wasUnsent),
   ]);
 });
+
+test("messages that are behind an acknowledged one are stamped after it, in their order", async () => {
+  const clock = new Clock();
+  clock.set(3.6e9, steadyTime());
+  const acknowledged = 3.6e9 + 7e6;
+  const stored: { base64: string; stamp: Stamp; first_try: boolean }[] = [];
+  const link = {
+    clock,
+    rest: () => setImmediate(),
+    async attemptStamped(request: () => (typeof stored)[number]) {
+      const message = request();
+      await setImmediate();
+      if (message.first_try) throw new LedgerpostError("invalid", "behind", acknowledged);
+      stored.push(message);
+    },
+  };
+  const outbox = new Outbox(link as unknown as Link, "topic", () => undefined);
+  const publish = (text: string) => {
+    let saved: Stamp | undefined;
+    const onStamp = (_: string, stamp: Stamp) => (saved = stamp);
+    return outbox.publish(text, Infinity, { onStamp, savedStamp: () => saved });
+  };
+  await Promise.all(["1", "2", "3"].map(publish));
+  const leads = stored.map(({ base64, stamp }) => `${base64}: ${stamp.sent_at - acknowledged}`);
+  assert.deepEqual(leads, ["1: 1", "2: 2", "3: 3"]);
+});

@@ -72,7 +72,10 @@ impl Client {
                 // A new connection may show that the clock has jumped.
                 let (link, stamp) = (self.link().await?, place.stamp()?);
                 sent = Some(stamp);
-                let publish = Request::Publish { topic, stamp: sent, payload };
+                let publish = match place.is_first_try() {
+                    true => Request::FirstTry { topic, stamp, payload },
+                    false => Request::Publish { topic, stamp: sent, payload },
+                };
                 Ok((link.call(&publish).await?.0, stamp))
             };
             let error = match attempt.await {
@@ -89,8 +92,10 @@ impl Client {
                 place.fix_stamp();
             }
             let is_invalid = refusal.is_some_and(|it| it.code == Code::Invalid);
-            let is_disowned = is_invalid && sent.is_some_and(|stamp| clock.disowns(stamp));
-            if is_disowned && !place.may_be_stored() {
+            let is_disowned = || is_invalid && sent.is_some_and(|stamp| clock.disowns(stamp));
+            if let Some(time) = refusal.and_then(Refusal::topic_time) {
+                place.catch_up(time);
+            } else if is_disowned() && !place.may_be_stored() {
                 place.renew_stamps();
             } else if error != clock_jumped()
                 && (!error.is_temporary() || Instant::now() >= deadline)

@@ -100,9 +100,18 @@ impl Clock {
     /// Notes a message of `topic`. One from a fast clock moves the stamps of that topic alone.
     pub fn follow(&self, topic: &str, sent_at: SystemTime) {
         let time = sent_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let (time, (mut state, steady)) = (time.as_micros() as Micros, self.state());
+        self.follow_within(topic, time.as_micros() as Micros, FOLLOWED);
+    }
+
+    /// Takes the node's word for the time of `topic`.
+    pub fn catch_up(&self, topic: &str, time: u64) {
+        self.follow_within(topic, time.into(), u64::MAX.into());
+    }
+
+    fn follow_within(&self, topic: &str, time: Micros, lead: Micros) {
+        let (mut state, steady) = self.state();
         let now = steady + state.latest;
-        if time > state.last_stamp && time <= now + FOLLOWED {
+        if time > state.last_stamp && time <= now + lead {
             state.ahead.retain(|_, latest| *latest >= now - LEAD);
             let latest = state.ahead.entry(topic.to_owned()).or_default();
             *latest = time.max(*latest);

@@ -48,15 +48,26 @@ pub struct Refusal {
     pub message: Cow<'static, str>,
     #[serde(skip)]
     retry_after: Option<Duration>,
+    #[serde(skip)]
+    topic_time: Option<u64>,
 }
 
 impl Refusal {
     pub fn new(code: Code, message: impl Into<Cow<'static, str>>) -> Self {
-        Self { code, message: message.into(), retry_after: None }
+        Self { code, message: message.into(), retry_after: None, topic_time: None }
     }
 
     pub fn with_retry_after(self, wait: Duration) -> Self {
         Self { retry_after: Some(wait), ..self }
+    }
+
+    pub fn with_topic_time(self, time: u64) -> Self {
+        Self { topic_time: Some(time), ..self }
+    }
+
+    /// For a [first try](crate::wire::Request::FirstTry) whose stamp is behind: the time to stamp after.
+    pub fn topic_time(&self) -> Option<u64> {
+        self.topic_time
     }
 
     /// Says of a publish that this try never left the node, which a lasting refusal says anyway.

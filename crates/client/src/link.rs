@@ -13,7 +13,7 @@ use crate::clock::Clock;
 use crate::connection::{self, Batch, Receiver, Sender};
 use crate::endpoint::PATIENCE;
 use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Notice, Receipt, Request, Tag};
-use crate::{Endpoint, Error, Message, Page, Refusal};
+use crate::{Code, Endpoint, Error, Message, Page, Refusal};
 
 /// A subscription with more unread messages is ended, so that it holds up nothing else.
 const MAX_UNREAD: usize = 1024;
@@ -230,6 +230,10 @@ impl Shared {
             }
             Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
             Answer::Refused(refusal) => Err(refusal),
+            Answer::Behind { topic_time } => {
+                let message = "its stamp lay before an acknowledged message";
+                Err(Refusal::new(Code::Invalid, message).with_topic_time(topic_time))
+            }
             Answer::Notice(notice) => Ok(Reply::Notice(notice)),
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
             Answer::Page(page) => {

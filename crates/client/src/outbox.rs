@@ -6,6 +6,9 @@
 //! History is in the order of stamps, so each takes its own as it joins. When the node's clock jumps, all
 //! wait until none is in flight. Those that cannot have been stored then get new stamps, in their order.
 //! One that a later message has passed keeps its stamp, until the node refuses that.
+//!
+//! The same happens when the node says that a stamp is behind a message which it has acknowledged,
+//! perhaps to the same sender on another client. It says so once for each publish at most.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem;
@@ -34,6 +37,8 @@ struct Queue {
     passed: u64,
     /// Except from this one on, whose stamp the node has refused.
     refused: u64,
+    /// The last member that has been told the topic's time.
+    told: u64,
     joined: u64,
     /// By their numbers. Every other member is in flight.
     waiting: BTreeMap<u64, oneshot::Sender<Turn>>,
@@ -95,6 +100,7 @@ impl Queue {
             needs_stamps: false,
             passed: 0,
             refused: u64::MAX,
+            told: 0,
             joined: 0,
             waiting: BTreeMap::new(),
             in_flight: 0,
@@ -161,6 +167,20 @@ impl Place<'_> {
 
     pub fn may_be_stored(&self) -> bool {
         self.fixed_stamp.is_some()
+    }
+
+    /// Whether it may be told that its stamp is behind.
+    pub fn is_first_try(&self) -> bool {
+        self.with_queue(|queue| self.number > queue.passed.max(queue.told))
+    }
+
+    /// Notes that the node has told it the topic's time.
+    pub fn catch_up(&self, topic_time: u64) {
+        self.with_queue(|queue| {
+            queue.clock.catch_up(self.topic, topic_time);
+            queue.told = queue.told.max(self.number);
+            (queue.needs_stamps, queue.window) = (true, 0);
+        });
     }
 
     /// Notes that its stamp will not do.

@@ -46,6 +46,14 @@ pub enum Request<'a> {
     Subscribe { topic: &'a str, after: Option<&'a str> },
     /// Ends the subscription with the same tag. Not answered.
     Unsubscribe,
+    /// A publish that no try has stored, so that it can still take another stamp. It may be answered
+    /// by [`Answer::Behind`].
+    FirstTry {
+        topic: &'a str,
+        stamp: Stamp,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// Equal stamps make equal publishes of one user through one node the same message.
@@ -86,6 +94,12 @@ pub enum Answer<'a> {
     /// Only on such a connection. Comes just before a page or an event, and says for each of its
     /// messages whether the origin signed it.
     Verified(Vec<bool>),
+    /// A [`Request::FirstTry`] was not sent, since it might stand before an acknowledged message. Stamp
+    /// it after `topic_time`, and send it as a [`Request::Publish`]. Until then, the topic's other first
+    /// tries on this connection get the same answer.
+    Behind {
+        topic_time: u64,
+    },
 }
 
 /// News of a subscription that goes on.

@@ -12,6 +12,8 @@ export type ErrorCode = (typeof TEMPORARY)[number] | (typeof LASTING)[number] | 
 export interface Refusal {
   error: ErrorCode;
   message: string;
+  /** For a first try whose stamp is behind: the time to stamp after. */
+  topic_time?: number;
 }
 
 export class LedgerpostError extends Error {
@@ -20,6 +22,7 @@ export class LedgerpostError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
+    readonly topicTime?: number,
   ) {
     super(message);
   }
@@ -34,7 +37,8 @@ export class LedgerpostError extends Error {
 export const isRefusal = (body: unknown): body is Refusal =>
   [...TEMPORARY, ...LASTING].some((code) => code === (body as Refusal | null)?.error);
 
-export const refused = ({ error, message }: Refusal) => new LedgerpostError(error, message);
+export const refused = ({ error, message, topic_time }: Refusal) =>
+  new LedgerpostError(error, message, topic_time);
 
 export const disconnected = () => new LedgerpostError("disconnected", "the node cannot be reached");
 

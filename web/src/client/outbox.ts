@@ -5,6 +5,9 @@
 //
 // A new stamp makes a new message. A try that failed may have left a copy on a store that nobody can
 // reach, so no reading of history can show that it did not, and its message never gets another stamp.
+//
+// Any other message does if the node says that it is behind one which has been acknowledged, perhaps to
+// the same sender on another client. The node says so once for each publish at most.
 
 import { timeOf } from "./clock.ts";
 import { doubtful, hasCode, isTemporary, LedgerpostError, wasUnsent } from "./error.ts";
@@ -45,6 +48,8 @@ export class Outbox {
   /** Oldest first, except after a failure. */
   private waiting: Item[] = [];
   private count = 0;
+  /** Items from this number on go as first tries: none of them may be stored, or has been told the time. */
+  private firstTries = 0;
   private inFlight = 0;
   /** The most that may be in flight. None from a failure until `recover` is done. */
   private window = Infinity;
@@ -94,8 +99,13 @@ export class Outbox {
     const { base64, key } = item;
     this.inFlight++;
     try {
-      const request = () => ({ type: "publish", topic, base64, key, stamp: this.stampOf(item) });
-      const receipt = await link.attemptStamped<Receipt>(request);
+      const receipt = await link.attemptStamped<Receipt>(() => {
+        const stamp = this.stampOf(item);
+        if (item.mayBeStored) this.settle(item);
+        const first_try = item.number >= this.firstTries;
+        return { type: "publish", topic, base64, key, stamp, first_try };
+      });
+      this.settle(item);
       void link.clock.pass(this.stampOf(item)).then(() => item.resolve(receipt));
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
@@ -114,6 +124,11 @@ export class Outbox {
     if (isTemporary(error)) {
       this.trouble = error;
       item.mayBeStored ||= !!item.stamp && !wasUnsent(error);
+      if (item.mayBeStored) this.settle(item);
+    } else if (isLasting && error.topicTime !== undefined) {
+      this.link.clock.adopt({ sent_at: error.topicTime, salt: 0 }, this.topic);
+      this.settle(item);
+      [item.dropped, item.stamp] = [item.stamp, undefined];
     } else if (hasCode(error, "invalid") && item.refusedStamps++ < MAX_NEW_STAMPS) {
       this.link.clock.doubt();
       item.stamp = undefined;
@@ -122,6 +137,11 @@ export class Outbox {
     }
     this.window = 0;
     this.waiting.push(item);
+  }
+
+  /** Neither `item` nor any before it is a first try from now on. */
+  private settle({ number }: Item): void {
+    this.firstTries = Math.max(this.firstTries, number + 1);
   }
 
   private stampOf(item: Item): Stamp {

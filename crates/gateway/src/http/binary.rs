@@ -49,7 +49,10 @@ pub fn write(frame: &mut Vec<u8>, tag: Tag, outcome: &Outcome) {
             put(Answer::Event { message: message(&event.message), cursor: &event.cursor });
         }
         Outcome::Notice(notice) => put(Answer::Notice(notice.clone())),
-        Outcome::Refused(refusal) => put(Answer::Refused(refusal.clone())),
+        Outcome::Refused(refusal) => put(match refusal.topic_time() {
+            Some(topic_time) => Answer::Behind { topic_time },
+            None => Answer::Refused(refusal.clone()),
+        }),
     }
 }
 

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use super::error::Result;
 use super::{extract, pieces};
 use crate::json;
-use crate::service::{Outcome, Session, invalid};
+use crate::service::{Outcome, Session, Time, invalid};
 
 /// An HTTP request has its session to itself.
 pub const ONLY: Tag = 1;
@@ -28,7 +28,7 @@ pub async fn publish(
     let mut keys = headers.get_all("idempotency-key").iter();
     match (keys.next(), keys.next()) {
         (None, _) => session.request(ONLY, Request::Publish { topic, stamp: None, payload }),
-        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), None, payload),
+        (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), Time::Node, payload),
         (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),
     }
     answer(session).await

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::PageQuery;
 use crate::json;
-use crate::service::{Outcome, Session, invalid};
+use crate::service::{Outcome, Session, Time, invalid};
 
 pub const PROTOCOL: &str = "ledgerpost.v1.json";
 
@@ -36,6 +36,8 @@ struct Incoming {
     base64: Option<String>,
     key: Option<String>,
     stamp: Option<Stamp>,
+    #[serde(default)]
+    first_try: bool,
     limit: Option<u32>,
     before: Option<String>,
     after: Option<String>,
@@ -61,8 +63,20 @@ pub fn read(frame: &str, session: &mut Session) -> Option<Tag> {
 }
 
 fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refusal> {
-    let Incoming { kind, tag, ref topic, text, base64, key, stamp, limit, before, after, partial } =
-        incoming;
+    let Incoming {
+        kind,
+        tag,
+        ref topic,
+        text,
+        base64,
+        key,
+        stamp,
+        first_try,
+        limit,
+        before,
+        after,
+        partial,
+    } = incoming;
     if tag == CONNECTION {
         return Err(invalid("tags start at 1"));
     }
@@ -70,9 +84,14 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refus
         Kind::Publish => {
             let payload = &payload(text, base64)?;
             match (key, stamp) {
+                (None, Some(stamp)) if first_try => {
+                    session.request(tag, Request::FirstTry { topic, stamp, payload })
+                }
                 (None, stamp) => session.request(tag, Request::Publish { topic, stamp, payload }),
                 (Some(key), stamp) => {
-                    session.publish_once(tag, topic, key.as_bytes(), stamp, payload)
+                    let time = stamp
+                        .map_or(Time::Node, if first_try { Time::FirstTry } else { Time::Stamp });
+                    session.publish_once(tag, topic, key.as_bytes(), time, payload)
                 }
             }
         }
@@ -120,6 +139,11 @@ pub fn answer(tag: Tag, outcome: &Outcome) -> String {
             format!(r#"{{"type":"event","tag":{tag},"cursor":"{cursor}","message":{message}}}"#)
         }
         Outcome::Notice(notice) => frame("notice", tag, json::Notice::new(notice)),
+        Outcome::Refused(refusal) if let Some(time) = refusal.topic_time() => {
+            let mut fields = serde_json::json!(refusal);
+            fields["topic_time"] = time.into();
+            frame("error", tag, fields)
+        }
         Outcome::Refused(refusal) => frame("error", tag, refusal),
     }
 }

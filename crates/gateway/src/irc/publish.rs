@@ -15,7 +15,7 @@ use super::client::Client;
 use super::names::{CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
 use super::{Post, numeric, post};
-use crate::service::invalid;
+use crate::service::{Time, invalid};
 
 const NO_DIRECT_MESSAGES: &str = "Only channels carry messages; share one with a secret name";
 /// The longest from a command to its echo, if only the channel is late. A command is answered in 10 s.
@@ -67,7 +67,7 @@ impl Client {
         let tag = self.new_tag();
         let payload = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"));
         let started = payload.and_then(|payload| {
-            let key = self.session.publish(tag, channel.topic(), None, payload.as_bytes())?;
+            let key = self.session.publish(tag, channel.topic(), Time::Node, payload.as_bytes())?;
             self.channels.expect_own(&channel, key);
             let echo = out.caps.has(Cap::EchoMessage).then(|| {
                 let topic = channel.id(&self.session);

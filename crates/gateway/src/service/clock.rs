@@ -17,6 +17,10 @@ use super::invalid;
 pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
 /// How far a client's reckoning of this node's clock may run ahead.
 const MAX_LEAD: Duration = Duration::from_secs(2);
+/// A message's time is followed only up to this far ahead of the clock, so no chain of replies adds to it.
+pub const MAX_FOLLOWED: Duration = Duration::from_secs(10);
+/// No stamp is further ahead, unless the clock has been set back.
+pub const MAX_AHEAD: Duration = MAX_FOLLOWED.saturating_add(MAX_LEAD);
 /// Stamps keep rising when the clock is set back by less than this, and otherwise follow it.
 const MAX_HOLD: Duration = Duration::from_secs(60);
 /// The two clocks may part by this much before it counts as a step.
@@ -90,7 +94,7 @@ impl Stamper {
 
 /// Checks a time that a client chose, for a topic whose messages have reached `latest`.
 pub fn check(sent_at: Stamp, now: Stamp, latest: Stamp) -> Result<Stamp, Refusal> {
-    if (now - RETRY_WINDOW..=latest + MAX_LEAD).contains(&sent_at) {
+    if (now - RETRY_WINDOW..=(latest + MAX_LEAD).min(now + MAX_AHEAD)).contains(&sent_at) {
         return Ok(sent_at);
     }
     Err(invalid("a stamp must lie within the last 10 minutes of the clock in the node's greeting"))

@@ -51,6 +51,7 @@ use tokio::sync::Semaphore;
 pub use continuity::{token_with_pass, vouch_for_new_key};
 pub use limits::Lease;
 pub use mailbox::Delivery;
+pub use publishing::Time;
 pub use revocations::revocations_topic;
 pub use session::{Outcome, Session};
 pub use switch::Switch;
@@ -74,6 +75,8 @@ use tries::Tries;
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
+/// Between two saves of the topics' times, so that many receipts share one.
+const SAVE_PAUSE: Duration = Duration::from_millis(10);
 /// A clock that is this near its neighbours' is right enough to date use by.
 const AGREEING_SECONDS: f64 = 3600.0;
 /// Health checks need no token, so they must not be able to flood the core.
@@ -169,6 +172,7 @@ impl Service {
             self.record_activity(),
             self.follow_allowance(),
             self.clone().keep_revocations(),
+            self.clone().save_topic_times(),
             self.clone().roll_usage()
         );
     }
@@ -194,6 +198,16 @@ impl Service {
             tokio::time::sleep(pause).await;
             pause = USAGE_INTERVAL.min(2 * pause);
             _ = self.status().await;
+        }
+    }
+
+    async fn save_topic_times(self: Arc<Self>) {
+        loop {
+            self.hub.shown.needs_saving().await;
+            let service = self.clone();
+            _ = tokio::task::spawn_blocking(move || service.hub.shown.save(clock::wall_clock()))
+                .await;
+            tokio::time::sleep(SAVE_PAUSE).await;
         }
     }
 

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal};
+use foldhash::HashSet;
 use mesh::Call;
 
 use super::charges::Charge;
@@ -14,9 +15,20 @@ use super::key_log::Outgoing;
 use super::key_table::KeyId;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::usage::Kind;
-use super::{clock, invalid, refused, too_large};
+use super::{Service, clock, invalid, refused, too_large};
 
 const MAX_KEY: usize = 255;
+/// A session remembers of so many topics that its client is behind.
+const MAX_BEHIND: usize = 256;
+
+/// Who chooses a message's time.
+#[derive(Clone, Copy)]
+pub enum Time {
+    Node,
+    Stamp(wire::Stamp),
+    /// No try has stored it, so its client can still choose again.
+    FirstTry(wire::Stamp),
+}
 
 /// Those that wait for the session's flush.
 #[derive(Default)]
@@ -25,6 +37,8 @@ pub(super) struct Publishes {
     signed: Vec<Outgoing>,
     /// Each publish that waits for the disk has a clone. Later ones must not overtake it.
     behind_disk: Arc<()>,
+    /// A first try was refused for its stamp there. So are those behind it, until it comes again.
+    behind: HashSet<TopicId>,
 }
 
 /// They will share a signature.
@@ -32,6 +46,37 @@ pub(super) struct Publishes {
 struct Unsigned {
     batch: Batch,
     calls: Vec<Call>,
+}
+
+impl Publishes {
+    /// A client's stamp is never changed, or a retry would be another message.
+    fn time(
+        &mut self,
+        service: &Service,
+        now: Stamp,
+        topic: TopicId,
+        time: Time,
+    ) -> Result<Stamp, Refusal> {
+        let shown = &service.hub.shown;
+        let (Time::Stamp(stamp) | Time::FirstTry(stamp)) = time else {
+            return Ok(shown.stamp(service.stamper.next(now), topic));
+        };
+        let latest = shown.time(now, topic);
+        let sent_at = clock::check(Stamp(stamp.sent_at), now, latest)?;
+        if matches!(time, Time::Stamp(_)) {
+            self.behind.remove(&topic);
+        } else if self.behind.contains(&topic) || shown.has_receipt_from(now, topic, sent_at) {
+            if self.behind.len() == MAX_BEHIND {
+                self.behind.clear();
+            }
+            self.behind.insert(topic);
+            let message =
+                "this stamp may lie before an acknowledged message; stamp after the topic's time";
+            return Err(invalid(message).with_topic_time(latest.0));
+        }
+        shown.note(now, topic, sent_at);
+        Ok(sent_at)
+    }
 }
 
 impl Session {
@@ -43,9 +88,10 @@ impl Session {
         payload: &[u8],
     ) -> Result<(), Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = self.new_stamp(&topic);
-        let place = topic.id().into();
-        let wait = Wait::Publish { tag, charge: Charge::at(place), message: Key::MIN, key: None };
+        let sent_at =
+            self.publishes.time(&self.service, clock::wall_clock(), topic.id(), Time::Node)?;
+        let salt = self.service.topics.salt(sent_at);
+        let wait = awaited(tag, topic.id(), Key::MIN, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, None, payload.len());
         let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
@@ -95,34 +141,28 @@ impl Session {
         &mut self,
         tag: Tag,
         name: &str,
-        stamp: Option<wire::Stamp>,
+        time: Time,
         payload: &[u8],
     ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = match stamp {
-            Some(stamp) => (self.check_stamp(&topic, stamp)?, stamp.salt),
-            None => self.new_stamp(&topic),
+        let sent_at = self.publishes.time(&self.service, clock::wall_clock(), topic.id(), time)?;
+        let salt = match time {
+            Time::Stamp(stamp) | Time::FirstTry(stamp) => stamp.salt,
+            Time::Node => self.service.topics.salt(sent_at),
         };
         let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
-        let (message, place) = (record.key(), record.topic().into());
-        let wait = Wait::Publish { tag, charge: Charge::at(place), message, key: None };
+        let message = record.key();
+        let wait = awaited(tag, record.topic(), message, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(call.number, stamp.map(|_| message), payload.len());
+        self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: None });
         Ok(message)
     }
 
     /// A publish that is the same message as any other with this user, topic and `key`.
-    /// If the key is new, `stamp` sets its time.
-    pub fn publish_once(
-        &mut self,
-        tag: Tag,
-        topic: &str,
-        key: &[u8],
-        stamp: Option<wire::Stamp>,
-        payload: &[u8],
-    ) {
-        self.publish_with_key(tag, topic, key, stamp, payload)
+    /// If the key is new, `time` counts.
+    pub fn publish_once(&mut self, tag: Tag, topic: &str, key: &[u8], time: Time, payload: &[u8]) {
+        self.publish_with_key(tag, topic, key, time, payload)
             .unwrap_or_else(|refusal| self.refuse(tag, refusal.unsent()));
     }
 
@@ -131,7 +171,7 @@ impl Session {
         tag: Tag,
         name: &str,
         key: &[u8],
-        stamp: Option<wire::Stamp>,
+        time: Time,
         payload: &[u8],
     ) -> Result<(), Refusal> {
         if !(1..=MAX_KEY).contains(&key.len()) {
@@ -140,10 +180,7 @@ impl Session {
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
         // Only a new key's stamp is checked, since the clock may have been put right since.
-        let time = |now| match stamp {
-            Some(stamp) => self.check_stamp(&topic, stamp),
-            None => Ok(self.next_time(now, &topic)),
-        };
+        let time = |now| self.publishes.time(&self.service, now, topic.id(), time);
         let known = self.service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
         let record = self.service.topics.seal_alone(topic, draft)?;
@@ -151,9 +188,7 @@ impl Session {
             self.ready.push_back((tag, published(record.key(), copies)));
             return Ok(());
         }
-        let place = record.topic().into();
-        let wait =
-            Wait::Publish { tag, charge: Charge::at(place), message: record.key(), key: Some(key) };
+        let wait = awaited(tag, record.topic(), record.key(), Some(key));
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, Some(record.key()), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
@@ -180,26 +215,13 @@ impl Session {
         self.service.topics.named(name)
     }
 
-    /// A client's stamp is never changed, or a retry would be another message.
-    fn check_stamp(&self, topic: &Topic, stamp: wire::Stamp) -> Result<Stamp, Refusal> {
-        let (now, shown) = (clock::wall_clock(), &self.service.hub.shown);
-        let sent_at = clock::check(Stamp(stamp.sent_at), now, shown.time(now, topic.id()))?;
-        shown.note(now, topic.id(), sent_at);
-        Ok(sent_at)
-    }
-
-    fn next_time(&self, now: Stamp, topic: &Topic) -> Stamp {
-        self.service.hub.shown.stamp(self.service.stamper.next(now), topic.id())
-    }
-
-    fn new_stamp(&self, topic: &Topic) -> (Stamp, u32) {
-        let sent_at = self.next_time(clock::wall_clock(), topic);
-        (sent_at, self.service.topics.salt(sent_at))
-    }
-
     fn draft<'a>(&'a self, sent_at: Stamp, salt: u32, payload: &'a [u8]) -> Draft<'a> {
         Draft { origin: self.service.id, sent_at, salt, sender: &self.user.name, payload }
     }
+}
+
+fn awaited(tag: Tag, topic: TopicId, message: Key, key: Option<KeyId>) -> Wait {
+    Wait::Publish { tag, topic, charge: Charge::at(topic.into()), message, key }
 }
 
 pub(super) fn published(message: Key, copies: &[NodeId]) -> Outcome {

@@ -10,9 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use base::{Key, Stamp, Topic};
+use base::{Key, Stamp, Topic, TopicId};
 use client::wire::{self, Hello, Receipt, Request, Tag};
 use client::{Code, Id, Refusal};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
 
@@ -22,7 +24,7 @@ use super::focus::Place;
 use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
-use super::publishing::{Publishes, published};
+use super::publishing::{Publishes, Time, published};
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
 use super::usage::Kind;
@@ -58,6 +60,8 @@ pub struct Session {
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     pub(super) publishes: Publishes,
+    /// Receipts whose times are ahead of the clock, until those have been saved or have passed.
+    held: FuturesUnordered<Held>,
     /// All other commands.
     pub(super) outbox: Vec<(Call, Command)>,
     pub(super) ready: VecDeque<(Tag, Outcome)>,
@@ -74,6 +78,9 @@ pub struct Session {
     ending: Option<Refusal>,
 }
 
+/// Gives the number of a call, and its reply.
+type Held = Pin<Box<dyn Future<Output = (u64, Reply)> + Send + Sync>>;
+
 struct Pending {
     deadline: Instant,
     cost: usize,
@@ -85,6 +92,7 @@ pub(super) enum Wait {
     Publish {
         charge: Charge,
         tag: Tag,
+        topic: TopicId,
         message: Key,
         key: Option<KeyId>,
     },
@@ -105,6 +113,7 @@ impl Session {
             pending: BTreeMap::new(),
             next_number: 0,
             publishes: Publishes::default(),
+            held: FuturesUnordered::new(),
             outbox: Vec::new(),
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
@@ -134,9 +143,14 @@ impl Session {
             Request::Publish { topic, stamp: None, payload } => {
                 self.publish_in_batch(tag, topic, payload)
             }
-            Request::Publish { topic, stamp, payload } => {
-                self.publish(tag, topic, stamp, payload).map(drop).map_err(Refusal::unsent)
-            }
+            Request::Publish { topic, stamp: Some(stamp), payload } => self
+                .publish(tag, topic, Time::Stamp(stamp), payload)
+                .map(drop)
+                .map_err(Refusal::unsent),
+            Request::FirstTry { topic, stamp, payload } => self
+                .publish(tag, topic, Time::FirstTry(stamp), payload)
+                .map(drop)
+                .map_err(Refusal::unsent),
             Request::History { topic, start, limit, partial } => page_limit(limit)
                 .and_then(|limit| self.history(self.admit()?, tag, topic, start, limit, partial)),
             Request::Subscribe { topic, after } => {
@@ -214,6 +228,7 @@ impl Session {
             tokio::select! {
                 biased;
                 () = &mut self.sweep, if !self.pending.is_empty() => self.expire(Instant::now()),
+                Some((number, reply)) = self.held.next() => self.succeed(number, reply),
                 mail = self.line.mailbox.take() => match mail {
                     Err(reason) if !reason.code.is_temporary() => self.end_after_publishes(reason),
                     mail => self.read(mail)?,
@@ -369,6 +384,7 @@ impl Session {
         match reply {
             Reply::Tried { may_be_kept } => self.on_tried(number, may_be_kept),
             Reply::Published(Err(refusal)) => self.on_unpublished(number, refusal),
+            Reply::Published(Ok(_)) => self.on_published(number, reply),
             Reply::Page(Err(refusal)) | Reply::Subscribed(Err(refusal)) => {
                 self.fail(number, refused(refusal));
             }
@@ -376,6 +392,17 @@ impl Session {
             Reply::Event(event) => self.on_event(number, event.message, &event.cursor),
             Reply::Notice(notice) => self.on_notice(number, notice),
             reply => self.succeed(number, reply),
+        }
+    }
+
+    fn on_published(&mut self, number: u64, reply: Reply) {
+        let Some(&mut Wait::Publish { topic, message, .. }) = self.wait_of(number) else { return };
+        match self.service.hub.shown.note_receipt(clock::wall_clock(), topic, message.sent_at) {
+            Some(hold) => self.held.push(Box::pin(async move {
+                hold.await;
+                (number, reply)
+            })),
+            None => self.succeed(number, reply),
         }
     }
 
@@ -423,7 +450,7 @@ impl Session {
         // A call that was given up on is no longer pending.
         let Some(wait) = self.finish(number) else { return };
         match (wait, reply) {
-            (Wait::Publish { tag, message, key, charge }, Reply::Published(Ok(receipt))) => {
+            (Wait::Publish { tag, message, key, charge, .. }, Reply::Published(Ok(receipt))) => {
                 self.on_acknowledged(charge);
                 if let Some(key) = key {
                     self.service.keys.acknowledge(key, message.sent_at, &receipt.copies);

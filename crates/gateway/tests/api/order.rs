@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use futures_util::SinkExt;
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 
 use crate::fake::{IDENTITY, Node, TOKEN};
@@ -157,7 +158,6 @@ async fn a_retry_that_is_stamped_by_the_topics_time_is_taken_after_a_restart() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the later message stands first")]
 async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() {
     let (mut node, replied) = replied_ahead().await;
     let file = node.home.path().join("data/topic-times");
@@ -169,9 +169,46 @@ async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the later message stands first")]
 async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_that_is_ahead() {
     let (node, replied) = replied_ahead().await;
     let next = reply_times(&node, &node.client().await, "a").await[0];
     assert!(next > replied, "the later message stands first");
+}
+
+#[tokio::test]
+async fn a_burst_through_a_client_that_has_not_read_keeps_its_order_after_a_restart_too() {
+    let (mut node, replied) = replied_ahead().await;
+    node.restart();
+    let client = node.client().await;
+    let receipts = join_all((0..50).map(|n| client.publish("a", n.to_string()))).await;
+    let time = |sent_at| SystemTime::UNIX_EPOCH + Duration::from_micros(sent_at);
+    let times = receipts.into_iter().map(|it| time(it.unwrap().sent_at));
+    assert!([replied].into_iter().chain(times).is_sorted_by(|a, b| a < b));
+}
+
+#[tokio::test]
+async fn no_first_try_passes_one_that_was_behind() {
+    let (node, replied) = replied_ahead().await;
+    let replied = replied.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros() as u64;
+    let mut socket = Socket::of(&node, TOKEN).await;
+    let mut ask = async |sent_at: u64, first_try: bool, key: Option<&str>| {
+        let stamp = json!({"sent_at": sent_at, "salt": 1});
+        let mut request = json!({"type": "publish", "tag": 1, "topic": "a", "text": "!"});
+        (request["stamp"], request["first_try"]) = (stamp, first_try.into());
+        request["key"] = key.into();
+        socket.ask(&request).await
+    };
+    assert_eq!(ask(replied, true, Some("k")).await["topic_time"], replied);
+    assert_eq!(ask(replied + 2, true, None).await["topic_time"], replied);
+    assert_eq!(ask(replied + 1, false, Some("k")).await["type"], "published");
+    assert_eq!(ask(replied + 2, true, None).await["type"], "published");
+}
+
+#[tokio::test]
+async fn a_receipt_whose_time_cannot_be_saved_waits_until_that_has_passed() {
+    let node = Node::start();
+    std::fs::create_dir(node.home.path().join("data/topic-times")).unwrap();
+    from_ahead(&node, "a", 1);
+    node.client().await.history("a", client::Start::Latest, 1).await.unwrap();
+    assert!(next_time(&node, "a").await <= SystemTime::now());
 }

@@ -1,6 +1,7 @@
 //! The latest time that this node has shown on each topic, while that is ahead of its own clock.
 //!
-//! History is in the order of stamps, so a reply must be stamped after its question.
+//! History is in the order of stamps, so a reply must be stamped after its question, and a sender's
+//! next message after the one that it has a receipt for. See journal/a-reply-before-its-question.md.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,51 +10,104 @@ use std::time::Duration;
 use base::{Stamp, TopicId, codec};
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
-/// A time is followed only up to this far ahead of this node's own clock, so no chain of replies adds to it.
-const MAX_FOLLOWED: Duration = Duration::from_secs(10);
+use crate::service::clock::{MAX_AHEAD, MAX_FOLLOWED, RETRY_WINDOW};
+
+/// A time that is less far ahead passes about as soon as it could be saved.
+const WORTH_SAVING: Duration = Duration::from_millis(10);
 
 pub struct Shown {
-    file: PathBuf,
-    topics: Mutex<HashMap<TopicId, Stamp>>,
+    /// Locked while it is written.
+    file: Mutex<PathBuf>,
+    topics: Mutex<HashMap<TopicId, Times>>,
     /// Of all of them. While clocks agree it lies in the past, and nothing takes the lock.
     latest: AtomicU64,
+    /// Counts the receipts that were ahead. Changed under the lock of `topics`.
+    receipts: AtomicU64,
+    /// So many of them are on disk.
+    saved: watch::Sender<u64>,
+    unsaved: Notify,
+}
+
+#[derive(Default)]
+struct Times {
+    latest: Stamp,
+    /// Of the latest message that was acknowledged before the clock had passed its time.
+    receipt: Stamp,
 }
 
 impl Shown {
-    /// Takes up the times that were [saved](Self::save) in `file`, and have yet to pass.
+    /// Takes up the times that were [saved](Self::save) in `file`.
     pub fn open(now: Stamp, file: PathBuf) -> Self {
         let bytes = std::fs::read(&file).unwrap_or_default();
         let saved: Vec<(TopicId, Stamp)> = codec::decode(&bytes).unwrap_or_default();
-        let shown = Self { file, topics: Mutex::default(), latest: AtomicU64::new(0) };
-        saved.into_iter().for_each(|(topic, latest)| shown.note(now, topic, latest));
+        let (topics, latest, receipts, on_disk, unsaved) = Default::default();
+        let shown = Self { file: file.into(), topics, latest, receipts, saved: on_disk, unsaved };
+        for (topic, time) in saved.into_iter().filter(|it| it.1 - now <= MAX_AHEAD) {
+            shown.raise(now, topic, time, |times| times.receipt = time);
+        }
         shown
     }
 
-    /// For a node that stops: it may be back before its clock has passed what it has stamped.
+    /// The node may be back from a stop or a crash before its clock has passed what it has stamped.
     pub fn save(&self, now: Stamp) {
+        let file = self.file.lock();
+        let topics = self.topics.lock();
+        let receipts = self.receipts.load(Relaxed);
         let ahead: Vec<_> =
-            self.topics.lock().iter().map(|it| (*it.0, *it.1)).filter(|it| it.1 >= now).collect();
+            topics.iter().map(|it| (*it.0, it.1.latest)).filter(|it| it.1 >= now).collect();
+        drop(topics);
         if ahead.is_empty() {
-            _ = std::fs::remove_file(&self.file);
-        } else if let Err(error) = durable::write_private(&self.file, &codec::encode(&ahead)) {
-            tracing::warn!(%error, "cannot save the times of topics that are ahead of the clock");
+            _ = std::fs::remove_file(&*file);
+        } else if let Err(error) = durable::write_private(&file, &codec::encode(&ahead)) {
+            return tracing::warn!(%error, "cannot save the times of topics that are ahead of the clock");
+        }
+        self.saved.send_replace(receipts);
+    }
+
+    /// Ends when a receipt waits for a [save](Self::save).
+    pub async fn needs_saving(&self) {
+        self.unsaved.notified().await;
+    }
+
+    /// Notes the time of a message that is shown.
+    pub fn note(&self, now: Stamp, topic: TopicId, sent_at: Stamp) {
+        if sent_at >= now && sent_at - now <= MAX_FOLLOWED {
+            self.raise(now, topic, sent_at, |_| {});
         }
     }
 
-    pub fn note(&self, now: Stamp, topic: TopicId, sent_at: Stamp) {
-        if sent_at < now || sent_at - now > MAX_FOLLOWED {
-            return;
+    /// Notes the time of a message that is to be acknowledged. If it is ahead, the receipt must wait
+    /// for the result, which ends once no crash can make the node stamp before that time.
+    pub fn note_receipt(
+        &self,
+        now: Stamp,
+        topic: TopicId,
+        sent_at: Stamp,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let lead = sent_at - now;
+        if lead.is_zero() || lead > MAX_AHEAD {
+            return None;
         }
-        let mut topics = self.topics.lock();
-        if topics.len() == topics.capacity() {
-            topics.retain(|_, latest| *latest >= now && *latest - now <= 2 * MAX_FOLLOWED);
-            let left = topics.len();
-            topics.reserve(left);
+        let number = self.raise(now, topic, sent_at, |times| {
+            times.receipt = sent_at.max(times.receipt);
+            self.receipts.fetch_add(1, Relaxed) + 1
+        });
+        if lead > WORTH_SAVING {
+            self.unsaved.notify_one();
         }
-        let latest = topics.entry(topic).or_default();
-        *latest = sent_at.max(*latest);
-        self.latest.fetch_max(sent_at.0, Relaxed);
+        let (mut saved, passed) = (self.saved.subscribe(), tokio::time::Instant::now() + lead);
+        Some(async move {
+            _ = tokio::time::timeout_at(passed, saved.wait_for(|count| *count >= number)).await;
+        })
+    }
+
+    /// Whether a message that was acknowledged ahead of the clock stands at `sent_at` or after it.
+    pub fn has_receipt_from(&self, now: Stamp, topic: TopicId, sent_at: Stamp) -> bool {
+        let is_later = |it: &Times| it.receipt >= sent_at && it.receipt - now <= MAX_AHEAD;
+        self.latest.load(Relaxed) >= sent_at.0
+            && self.topics.lock().get(&topic).is_some_and(is_later)
     }
 
     /// The topic's time: `now`, or that of a later message.
@@ -69,12 +123,45 @@ impl Shown {
         })
     }
 
+    fn raise<T>(
+        &self,
+        now: Stamp,
+        topic: TopicId,
+        time: Stamp,
+        then: impl FnOnce(&mut Times) -> T,
+    ) -> T {
+        let mut topics = self.topics.lock();
+        if topics.len() == topics.capacity() {
+            // A stamp that was made before a receipt's time had passed may still be on its way.
+            let matters = |it: &Times| it.latest >= now || now - it.receipt <= RETRY_WINDOW;
+            topics.retain(|_, it| matters(it) && !is_from_before_a_step(now, it.latest));
+            let left = topics.len();
+            topics.reserve(left);
+        }
+        let times = topics.entry(topic).or_default();
+        if is_from_before_a_step(now, times.latest) {
+            *times = Times::default();
+        }
+        times.latest = time.max(times.latest);
+        self.latest.fetch_max(time.0, Relaxed);
+        then(times)
+    }
+
     fn with_later(&self, now: Stamp, topic: TopicId, with: fn(&mut Stamp) -> Stamp) -> Stamp {
         if self.latest.load(Relaxed) < now.0 {
             return now;
         }
-        // One that is far ahead was noted before the clock was set back.
-        let is_later = |it: &&mut Stamp| **it >= now && **it - now <= 2 * MAX_FOLLOWED;
-        self.topics.lock().get_mut(&topic).filter(is_later).map_or(now, with)
+        let is_later = |it: &&mut Stamp| **it >= now && !is_from_before_a_step(now, **it);
+        self.topics
+            .lock()
+            .get_mut(&topic)
+            .map(|it| &mut it.latest)
+            .filter(is_later)
+            .map_or(now, with)
     }
+}
+
+/// A time that is far ahead was noted before the clock was set back.
+fn is_from_before_a_step(now: Stamp, time: Stamp) -> bool {
+    time - now > 2 * MAX_FOLLOWED
 }
