@@ -1,7 +1,7 @@
 //! Measures the log on a real disk, and prints the figures of `docs/storage.md`. Linux only.
 //!
 //! `bench fill DIR` appends to an empty folder. `bench read DIR`, with the same options, then
-//! opens it in a fresh process with a cold cache.
+//! opens it in a fresh process with a cold cache. `bench refill DIR --into OTHER` copies it as repair does.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,7 +12,7 @@ use base::{Key, MessageId, Record, Span, Stamp, TopicId};
 use clap::Parser;
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
-use store::{Answer, Append, Config, Direction, Expiry, FileDisk, Query, Scan, Store};
+use store::{Answer, Append, Config, Direction, Entry, Expiry, FileDisk, Query, Scan, Store};
 
 const RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 const START: Stamp = Stamp(1_800_000_000_000_000);
@@ -37,12 +37,19 @@ struct Args {
     rate: f64,
     #[arg(long, default_value_t = 2048)]
     batch: usize,
+    /// Ends a read by letting half of the log expire.
+    #[arg(long)]
+    expire: bool,
+    /// The empty folder that a refill copies into.
+    #[arg(long, required_if_eq("phase", "refill"))]
+    into: Option<PathBuf>,
 }
 
 #[derive(Clone, clap::ValueEnum)]
 enum Phase {
     Fill,
     Read,
+    Refill,
 }
 
 struct Traffic {
@@ -119,19 +126,20 @@ fn main() -> Result<()> {
     match args.phase {
         Phase::Fill => fill(&args, count),
         Phase::Read => read(&args, count),
+        Phase::Refill => refill(&args, count),
     }?;
     let status = std::fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).context("no VmHWM")?);
     Ok(())
 }
 
-fn open(args: &Args, now: Stamp) -> Result<Store> {
+fn open(dir: &Path, now: Stamp) -> Result<Store> {
     let config = Config { max_bytes: u64::MAX, ..Config::default() };
-    Ok(Store::open(FileDisk::open(&args.dir)?, config, now)?)
+    Ok(Store::open(FileDisk::open(dir)?, config, now)?)
 }
 
 fn fill(args: &Args, count: u64) -> Result<()> {
-    let store = open(args, START)?;
+    let store = open(&args.dir, START)?;
     ensure!(store.condition().messages == 0, "{} holds a log already", args.dir.display());
     let (mut traffic, mut appends) = (Traffic::new(args), Timings::default());
     let (now, finished, began) = (AtomicU64::new(START.0), AtomicBool::new(false), Instant::now());
@@ -168,12 +176,69 @@ fn fill(args: &Args, count: u64) -> Result<()> {
     Ok(())
 }
 
+/// Copies five spans side by side, a list at a time and each from its oldest message on. The newest
+/// hundredth of the log trickles in meanwhile, as publishes do.
+fn refill(args: &Args, count: u64) -> Result<()> {
+    let into = args.into.as_deref().context("a refill needs --into")?;
+    let (source, store, traffic) =
+        (open(&args.dir, START)?, open(into, START)?, Traffic::new(args));
+    let (mut lists, mut fetches, mut appends) = <(Timings, Timings, Timings)>::default();
+    let (split, end) = (count / 100 * 99, count + (args.rate as u64).max(1));
+    let lane = |span: Span, messages: std::ops::Range<u64>, step: usize, limit| {
+        let (source, traffic, mut after) = (&source, &traffic, None);
+        let mut starts = messages.clone().step_by(step).peekable();
+        std::iter::from_fn(move || {
+            let start = *starts.peek()?;
+            let first = if start == 0 { Stamp(0) } else { traffic.time(start) };
+            let sent = first..traffic.time(messages.end.min(start + step as u64));
+            let answer = source.query(&Query::List { span, sent, after, limit });
+            let Ok(Answer::Entries { entries, more }) = answer else { panic!("{answer:?}") };
+            after = entries.last().map(|it| it.0).filter(|_| more);
+            starts.next_if(|_| !more);
+            Some(entries.into_iter().map(|it| it.0).collect::<Vec<Entry>>())
+        })
+    };
+    let span = |at| Span { first: at * SPAN_WIDTH, last: (at + 1) * SPAN_WIDTH - 1 };
+    let mut lanes: Vec<_> = (0..5).map(|at| lane(span(at), 0..split, 8000, 2048)).collect();
+    lanes.push(lane(Span::ALL, split..end, 80, 2048));
+    let (mut copied, mut reported) = (0, 0);
+    while copied < count {
+        for lane in &mut lanes {
+            for entries in lists.time(|| lane.next()).unwrap_or_default().chunks(256) {
+                let query = Query::Fetch { entries: entries.to_vec(), max_bytes: usize::MAX };
+                let Answer::Records { records, .. } = fetches.time(|| source.query(&query))? else {
+                    anyhow::bail!("a fetch gave no records")
+                };
+                let copies = records.into_iter().map(|it| Append {
+                    record: it.record,
+                    arrived: it.arrived,
+                    stored_at: it.stored_at,
+                    copy: true,
+                });
+                let copies: Vec<_> = copies.collect();
+                appends.time(|| store.append(&copies).map(|()| store.upkeep_indexes()))?;
+                copied += copies.len() as u64;
+            }
+        }
+        if copied * 5 / count > reported * 5 / count {
+            let [list, fetch, append] = [&mut lists, &mut fetches, &mut appends]
+                .map(|it| std::mem::take(it).cpu.as_secs_f64() * 1e6 / (copied - reported) as f64);
+            println!(
+                "{copied:>9}: {list:.2} us to list, {fetch:.2} to fetch, {append:.2} to append"
+            );
+            reported = copied;
+        }
+    }
+    ensure!(store.upkeep().messages == count, "the copy is not whole");
+    Ok(())
+}
+
 fn read(args: &Args, count: u64) -> Result<()> {
     let mut traffic = Traffic::new(args);
     let (now, mut rng) = (traffic.time(count), Rng::with_seed(2));
     evict(&args.dir)?;
     let began = Instant::now();
-    let store = open(args, now)?;
+    let store = open(&args.dir, now)?;
     println!("opened cold in {:.0?}", began.elapsed());
 
     let summarise = |what: &str, sent: std::ops::Range<Stamp>, shift| -> Result<u64> {
@@ -231,7 +296,7 @@ fn read(args: &Args, count: u64) -> Result<()> {
     pages("warm page, any topic", false, (0..2000).map(|_| any(&mut rng)).collect())?;
     pages("warm page, deep in the longest", false, (0..2000).map(|_| deep(&mut rng)).collect())?;
     pages("warm page, absent topic", false, (0..2000).map(|_| absent(&mut rng)).collect())?;
-    expire(&store, &mut traffic, count)
+    if args.expire { expire(&store, &mut traffic, count) } else { Ok(()) }
 }
 
 /// Times small appends on their own, then while half of the log expires at once.
