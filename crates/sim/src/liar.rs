@@ -163,7 +163,7 @@ fn falsify(answer: &mut Answer, is_locating: bool) {
         }
         Answer::Arrivals { arrivals, .. } => arrivals.retain(|it| shows(it.0)),
         Answer::Records { records, .. } => records.retain(|it| shows(it.record.key())),
-        Answer::Buckets(_) | Answer::Entries { .. } => {}
+        Answer::Buckets(_) | Answer::Entries { .. } | Answer::Appended { .. } => {}
         Answer::Expired(expired) => *expired = <_>::default(),
     }
 }

@@ -5,6 +5,7 @@
 
 mod append;
 mod config;
+mod cover;
 mod disk;
 mod envelope;
 mod expired;
@@ -26,6 +27,7 @@ mod tally;
 mod upkeep;
 
 pub use config::{Config, SECRET_NUMBERS};
+pub use cover::cover;
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk, is_refusal};
 pub use expired::{Expired, Outline};
 pub use ops::*;

@@ -129,6 +129,22 @@ pub struct Bucket {
     pub sum: u128,
 }
 
+/// How far a log has been appended to. It means nothing once that log has been opened again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Rises whenever messages go or come back, other than by appends and expiry.
+    pub(crate) revision: u64,
+    pub(crate) segment: u64,
+    pub(crate) offset: u32,
+}
+
+impl Position {
+    /// Whether only appends and expiry have changed the log since `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.revision == earlier.revision
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Direction {
     Older,
@@ -174,6 +190,8 @@ pub enum Query {
     Keys(Scan),
     /// The latest arrival of each of `keys` that is held. Answered by [`Answer::Arrivals`].
     Locate { topic: TopicId, keys: Vec<Key> },
+    /// The same for any topics, in the order given. Answered by [`Answer::Entries`].
+    Held(Vec<Entry>),
     /// Those of `entries` that are held, in the order given, stopping before `max_bytes` is
     /// passed. Answered by [`Answer::Records`].
     Fetch { entries: Vec<Entry>, max_bytes: usize },
@@ -188,6 +206,10 @@ pub enum Query {
     Published { span: Span, sent: Range<Stamp>, since: Stamp, after: Option<Entry>, limit: usize },
     /// The same, of any time, and with the copies that were not dated back.
     Arrived { span: Span, since: Stamp, after: Option<Entry>, limit: usize },
+    /// Up to `limit` ranges that cover when the messages were sent which have been appended `since`,
+    /// whatever their dates. Without a position that the log's end [follows](Position::follows), they
+    /// cover all its messages. Answered by [`Answer::Appended`].
+    Appended { span: Span, since: Option<Position>, limit: usize },
     /// The message at the byte that `lot` picks, if it was stored in this time. Answered by
     /// [`Answer::Records`].
     Draw { stored: Range<Stamp>, lot: u64 },
@@ -204,6 +226,7 @@ pub enum Answer {
     Buckets(Vec<Bucket>),
     Entries { entries: Vec<(Entry, Stamp)>, more: bool },
     Expired(Outline),
+    Appended { sent: Vec<Range<Stamp>>, end: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

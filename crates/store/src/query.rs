@@ -9,7 +9,7 @@ use base::{Key, Set, Span, Stamp};
 use crate::reader::{Held, Reader};
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
-use crate::{Answer, Came, Direction, Entry, Had, Query, Scan, Store, frame};
+use crate::{Answer, Came, Direction, Entry, Had, Position, Query, Scan, Store, cover, frame};
 
 pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<Answer, Fault> {
     Ok(match *query {
@@ -24,6 +24,10 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
         Query::Locate { topic, ref keys } => {
             let found = find_all(reader, keys.iter().map(|&key| Entry { topic, key }))?;
             Answer::Arrivals { arrivals: arrivals(&found), more: false }
+        }
+        Query::Held(ref entries) => {
+            let found = find_all(reader, entries.iter().copied())?;
+            Answer::Entries { entries: listed(&found), more: false }
         }
         Query::Fetch { ref entries, max_bytes } => {
             let mut found = find_all(reader, entries.iter().copied())?;
@@ -43,6 +47,14 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
         Query::Arrived { span, since, after, limit } => {
             let parts = parts(reader, span, Period { first: Stamp(0), last: Stamp::MAX }, after);
             arrived(reader, parts, (since, &[Came::Published, Came::Copied]), limit)?
+        }
+        Query::Appended { span, since, limit } => {
+            let last = reader.segments.last().map(|it| (it.facts.number, it.facts.len));
+            let (segment, offset) = last.unwrap_or_default();
+            let end = Position { revision: store.state.read().revision, segment, offset };
+            let since = since.filter(|it| end.follows(it)).map(|it| (it.segment, it.offset));
+            let sent = store.summaries.sent_since(reader, span, since.unwrap_or_default())?;
+            Answer::Appended { sent: cover(sent.iter().map(Period::range), limit), end }
         }
         Query::Draw { ref stored, lot } => {
             let drawn = draw(reader, Period::of(stored), lot)?;
@@ -72,6 +84,10 @@ fn draw(reader: &mut Reader<'_>, stored: Period, lot: u64) -> Result<Option<Held
 
 fn arrivals(found: &[Held]) -> Vec<(Key, Stamp)> {
     found.iter().map(|held| (held.row.key(), held.arrivals.last)).collect()
+}
+
+fn listed(found: &[Held]) -> Vec<(Entry, Stamp)> {
+    found.iter().map(|held| (held.row.entry(), held.arrivals.last)).collect()
 }
 
 fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault> {
@@ -133,8 +149,7 @@ fn list(reader: &mut Reader<'_>, parts: Vec<Selection>, limit: usize) -> Result<
         reader.gather(part, Direction::Newer, limit.saturating_add(1), |_| true, &mut found)?;
     }
     let more = cut(&mut found, limit, usize::MAX);
-    let entries = found.iter().map(|held| (held.row.entry(), held.arrivals.last)).collect();
-    Ok(Answer::Entries { entries, more })
+    Ok(Answer::Entries { entries: listed(&found), more })
 }
 
 /// The first `count` selected messages that are late, each with its last such arrival.

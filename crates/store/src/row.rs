@@ -104,6 +104,10 @@ impl Period {
         last.map_or_else(Self::default, |last| Self { first: range.start, last: Stamp(last) })
     }
 
+    pub fn range(&self) -> std::ops::Range<Stamp> {
+        self.first..Stamp(self.last.0.saturating_add(1))
+    }
+
     pub fn add(&mut self, stamp: Stamp) {
         self.join(Self { first: stamp, last: stamp });
     }

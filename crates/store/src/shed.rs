@@ -110,6 +110,7 @@ impl Store {
             return copied;
         }
         state.replace(new);
+        state.revision += 1;
         Arc::make_mut(&mut state.segments).retain(|it| it.facts.number != gone);
         drop((state, writer));
 

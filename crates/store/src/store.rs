@@ -66,6 +66,8 @@ pub(crate) struct State {
     /// The horizons that it has gone back from, as when the retention grows. Each is with the segment
     /// and offset at which the log then ended.
     pub retreats: Vec<(Stamp, (u64, u32))>,
+    /// See [`Position`](crate::Position).
+    pub revision: u64,
     pub fault: Option<DiskFault>,
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
@@ -88,6 +90,7 @@ impl Store {
             history: History { noted: notes.noted(), ..found.history },
             expiry,
             retreats: Vec::new(),
+            revision: 0,
             fault: disk.settle().err().as_ref().map(DiskFault::of),
             doomed: BTreeSet::new(),
             duty: None,
@@ -116,6 +119,7 @@ impl Store {
         if let Some(end) = end.filter(|_| expiry.horizon() < old) {
             state.retreats.retain(|it| it.0 > old);
             state.retreats.push((old, end));
+            state.revision += 1;
         }
     }
 
@@ -144,11 +148,12 @@ impl Store {
         let count = match query {
             Query::Page(scan) | Query::Keys(scan) => scan.limit,
             Query::Locate { keys, .. } => keys.len(),
-            Query::Fetch { entries, .. } => entries.len(),
+            Query::Fetch { entries, .. } | Query::Held(entries) => entries.len(),
             Query::Summary { .. }
             | Query::List { .. }
             | Query::Published { .. }
             | Query::Arrived { .. }
+            | Query::Appended { .. }
             | Query::Draw { .. }
             | Query::Expired(_) => return None,
         };

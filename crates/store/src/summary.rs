@@ -7,7 +7,7 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 
 use crate::Bucket;
-use crate::index::FileIndex;
+use crate::index::{FileIndex, TALLY_SHIFT};
 use crate::reader::Reader;
 use crate::row::{Period, Selection};
 use crate::segment::{Fault, Index, Segment};
@@ -17,6 +17,8 @@ use crate::tally::{Tallies, Tally};
 const MAX_CACHED_TALLIES: usize = 1 << 16;
 /// What a cache entry costs beside its tallies, in tallies.
 const ENTRY_COST: usize = 2;
+/// Buckets of 4 s.
+const FINE_SHIFT: u32 = 22;
 
 #[derive(Default)]
 pub struct Summaries(Mutex<Cache>);
@@ -70,6 +72,33 @@ impl Summaries {
             }
         }
         Ok(total.finish().iter().map(|tally| tally.bucket).collect())
+    }
+
+    /// When the messages were sent that lie at or past this offset of this segment.
+    pub fn sent_since(
+        &self,
+        reader: &mut Reader<'_>,
+        span: Span,
+        since: (u64, u32),
+    ) -> Result<Vec<Period>, Fault> {
+        let (mut sent, mut rows) = (Vec::new(), Tallies::new(FINE_SHIFT));
+        for segment in reader.segments.iter().filter(|it| (it.facts.number, it.facts.len) > since) {
+            let is_new = |offset| (segment.facts.number, offset) >= since;
+            if let (Index::File(index), true) = (&segment.index, is_new(0)) {
+                let all = self.of_sealed(reader, segment, index, span, TALLY_SHIFT)?;
+                sent.extend(all.iter().map(|it| it.sent));
+                continue;
+            }
+            for part in Selection::span(span, Period::ALL, Period::ALL) {
+                segment.sweep(&mut reader.blocks, &part, |row| {
+                    if is_new(row.offset()) {
+                        rows.count(row);
+                    }
+                })?;
+            }
+        }
+        sent.extend(rows.finish().iter().map(|it| it.sent));
+        Ok(sent)
     }
 
     /// The tallies of all that `segment` holds of `span`, expired or not.

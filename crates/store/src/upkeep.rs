@@ -141,6 +141,7 @@ impl Store {
             let mut state = self.state.write();
             state.history.count_damage(lost.into(), old.facts.stored.last);
             state.replace(new);
+            state.revision += 1;
         }
         self.upkeep_manifest();
         // Left in place, the old index would bring the lost records back at the next start.

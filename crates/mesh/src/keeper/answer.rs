@@ -190,7 +190,7 @@ impl Answering {
                 more
             }
             Answer::Expired(outline) => return self.finding.expired = Some(outline.total()),
-            Answer::Buckets(_) | Answer::Entries { .. } => {
+            Answer::Buckets(_) | Answer::Entries { .. } | Answer::Appended { .. } => {
                 unreachable!("only the replica asks for these")
             }
         };

@@ -227,6 +227,8 @@ impl Disk {
                 | Query::List { .. }
                 | Query::Published { .. }
                 | Query::Arrived { .. }
+                | Query::Appended { .. }
+                | Query::Held(_)
         );
         let pool = if is_survey { &log.surveyor } else { &log.readers };
         pool.send((ticket, query)).expect(ALIVE);

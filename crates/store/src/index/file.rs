@@ -21,7 +21,7 @@ const BLOCK_BYTES: usize = BLOCK_ROWS * size_of::<Row>();
 /// history reads only the rows at the ends of its span.
 const GROUP_BLOCKS: usize = 8;
 const GROUP_ROWS: usize = GROUP_BLOCKS * BLOCK_ROWS;
-const TALLY_SHIFT: u32 = 32;
+pub const TALLY_SHIFT: u32 = 32;
 const WRITE_ROWS: usize = 4 * GROUP_ROWS;
 const TRAILER: u64 = size_of::<u32>() as u64;
 

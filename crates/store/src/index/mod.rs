@@ -4,7 +4,7 @@ mod file;
 mod filter;
 mod memory;
 
-pub use file::{Blocks, FileIndex};
+pub use file::{Blocks, FileIndex, TALLY_SHIFT};
 pub use filter::Filter;
 pub use memory::MemoryIndex;
 

@@ -8,6 +8,7 @@ mod limits;
 mod model;
 mod notes;
 mod planting;
+mod positions;
 mod random;
 mod shedding;
 mod ties;

@@ -99,7 +99,13 @@ impl Model {
                 Answer::Records { records, more }
             }
             Query::Expired(_) => unreachable!("notes may cover more than has expired"),
-            Query::Draw { .. } => unreachable!("what is drawn depends on the layout"),
+            Query::Draw { .. } | Query::Appended { .. } => unreachable!("it depends on the layout"),
+            Query::Held(entries) => {
+                let found = self.fetch(entries.iter().copied()).into_iter();
+                let entry = |it: &Record| Entry { topic: it.topic(), key: it.key() };
+                let entries = found.map(|it| (entry(&it.record), it.arrived)).collect();
+                Answer::Entries { entries, more: false }
+            }
             Query::Summary { span, sent, shift, .. } => {
                 let mut buckets = BTreeMap::new();
                 let records = |it: &Message| it.frames.iter().filter(|it| it.has_record).count();

@@ -223,6 +223,7 @@ impl Run {
             1 => Query::Keys(Scan { had: had.filter(|_| self.rng.bool()), ..scan }),
             2 => Query::Page(Scan { had, ..scan }),
             3 => Query::Locate { topic, keys: entries.iter().map(|entry| entry.key).collect() },
+            4 if limit == 0 => Query::Held(entries),
             4 => Query::Fetch { entries, max_bytes },
             5 => Query::List { span, sent, after: entries.first().copied(), limit },
             _ => Query::Summary {
