@@ -102,6 +102,14 @@ impl Disk for FileDisk {
         if read == len { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, name: FileName, at: u64, len: usize) {
+        // The read that follows reports whatever is wrong.
+        if let (Ok(file), len @ Some(_)) = (self.file(name), std::num::NonZero::new(len as u64)) {
+            _ = rustix::fs::fadvise(&*file, at, len, rustix::fs::Advice::WillNeed);
+        }
+    }
+
     fn write(&self, name: FileName, at: u64, bytes: &[u8]) -> io::Result<()> {
         self.file(name)?.write_all_at(bytes, at)
     }

@@ -21,6 +21,9 @@ pub trait Disk: Send + Sync + 'static {
     fn read_cached(&self, _name: FileName, _at: u64, _buffer: &mut [u8]) -> io::Result<()> {
         Err(io::ErrorKind::WouldBlock.into())
     }
+    /// Starts reading these bytes and does not wait for them, so that the device can work on many
+    /// reads at once. It is only a hint.
+    fn prefetch(&self, _name: FileName, _at: u64, _len: usize) {}
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Any part of `bytes` may have been written if this fails.

@@ -67,6 +67,10 @@ impl Disk for Owing {
         self.disk.read_cached(name, at, buffer)
     }
 
+    fn prefetch(&self, name: FileName, at: u64, len: usize) {
+        self.disk.prefetch(name, at, len);
+    }
+
     fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.disk.read(name, at, buffer)
     }
