@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::book::Book;
 use crate::check::Check;
 use crate::dunning::Dunning;
-use crate::exchange::{Exchange, Signer};
+use crate::exchange::{Exchange, Signer, Unanswered};
 use crate::gift::Claim;
 use crate::limits::{Limits, Recent};
 use crate::report::Incident;
@@ -117,22 +117,27 @@ impl Account {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self.admission, self.exchange.newest(), &self.state))
+        let mut bytes =
+            codec::encode(&(FORMAT, self.admission, self.exchange.newest(), &self.state));
+        self.exchange.unanswered().inspect(|it| codec::encode_into(it, &mut bytes));
+        bytes
     }
 
     /// Of a record that cannot be read whole it keeps the checkpoint, if both signatures hold.
     pub fn decode(signer: &Signer, peer: NodeId, bytes: &[u8]) -> Self {
         let mut account = Self { on_disk: true, ..Self::new(signer.id, peer) };
         let head = codec::decode_prefix::<(u8, Admission, Option<Checkpoint>)>(bytes).ok();
-        let state = head.filter(|it| it.0.0 == FORMAT).and_then(|it| codec::decode(it.1).ok());
-        account.damaged = state.is_none();
-        account.state = state.unwrap_or_default();
+        let rest = head.filter(|it| it.0.0 == FORMAT).and_then(|it| decode_rest(it.1));
+        account.damaged = rest.is_none();
+        let unanswered;
+        (account.state, unanswered) = rest.unwrap_or_default();
         account.state.book.on_close();
         let Some(((_, admission, checkpoint), _)) = head else { return account };
         let checkpoint =
             checkpoint.filter(|it| !account.damaged || it.verify(signer.network, signer.id, peer));
         (account.admission, account.exchange) =
             (admission, Exchange::new(signer.id, peer, checkpoint));
+        unanswered.into_iter().for_each(|it| account.exchange.restore(it));
         if let Some(checkpoint) = checkpoint.filter(|_| account.damaged) {
             let (ours, theirs) = account.exchange.sides(&checkpoint);
             account.state.book.on_checkpoint(Instant::default(), ours, theirs);
@@ -229,5 +234,13 @@ impl Account {
 
     fn our_limit(&self, config: &Config) -> u64 {
         (config.opening_limit / 2).saturating_add(self.state.settled_by_us.growth())
+    }
+}
+
+/// What follows a record's checkpoint.
+fn decode_rest(bytes: &[u8]) -> Option<(State, Option<Unanswered>)> {
+    match codec::decode_prefix(bytes).ok()? {
+        (state, []) => Some((state, None)),
+        (state, rest) => Some((state, Some(codec::decode(rest).ok()?))),
     }
 }

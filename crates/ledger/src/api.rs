@@ -3,7 +3,7 @@
 use base::{NodeId, OperatorId, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Leftover, Tally};
+use crate::{Leftover, Offer, Tally};
 
 /// A connected peer's account. Valid from `open` to `close`; the number is then used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,10 +30,10 @@ pub enum Admission {
 pub enum Note {
     /// Lower id to higher: send your tally.
     Ask,
-    /// Higher id to lower: propose a checkpoint with at least these as my totals.
-    Tally(Tally),
-    /// Lower id to higher, once saved.
-    Propose { totals: [Tally; 2], signature: Signature },
+    /// Higher id to lower: propose a checkpoint with at least these totals.
+    Tally(Offer),
+    /// Lower id to higher, once saved. One that is made again, on a later link, returns its `offer`.
+    Propose { totals: [Tally; 2], signature: Signature, offer: Option<Offer> },
     /// Higher id to lower, once saved: the countersignature of the open proposal.
     Accept { signature: Signature },
     /// A store to a guest, as that changes. The highest `number` on a link counts.

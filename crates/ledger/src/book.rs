@@ -127,13 +127,15 @@ impl Book {
         (self.unsigned, self.reserved, self.passed_over.0) = (0, 0, 0);
     }
 
-    /// Call before taking in an adopted checkpoint that has these totals of `ours`. If the link ends
+    /// Call before taking in a checkpoint that has these totals of `ours`, which we may have forgotten. If the link ends
     /// before that is saved, it is dropped, and the peer may lose it too. Its totals must then go with
     /// it, or we would sign again for a debt whose forgiveness nobody can show.
     pub fn begin_adoption(&mut self, ours: Tally) {
         let owed = self.ours.join(ours).owed;
         let Self { ours, ours_signed, theirs, .. } = *self;
-        self.adoption = Some(Box::new(Adoption { ours, ours_signed, theirs, owed }));
+        let before = Adoption { ours, ours_signed, theirs, owed: ours.owed };
+        let adoption = self.adoption.get_or_insert_with(|| Box::new(before));
+        adoption.owed = adoption.owed.zip(owed.zip(ours.owed, u64::saturating_sub), capped_sum);
     }
 
     pub fn on_synced(&mut self) {

@@ -38,6 +38,19 @@ impl Tally {
     }
 }
 
+/// Totals that the higher id would sign: the lower's as far as it knows them, and its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub totals: [Tally; 2],
+    /// Only the higher id can make or check it, and needs no disk for that.
+    pub mac: [u8; 16],
+}
+
+/// Whether no figure of `b` is above that of `a`.
+pub(crate) fn covers(a: &[Tally; 2], b: &[Tally; 2]) -> bool {
+    a[0].covers(b[0]) && a[1].covers(b[1])
+}
+
 /// Both sides' totals and signatures, the lower id's first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

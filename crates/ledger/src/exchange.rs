@@ -10,23 +10,44 @@
 //! ```
 //!
 //! Only a side's own word raises the totals that count against it, and it saves them before it signs.
-//! One proposal is open at a time, and a link that drops abandons it.
+//! One proposal is open at a time. If its link drops, the higher id may hold the only copy of a
+//! checkpoint, and lose its disk. So the lower id saves each proposal with its offer, and makes it again
+//! on the next link. The offer's MAC shows the higher id that those totals are its own word.
 
 use std::mem;
 use std::sync::Arc;
 
 use base::{Identity, NetworkId, NodeId, Signature};
+use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Note, Tally, Violation, signed_bytes};
+use crate::checkpoint::covers;
+use crate::{Checkpoint, Note, Offer, Tally, Violation, signed_bytes};
 
 /// This node, as a party to checkpoints.
 pub(crate) struct Signer {
     pub identity: Arc<Identity>,
     pub id: NodeId,
     pub network: NetworkId,
+    offer_key: [u8; 32],
 }
 
 impl Signer {
+    pub fn new(identity: Arc<Identity>, network: NetworkId) -> Self {
+        let offer_key = blake3::derive_key("ledgerpost 2 offer key", &identity.seed());
+        Self { id: identity.id(), identity, network, offer_key }
+    }
+
+    fn offer(&self, peer: NodeId, totals: [Tally; 2]) -> Offer {
+        let bytes = signed_bytes(self.network, self.id, peer, &totals);
+        let hash = blake3::keyed_hash(&self.offer_key, &bytes);
+        Offer { totals, mac: *hash.as_bytes().first_chunk().expect("a hash is longer") }
+    }
+
+    fn has_made(&self, peer: NodeId, offer: &Offer) -> bool {
+        // As numbers, the two are compared in constant time.
+        u128::from_le_bytes(self.offer(peer, offer.totals).mac) == u128::from_le_bytes(offer.mac)
+    }
+
     fn sign(&self, peer: NodeId, totals: &[Tally; 2]) -> Signature {
         self.identity.sign(&signed_bytes(self.network, self.id, peer, totals))
     }
@@ -49,13 +70,21 @@ impl Proposal {
     }
 }
 
+/// What the lower id has proposed, until a checkpoint on its disk covers that.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Unanswered {
+    totals: [Tally; 2],
+    offer: Option<Offer>,
+}
+
 #[derive(Default)]
 enum Phase {
     #[default]
     Idle,
     // The lower id's phases.
     Asked,
-    SavingProposal(Box<Proposal>),
+    /// With its offer, and whether it has been made before.
+    SavingProposal(Box<(Proposal, Option<Offer>, bool)>),
     Proposed(Box<Proposal>),
     /// The higher id's.
     Received(Box<Proposal>),
@@ -92,8 +121,9 @@ pub(crate) struct Exchange {
     /// The peer's totals in the checkpoint that it showed, which ours may not cover.
     shown: Tally,
     phase: Phase,
-    /// The higher id's tally, from its sending or arrival until a proposal has it.
-    offer: Option<Box<Tally>>,
+    /// From its sending or arrival until a proposal has it.
+    offer: Option<Box<Offer>>,
+    unanswered: Option<Box<Unanswered>>,
     wanted: Want,
     /// The last link ended while the peer may have had a newer checkpoint than we show.
     cut_short: bool,
@@ -103,8 +133,22 @@ impl Exchange {
     pub fn new(own: NodeId, peer: NodeId, durable: Option<Checkpoint>) -> Self {
         let (lower, shown, phase) = (own < peer, Tally::default(), Phase::Idle);
         let durable = durable.map(Box::new);
-        let (unsynced, offer, wanted, cut_short) = Default::default();
-        Self { peer, lower, durable, unsynced, shown, phase, offer, wanted, cut_short }
+        let (unsynced, offer, unanswered, wanted, cut_short) = Default::default();
+        Self { peer, lower, durable, unsynced, shown, phase, offer, unanswered, wanted, cut_short }
+    }
+
+    /// What must be saved beside the [newest](Self::newest) checkpoint.
+    pub fn unanswered(&self) -> Option<Unanswered> {
+        if let Phase::SavingProposal(saving) = &self.phase {
+            return Some(Unanswered { totals: saving.0.totals, offer: saving.1 });
+        }
+        let is_open =
+            |it: &Unanswered| self.newest().is_none_or(|new| !covers(&new.totals, &it.totals));
+        self.unanswered.as_deref().copied().filter(is_open)
+    }
+
+    pub fn restore(&mut self, unanswered: Unanswered) {
+        (self.unanswered, self.cut_short) = (Some(Box::new(unanswered)), true);
     }
 
     pub fn durable(&self) -> Option<Checkpoint> {
@@ -150,7 +194,7 @@ impl Exchange {
             return false;
         }
         let held = totals(self.newest()).unwrap_or_default();
-        let newer = shown.filter(|it| it.totals[0].covers(held[0]) && it.totals[1].covers(held[1]));
+        let newer = shown.filter(|it| covers(&it.totals, &held));
         match newer {
             Some(checkpoint) => self.unsynced = Some(Box::new(checkpoint)),
             // Ours is newer, or neither covers the other. A fresh checkpoint settles both cases.
@@ -182,21 +226,27 @@ impl Exchange {
             }
             // It crossed the tally that we volunteered.
             (Note::Ask, _) if !self.lower => {}
-            (Note::Tally(tally), _) if self.lower => {
-                if !tally.in_range() {
+            (Note::Tally(offer), _) if self.lower => {
+                if !offer.totals[1].in_range() {
                     return Err(Violation::BadTotals);
                 }
-                self.offer = Some(Box::new(tally.join(self.known())));
+                if self.offer.as_ref().is_none_or(|it| offer.totals[1].covers(it.totals[1])) {
+                    self.offer = Some(Box::new(offer));
+                }
             }
-            (Note::Propose { totals, signature }, Phase::Idle) if !self.lower => {
+            (Note::Propose { totals, signature, offer }, Phase::Idle) if !self.lower => {
                 let [theirs, own] = totals;
+                // We may have forgotten our offer, but not for less of the peer's than it named.
+                let binds =
+                    |it: &Offer| theirs.covers(it.totals[0]) && signer.has_made(self.peer, it);
+                let ours = offer.filter(binds).map_or(ours, |it| ours.join(it.totals[1]));
                 let signed = self.newest().map(|it| self.sides(&it).0).unwrap_or_default();
                 let grows = theirs.covers(self.known()) && own.covers(signed);
                 if !(grows && theirs.in_range() && ours.covers(own)) {
                     return Err(Violation::BadTotals);
                 }
                 signer.check(self.peer, &totals, signature)?;
-                self.offer.take_if(|offer| own.covers(**offer));
+                self.offer.take_if(|offer| own.covers(offer.totals[1]));
                 self.phase = Phase::Received(Box::new(Proposal { totals, signature }));
             }
             (Note::Accept { signature }, Phase::Proposed(proposal)) => {
@@ -213,7 +263,8 @@ impl Exchange {
     /// Moves on as far as it can without the peer or the disk.
     pub fn step(&mut self, signer: &Signer, ours: Tally, may_sign: bool) -> Step {
         let (offered, wanted) = (self.offer.is_some(), self.wanted);
-        let proposes = self.lower && (offered || wanted == Want::OurTotals);
+        let again = self.unanswered();
+        let proposes = self.lower && (offered || wanted == Want::OurTotals || again.is_some());
         match &self.phase {
             Phase::Received(_) if !may_sign => Step::Later,
             Phase::Received(proposal) => {
@@ -224,10 +275,12 @@ impl Exchange {
             Phase::Asked if !offered => Step::Wait,
             Phase::Idle | Phase::Asked if proposes && !may_sign => Step::Later,
             Phase::Idle | Phase::Asked if proposes => {
-                let totals = [ours, self.known()];
-                let signature = signer.sign(self.peer, &totals);
-                self.phase = Phase::SavingProposal(Box::new(Proposal { totals, signature }));
-                self.offer = None;
+                // A proposal has one offer, so a new one waits for the next.
+                let offer = again.map_or_else(|| self.offer.take().map(|it| *it), |it| it.offer);
+                let totals = [ours, self.known().join(offered_by(offer.as_ref()))];
+                let proposal = Proposal { totals, signature: signer.sign(self.peer, &totals) };
+                let offer = offer.filter(|it| ours.covers(it.totals[0]));
+                self.phase = Phase::SavingProposal(Box::new((proposal, offer, again.is_some())));
                 if wanted == Want::OurTotals {
                     self.wanted = Want::Nothing;
                 }
@@ -239,8 +292,9 @@ impl Exchange {
                     self.phase = Phase::Asked;
                     return Step::Send(Note::Ask);
                 }
-                self.offer = Some(Box::new(ours));
-                Step::Send(Note::Tally(ours))
+                let offer = signer.offer(self.peer, [self.known(), ours]);
+                self.offer = Some(Box::new(offer));
+                Step::Send(Note::Tally(offer))
             }
             _ => Step::Wait,
         }
@@ -248,11 +302,13 @@ impl Exchange {
 
     /// The account's last save is on disk. Returns the signature that waited for it.
     pub fn on_synced(&mut self) -> Option<Note> {
+        self.unanswered = self.unanswered().map(Box::new);
         self.durable = self.unsynced.take().or(self.durable.take());
         let (phase, note) = match mem::take(&mut self.phase) {
-            Phase::SavingProposal(proposal) => {
-                let Proposal { totals, signature } = *proposal;
-                (Phase::Proposed(proposal), Some(Note::Propose { totals, signature }))
+            Phase::SavingProposal(saving) => {
+                let (proposal @ Proposal { totals, signature }, offer, again) = *saving;
+                let note = Note::Propose { totals, signature, offer: offer.filter(|_| again) };
+                (Phase::Proposed(Box::new(proposal)), Some(note))
             }
             Phase::SavingCheckpoint => {
                 (Phase::Idle, self.durable().map(|it| Note::Accept { signature: it.signatures[1] }))
@@ -263,9 +319,13 @@ impl Exchange {
         note
     }
 
-    /// The most that the peer has said of its own totals.
+    /// The most of its own totals that the peer has signed for, as far as either side can show.
     pub fn known(&self) -> Tally {
-        let offered = self.offer.as_deref().filter(|_| self.lower).copied().unwrap_or_default();
-        self.shown.join(self.theirs(self.newest())).join(offered)
+        self.shown.join(self.theirs(self.newest()))
     }
+}
+
+/// The higher id's totals.
+fn offered_by(offer: Option<&Offer>) -> Tally {
+    offer.map(|it| it.totals[1]).unwrap_or_default()
 }

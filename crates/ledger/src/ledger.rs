@@ -69,7 +69,7 @@ impl Ledger {
         saved: Vec<(NodeId, Vec<u8>)>,
         now: Instant,
     ) -> Self {
-        let signer = Signer { id: identity.id(), identity, network };
+        let signer = Signer::new(identity, network);
         let mut accounts = Roster::default();
         let mut counters = Counters::default();
         for (peer, bytes) in saved {

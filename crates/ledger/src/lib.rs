@@ -34,7 +34,7 @@ pub use allowance::{Payer, Spent, Usage, Use};
 pub use api::{AccountId, Action, Admission, Counters, Debt, Evidence, Lane, Note, Standing};
 pub use api::{Introduction, OpenError, Violation};
 pub use check::false_conviction_rate;
-pub use checkpoint::{Checkpoint, Tally, signed_bytes};
+pub use checkpoint::{Checkpoint, Offer, Tally, signed_bytes};
 pub use config::{Config, is_name};
 pub use insistence::LULL;
 pub use ledger::Ledger;

@@ -123,6 +123,10 @@ impl Ledger {
             }
             Step::Countersigned(checkpoint) => {
                 (account.signed_at, account.traffic) = (Some(now), 0);
+                let (ours, _) = account.exchange.sides(&checkpoint);
+                if !account.state.book.ours.covers(ours) {
+                    account.state.book.begin_adoption(ours);
+                }
                 self.complete(now, id, &checkpoint);
             }
         }

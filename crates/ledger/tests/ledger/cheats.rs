@@ -2,9 +2,13 @@
 
 use base::{Instant, Lineage, NetworkId, Refusal, Signature, Stakes};
 use ledger::{Action, Admission, Checkpoint, Config, Evidence, Ledger, Note, OpenError, Price};
-use ledger::{Standing, Tally, Violation, signed_bytes};
+use ledger::{Offer, Standing, Tally, Violation, signed_bytes};
 
-use crate::net::{NETWORK, Net, PUBLISH, identity, ms};
+use crate::net::{Disk, NETWORK, Net, PUBLISH, identity, ms};
+
+fn tally(own: Tally) -> Note {
+    Note::Tally(Offer { totals: [Tally::default(), own], ..Offer::default() })
+}
 
 #[test]
 fn a_freeloader_is_throttled_then_cut_off_and_recovers_by_serving() {
@@ -167,11 +171,11 @@ fn false_totals_and_replayed_notes_are_refused() {
     let Checkpoint { totals, signatures } =
         net.nodes[lower].ledger.last_checkpoint(&ids[1]).unwrap();
     let sign = |totals| identity(lower).sign(&signed_bytes(NETWORK, ids[0], ids[1], &totals));
-    let propose = |totals| Note::Propose { totals, signature: sign(totals) };
+    let propose = |totals| Note::Propose { totals, signature: sign(totals), offer: None };
     let with_forgiven = |tally: Tally, forgiven| Tally { forgiven, ..tally };
 
     let (account, ledger) = (net.account(higher, lower), &mut net.nodes[higher].ledger);
-    assert_eq!(ledger.on_note(now, account, Note::Tally(totals[0])), Err(Violation::OutOfTurn));
+    assert_eq!(ledger.on_note(now, account, tally(totals[0])), Err(Violation::OutOfTurn));
     for false_totals in [
         [totals[0], Tally { owed: totals[1].owed + PUBLISH, ..totals[1] }],
         [totals[0], with_forgiven(totals[1], 1 << 20)],
@@ -181,7 +185,7 @@ fn false_totals_and_replayed_notes_are_refused() {
     ] {
         assert_eq!(ledger.on_note(now, account, propose(false_totals)), Err(Violation::BadTotals));
     }
-    let forged = Note::Propose { totals, signature: signatures[1] };
+    let forged = Note::Propose { totals, signature: signatures[1], offer: None };
     assert_eq!(ledger.on_note(now, account, forged), Err(Violation::BadSignature));
     // A replay changes nothing, and gets one signature at a time.
     ledger.on_note(now, account, propose(totals)).unwrap();
@@ -192,10 +196,10 @@ fn false_totals_and_replayed_notes_are_refused() {
     let (account, ledger) = (net.account(lower, higher), &mut net.nodes[lower].ledger);
     let replayed = Note::Accept { signature: signatures[1] };
     assert_eq!(ledger.on_note(now, account, replayed), Err(Violation::OutOfTurn));
-    let huge = Note::Tally(with_forgiven(totals[1], u64::MAX));
+    let huge = tally(with_forgiven(totals[1], u64::MAX));
     assert_eq!(ledger.on_note(now, account, huge), Err(Violation::BadTotals));
-    ledger.on_note(now, account, Note::Tally(with_forgiven(totals[1], 1 << 20))).unwrap();
-    ledger.on_note(now, account, Note::Tally(Tally::default())).unwrap();
+    ledger.on_note(now, account, tally(with_forgiven(totals[1], 1 << 20))).unwrap();
+    ledger.on_note(now, account, tally(Tally::default())).unwrap();
     ledger.saved(1);
     let proposed = std::iter::from_fn(|| ledger.poll()).find_map(|action| match action {
         Action::Send { note: Note::Propose { totals, .. }, .. } => Some(totals[1]),
@@ -204,6 +208,33 @@ fn false_totals_and_replayed_notes_are_refused() {
     assert_eq!(proposed, Some(with_forgiven(totals[1], 1 << 20)), "a tally cannot lower a total");
     assert_eq!(ledger.on_note(now, account, replayed), Err(Violation::BadSignature));
     assert_eq!(net.report(lower, higher).checkpoint, before);
+}
+
+#[test]
+fn an_offer_binds_an_empty_disk_only_whole_and_unaltered() {
+    let mut net = Net::pair(6);
+    let (lower, higher) = by_id(&net);
+    net.load(&[(0, 1), (1, 0)], 100, ms(2_000));
+    net.run(ms(200_000));
+    let (ids, now) = ([lower, higher].map(|node| net.nodes[node].id), net.now);
+    let (account, ledger) = (net.account(higher, lower), &mut net.nodes[higher].ledger);
+    ledger.on_note(now, account, Note::Ask).unwrap();
+    let Some(Action::Send { note: Note::Tally(offer), .. }) = ledger.poll() else { panic!() };
+
+    // The lower id then shows no checkpoint.
+    net.nodes[lower].signs = false;
+    net.restart(higher, Some(Disk::new()));
+    let (account, ledger) = (net.account(higher, lower), &mut net.nodes[higher].ledger);
+    let mut propose = |totals, offer| {
+        let signature = identity(lower).sign(&signed_bytes(NETWORK, ids[0], ids[1], &totals));
+        ledger.on_note(now, account, Note::Propose { totals, signature, offer: Some(offer) })
+    };
+    let [theirs, own] = offer.totals;
+    for totals in [[Tally::default(), own], [theirs, Tally { owed: own.owed + PUBLISH, ..own }]] {
+        assert_eq!(propose(totals, offer), Err(Violation::BadTotals));
+        assert_eq!(propose(totals, Offer { totals, ..offer }), Err(Violation::BadTotals));
+    }
+    assert_eq!(propose(offer.totals, offer), Ok(()));
 }
 
 #[test]
@@ -240,12 +271,15 @@ fn no_sequence_of_notes_makes_us_owe() {
             let number = rng.u64(..) >> rng.u32(..64);
             let sign = |totals| identity(liar).sign(&signed_bytes(NETWORK, own, peer, &totals));
             let mut claimed = totals;
-            let tally = &mut claimed[rng.usize(..2)];
-            *[&mut tally.owed.store, &mut tally.forgiven][rng.usize(..2)] = number;
+            let side = &mut claimed[rng.usize(..2)];
+            *[&mut side.owed.store, &mut side.forgiven][rng.usize(..2)] = number;
             let note = match rng.u8(..5) {
                 0 => Note::Ask,
-                1 => Note::Tally(claimed[1]),
-                2 => Note::Propose { totals: claimed, signature: sign(claimed) },
+                1 => tally(claimed[1]),
+                2 => {
+                    let offer = Some(Offer { totals: claimed, ..Offer::default() });
+                    Note::Propose { totals: claimed, signature: sign(claimed), offer }
+                }
                 3 => Note::Accept { signature: sign(totals) },
                 _ => Note::Accept { signature: Signature([0; 64]) },
             };
@@ -260,7 +294,7 @@ fn no_sequence_of_notes_makes_us_owe() {
             while let Some(action) = ledger.poll() {
                 match action {
                     Action::Send { note: Note::Propose { totals: ours, .. }, .. } => totals = ours,
-                    Action::Send { note: Note::Tally(ours), .. } => totals[1] = ours,
+                    Action::Send { note: Note::Tally(offer), .. } => totals[1] = offer.totals[1],
                     _ => {}
                 }
             }

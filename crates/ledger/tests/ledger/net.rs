@@ -327,7 +327,7 @@ impl Net {
     }
 }
 
-fn covers(a: Tally, b: Tally) -> bool {
+pub fn covers(a: Tally, b: Tally) -> bool {
     let numbers = |it: Tally| [it.owed.relay, it.owed.send, it.owed.store, it.forgiven];
     numbers(a).into_iter().zip(numbers(b)).all(|(a, b)| a >= b)
 }

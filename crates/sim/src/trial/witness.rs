@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, MessageId, NodeId, Now, Stamp};
 use lab::adversary::{Filter, Pass, filter};
-use ledger::{Action, Admission, Ledger, Note, Tally};
+use ledger::{Action, Admission, Ledger, Note, Offer, Tally};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 
 use super::findings::{Breach, Findings, seconds};
@@ -246,7 +246,8 @@ impl Witness {
 /// What `ledger` would propose as its own totals, to a peer that offers `theirs`.
 fn next_proposal(mut ledger: Ledger, peer: NodeId, theirs: Tally) -> Option<Tally> {
     let account = ledger.open(Instant(0), peer, Admission::Stranger, None).ok()?;
-    ledger.on_note(Instant(0), account, Note::Tally(theirs)).ok()?;
+    let offer = Offer { totals: [Tally::default(), theirs], ..Offer::default() };
+    ledger.on_note(Instant(0), account, Note::Tally(offer)).ok()?;
     loop {
         match ledger.poll()? {
             Action::Save { .. } => ledger.saved(1),
