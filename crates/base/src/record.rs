@@ -11,7 +11,8 @@
 //!
 //! A record that is kept in a chapter has an *envelope* in front: the byte 3, and the chapter's id.
 //! One that names a [predecessor](Record::predecessor) has the byte 4, the id of its chapter or its topic,
-//! and that key. Its own id leaves the envelope out, so it is the same message wherever it is kept.
+//! and that key. One that names a [straggler](Record::straggler) has the same with the byte 5.
+//! Its own id leaves the envelope out, so it is the same message wherever it is kept.
 
 use aws_lc_rs::aead::Nonce;
 use bytes::Bytes;
@@ -29,6 +30,7 @@ pub(crate) const UNSIGNED: u8 = 1;
 pub(crate) const SIGNED: u8 = 2;
 const ENVELOPED: u8 = 3;
 const WITH_PREDECESSOR: u8 = 4;
+const WITH_STRAGGLER: u8 = 5;
 pub(crate) const ENVELOPE: usize = 17;
 const PREDECESSOR: usize = 24;
 const TOPIC_AT: usize = 1;
@@ -118,14 +120,32 @@ impl Record {
 
     /// The same message in the same place, with a `predecessor`. The very longest have no room for one.
     pub fn after(&self, predecessor: Key) -> Option<Self> {
-        let (sent_at, id) = (predecessor.sent_at.0.to_be_bytes(), predecessor.id.0);
-        let bytes = [&[WITH_PREDECESSOR][..], &self.topic.0, &sent_at, &id, self.bare()].concat();
+        self.naming(WITH_PREDECESSOR, predecessor)
+    }
+
+    /// The same with a `straggler`.
+    pub fn after_straggler(&self, straggler: Key) -> Option<Self> {
+        self.naming(WITH_STRAGGLER, straggler)
+    }
+
+    fn naming(&self, kind: u8, earlier: Key) -> Option<Self> {
+        let (sent_at, id) = (earlier.sent_at.0.to_be_bytes(), earlier.id.0);
+        let bytes = [&[kind][..], &self.topic.0, &sent_at, &id, self.bare()].concat();
         Self::with_id(self.id(), bytes.into()).ok()
     }
 
     /// Its sender's last message, if that is kept in another part of the topic. Nobody has signed this.
     pub fn predecessor(&self) -> Option<Key> {
-        (self.bytes[0] == WITH_PREDECESSOR).then(|| Key {
+        self.named(WITH_PREDECESSOR)
+    }
+
+    /// The same, if that is in this part, and was acknowledged without one of its homes.
+    pub fn straggler(&self) -> Option<Key> {
+        self.named(WITH_STRAGGLER)
+    }
+
+    fn named(&self, kind: u8) -> Option<Key> {
+        (self.bytes[0] == kind).then(|| Key {
             sent_at: Stamp(u64::from_be_bytes(field(&self.bytes, ENVELOPE))),
             id: MessageId(field(&self.bytes, ENVELOPE + size_of::<Stamp>())),
         })
@@ -210,7 +230,7 @@ pub(crate) fn header(
 fn bare(bytes: &[u8]) -> &[u8] {
     let envelope = match bytes.first() {
         Some(&ENVELOPED) => ENVELOPE,
-        Some(&WITH_PREDECESSOR) => ENVELOPE + PREDECESSOR,
+        Some(&(WITH_PREDECESSOR | WITH_STRAGGLER)) => ENVELOPE + PREDECESSOR,
         _ => 0,
     };
     bytes.get(envelope..).unwrap_or(bytes)

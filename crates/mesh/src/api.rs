@@ -115,6 +115,13 @@ pub enum Reply {
     /// [`Refusal::TooLate`]. One that has long had no message says it again, with a later cursor.
     Subscribed(Result<Box<Cursor>, Refusal>),
     Event(Box<Event>),
+    /// A message that the stream has given has come again, as when a failed publish is retried. It is
+    /// news to those who share the stream, unless they have had more than its last `since` messages.
+    /// These count as messages too.
+    Again {
+        event: Box<Event>,
+        since: u32,
+    },
     Notice(Notice),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),

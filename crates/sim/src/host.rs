@@ -18,6 +18,8 @@ use crate::transport::{self, Transport};
 
 /// What a right wall clock reads when the world begins.
 pub const EPOCH: Stamp = Stamp(1_800_000_000_000_000);
+/// The session whose streams stand for shared ones. No other hears [`Reply::Again`].
+pub const SHARED: u64 = u64::MAX - 1;
 /// A machine that asks to wake at once, just after waking, waits this long, as on a real timer.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
@@ -235,6 +237,7 @@ impl Host {
             Output::Rank { .. } | Output::Member { .. } => {}
             // Simulated users have no quotas.
             Output::Reply { reply: Reply::Tried { .. }, .. } => {}
+            Output::Reply { call, reply: Reply::Again { .. } } if call.session != SHARED => {}
             Output::Reply { call, reply } => {
                 self.heard.push(Heard { at: turn.now, node: turn.node, call, reply });
             }

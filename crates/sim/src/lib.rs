@@ -31,7 +31,7 @@ pub mod workload;
 mod world;
 
 pub use founding::Role;
-pub use host::{Build, EPOCH, Heard, adversary, honest};
+pub use host::{Build, EPOCH, Heard, SHARED, adversary, honest};
 pub use liar::Lie;
 pub use network::{Blocks, Cut, Node, Wires};
 pub use storage::Disk;

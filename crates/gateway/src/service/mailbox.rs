@@ -294,6 +294,10 @@ impl Mailbox {
         }
         let (was_empty, mut added) = (state.mail.letters.is_empty(), 0);
         for (number, mut item) in items {
+            // A client's own stream is shared with nobody.
+            if matches!(item, Item::Reply(Reply::Again { .. })) && self.client.is_some() {
+                continue;
+            }
             if let Item::Reply(Reply::Event(event)) = &item
                 && let Err(refusal) = self.charge([&event.message], 1)
             {
@@ -305,7 +309,9 @@ impl Mailbox {
                     (weight(&event.message), true)
                 }
                 // Nothing has encoded it yet.
-                Item::Reply(Reply::Event(event)) => (size(&event.message), true),
+                Item::Reply(Reply::Event(event) | Reply::Again { event, .. }) => {
+                    (size(&event.message), true)
+                }
                 Item::Refusal(refusal) => (refusal.message.len(), true),
                 _ => (0, false),
             };

@@ -389,12 +389,10 @@ impl Session {
         if it.had.as_ref().is_some_and(|had| had.has(delivery.message.key)) {
             return;
         }
-        if let Way::Resuming(resuming) = &it.way {
-            let had = it.had.get_or_insert_with(|| Had::new(self.user.streams.clone()).into());
-            // Once that is full its own stream is its last source, and repeats nothing.
-            if !had.is_full() || !resuming.has_stream {
-                had.add(delivery.message.key);
-            }
+        let had = it.had.get_or_insert_with(|| Had::new(self.user.streams.clone()).into());
+        // Once that is full its own stream is its last source, and repeats nothing.
+        if !had.is_full() || !matches!(&it.way, Way::Resuming(it) if it.has_stream) {
+            had.add(delivery.message.key);
         }
         let sent_at = delivery.message.key.sent_at;
         self.service.hub.shown.note(clock::wall_clock(), it.topic.id(), sent_at);

@@ -56,8 +56,8 @@ pub struct Core {
     subscribed: HashMap<Call, TopicId>,
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
     logs: HashMap<TopicId, Log>,
-    /// The messages with one copy that each stream has given. Like a real one, it gives none again.
-    given: base::Set<(Call, base::MessageId)>,
+    /// What each stream has given since a message with one copy. Like a real one, it marks a repeat.
+    given: base::Map<Call, Vec<base::MessageId>>,
     replies: Vec<(Call, Reply)>,
     events: Vec<(Call, Reply)>,
 }
@@ -233,10 +233,18 @@ impl Core {
         let Some((topic, calls)) = self.subscribers.get(&id) else { return };
         let cursor = self.logs[&id].cursors.last().unwrap().clone();
         let event = Box::new(Event { message: topic.open(&record).unwrap(), cursor });
-        let lacking = calls.iter().filter(|&&call| !self.given.contains(&(call, record.id())));
-        self.events.extend(lacking.map(|&call| (call, Reply::Event(event.clone()))));
-        if is_lone {
-            self.given.extend(calls.iter().map(|&call| (call, record.id())));
+        for &call in calls {
+            if is_lone {
+                self.given.entry(call).or_default();
+            }
+            let since = self.given.get_mut(&call).and_then(|given| {
+                given.push(record.id());
+                given.iter().rev().skip(1).position(|id| *id == record.id())
+            });
+            self.events.push(match since {
+                Some(since) => (call, Reply::Again { event: event.clone(), since: since as u32 }),
+                None => (call, Reply::Event(event.clone())),
+            });
         }
         if !self.streams_lag {
             self.replies.append(&mut self.events);

@@ -172,8 +172,8 @@ async fn hears_a_retry(is_shared: bool, resumes: bool) -> bool {
     node.core().refusal = None;
     publish(&node, 1..2).await;
     expect(&mut earlier, 0..2).await;
+    let earlier = is_shared.then_some(earlier);
     if !is_shared {
-        drop(earlier);
         eventually(async || node.core().subscriptions() == 0).await;
     }
     let page = node.client().await.history("a", client::Start::Latest, 9).await.unwrap();
@@ -181,6 +181,9 @@ async fn hears_a_retry(is_shared: bool, resumes: bool) -> bool {
     let mut later = if resumes { resumed(&node, &page.newer).await } else { fresh().await };
     assert!(post().await.1["id"].is_string());
     publish(&node, 2..3).await;
+    if let Some(mut earlier) = earlier {
+        expect(&mut earlier, 2..3).await;
+    }
     later.next().await.unwrap()["text"] == "0"
 }
 
@@ -190,13 +193,11 @@ async fn a_lone_subscriber_gets_the_retry_of_a_publish_that_failed_before_it_cam
 }
 
 #[tokio::test]
-#[should_panic(expected = "the retry is skipped")]
 async fn one_who_joins_a_shared_stream_gets_the_retry_of_a_failed_publish_that_it_has_shown() {
     assert!(hears_a_retry(true, false).await, "the retry is skipped");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the retry is skipped")]
 async fn one_who_resumes_into_a_shared_stream_gets_the_retry_of_a_failed_publish_it_never_read() {
     assert!(hears_a_retry(true, true).await, "the retry is skipped");
 }

@@ -28,7 +28,7 @@ mod writes;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
+use base::{COPIES, GROUP, Instant, Map, NodeId, Now, Rate, Record, Refusal, Topic, TopicId};
 use membership::Directory;
 
 use self::book::Book;
@@ -196,9 +196,14 @@ impl Chapters {
             Reply::Published(result) => {
                 let Self { writes, books, calls, .. } = self;
                 let result = writes.on_published(now, (books, calls), call, result)?;
-                match result {
-                    Ok(_) => {
-                        writes.senders.on_acknowledged(now, call, |it| books.contains_key(&it))
+                match &result {
+                    Ok(published) => {
+                        let lacks_a_home = |part: TopicId| {
+                            let keepers = &cx.directory.group(part.prefix()).keepers;
+                            !keepers.iter().take(COPIES).all(|it| published.copies.contains(it))
+                        };
+                        let has_chapters = |topic| books.contains_key(&topic);
+                        writes.senders.on_acknowledged(now, call, lacks_a_home, has_chapters)
                     }
                     Err(_) => writes.senders.on_refused(call),
                 }

@@ -1,7 +1,8 @@
 //! Keeping a sender's order, though the parts of a topic reach a stream by different ways.
 //!
 //! Only a message's origin knows that its sender has changed parts. So it names the sender's last message
-//! in the old part as the record's *predecessor*, and a stream gives that first.
+//! in the old part as the record's *predecessor*, and a stream gives that first. Likewise it alone knows that
+//! a spare took the last in place of a home. It names that as a *straggler*, for a stream's root to wait for.
 
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use crate::streams::{Given, HELD_UP};
 
 /// After so long every stream has had a message, or has said that it is held up.
 const REMEMBERED: Duration = Duration::from_secs(60);
+/// A root has had a straggler within this time, and remembers it for twice as long.
+const STRAGGLING: Duration = Duration::from_secs(10);
 /// A predecessor is not signed. So a stream that has waited for one in vain heeds none for this long.
 const DISTRUST: Duration = Duration::from_secs(600);
 /// The most bytes of one part's messages that wait.
@@ -32,6 +35,7 @@ struct Sent {
     part: TopicId,
     key: Key,
     predecessor: Option<Key>,
+    straggler: Option<Key>,
 }
 
 struct Latest {
@@ -40,6 +44,8 @@ struct Latest {
     key: Key,
     /// The last in another part, until one that names it has been acknowledged in this.
     unnamed: Option<Key>,
+    /// The same for the last that a home may lack.
+    straggler: Option<Key>,
 }
 
 impl Senders {
@@ -48,21 +54,36 @@ impl Senders {
         let (part, key) = (record.topic(), record.key());
         let latest = self.latest.get(&(topic, call.user()));
         let predecessor = latest.and_then(|it| it.before(part)).filter(|it| *it < key);
-        self.sent.insert(call, Sent { topic, part, key, predecessor });
-        predecessor.and_then(|it| record.after(it)).unwrap_or(record)
+        let straggler = latest.and_then(|it| it.straggler.filter(|_| it.part == part));
+        let straggler = straggler.filter(|it| *it < key && predecessor.is_none());
+        self.sent.insert(call, Sent { topic, part, key, predecessor, straggler });
+        let named = predecessor.and_then(|it| record.after(it));
+        named.or_else(|| record.after_straggler(straggler?)).unwrap_or(record)
     }
 
     pub fn on_acknowledged(
         &mut self,
         now: Instant,
         call: Call,
+        lacks_a_home: impl Fn(TopicId) -> bool,
         has_chapters: impl Fn(TopicId) -> bool,
     ) {
-        let sent = self.sent.swap_remove(&call).filter(|it| has_chapters(it.topic));
-        let Some(Sent { topic, part, key, predecessor }) = sent else { return };
-        let before = self.latest.get(&(topic, call.user())).and_then(|it| it.before(part));
-        let unnamed = before.filter(|_| before != predecessor);
-        self.latest.insert((topic, call.user()), Latest { acknowledged: now, part, key, unnamed });
+        let Some(Sent { topic, part, key, predecessor, straggler }) = self.sent.swap_remove(&call)
+        else {
+            return;
+        };
+        let latest = self.latest.get(&(topic, call.user()));
+        let unnamed = latest.and_then(|it| it.before(part)).filter(|it| Some(*it) != predecessor);
+        let straggler = match lacks_a_home(part) {
+            false => latest.and_then(|it| {
+                it.straggler.filter(|_| it.part == part && it.straggler != straggler)
+            }),
+            true => Some(key),
+        };
+        if latest.is_some() || straggler.is_some() || has_chapters(topic) {
+            let latest = Latest { acknowledged: now, part, key, unnamed, straggler };
+            self.latest.insert((topic, call.user()), latest);
+        }
     }
 
     pub fn on_refused(&mut self, call: Call) {
@@ -70,7 +91,10 @@ impl Senders {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.latest.retain(|_, it| now - it.acknowledged < REMEMBERED);
+        self.latest.retain(|_, it| {
+            it.straggler.take_if(|_| now - it.acknowledged > STRAGGLING);
+            now - it.acknowledged < REMEMBERED
+        });
         self.latest.shrink_to(2 * self.latest.len());
         self.sent.shrink_to(2 * self.sent.len() + 8);
     }
@@ -137,14 +161,15 @@ mod tests {
             let placed = record(number).in_chapter(home.chapter(b""));
             senders.send(call(user, number), home, placed).predecessor()
         };
+        let acknowledge = |senders: &mut Senders, number| {
+            senders.on_acknowledged(Instant(0), call(1, number), |_| false, |_| true)
+        };
         senders.send(call(1, 1), home, record(1));
         assert_eq!(named(&mut senders, 1, 2), None, "it has not waited for the first");
-        [1, 2]
-            .into_iter()
-            .for_each(|it| senders.on_acknowledged(Instant(0), call(1, it), |_| true));
+        [1, 2].into_iter().for_each(|it| acknowledge(&mut senders, it));
         assert_eq!([3, 4].map(|it| named(&mut senders, 1, it)), [Some(record(1).key()); 2]);
         assert_eq!(named(&mut senders, 2, 5), None, "it is another user's");
-        senders.on_acknowledged(Instant(0), call(1, 3), |_| true);
+        acknowledge(&mut senders, 3);
         assert_eq!(named(&mut senders, 1, 6), None);
         assert_eq!(senders.send(call(1, 7), home, record(7)).predecessor(), Some(record(3).key()));
     }

@@ -219,14 +219,12 @@ impl Stream {
             page.messages.split_off(0).into_iter().zip(page.cursors.split_off(0))
         {
             match self.admit(now, &message) {
-                Ok(false) => {}
-                Ok(true) if is_owed => {
+                Ok(Novelty::Repeat) if is_owed => {}
+                Ok(_) if is_owed => {
                     page.messages.push(message);
                     page.cursors.push(cursor);
                 }
-                Ok(true) => {
-                    calls.reply(self.call, Reply::Event(Box::new(Event { message, cursor })))
-                }
+                Ok(novelty) => self.pass_on(calls, novelty, Event { message, cursor }),
                 Err(reason) => {
                     outcome = Err(reason);
                     break;
@@ -267,6 +265,11 @@ impl Stream {
         reply: Reply,
     ) -> Outcome {
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
+        let reply = match reply {
+            Reply::Again { .. } if part.is_contents() => return Ok(()),
+            Reply::Again { event, .. } => Reply::Event(event),
+            other => other,
+        };
         leg.waiting_bytes += size(&reply);
         leg.waiting.push_back((now, reply));
         self.release(now, calls, book)
@@ -422,12 +425,11 @@ impl Stream {
         }
         self.place().set(cursor);
         match belongs.then(|| self.admit(now, &message)) {
-            Some(Ok(true)) => {
+            Some(Ok(novelty)) => {
                 self.place().pass(message.key);
                 let event = Event { message, cursor: self.place().cursor() };
-                calls.reply(self.call, Reply::Event(Box::new(event)));
+                self.pass_on(calls, novelty, event);
             }
-            Some(Ok(false)) => self.place().pass(message.key),
             Some(Err(reason)) => return self.refuse(calls, reason),
             None => {}
         }
@@ -452,12 +454,16 @@ impl Stream {
         })
     }
 
-    /// Whether to give a message. A retry may have put it in two parts.
-    fn admit(&mut self, now: Instant, message: &Message) -> Result<bool, Refusal> {
+    fn pass_on(&mut self, calls: &mut Calls, novelty: Novelty, event: Event) {
+        self.given.reply(novelty, event).into_iter().for_each(|it| calls.reply(self.call, it));
+    }
+
+    /// A retry may have put a message in two parts.
+    fn admit(&mut self, now: Instant, message: &Message) -> Result<Novelty, Refusal> {
         self.told_of_expiry = None;
         match self.given.admit(now, message) {
             Novelty::Unsure if !self.may_repeat => Err(Refusal::TooLate),
-            novelty => Ok(novelty != Novelty::Repeat),
+            novelty => Ok(novelty),
         }
     }
 

@@ -17,14 +17,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Identity, Instant, Key, Message, NodeId, Now, Record, Refusal, Stamp};
+use base::{COPIES, GROUP, Identity, Instant, Message, NodeId, Now, Record, Refusal, Stamp};
 use base::{MAX_RECORD, Topic, TopicId};
 use ledger::Lane;
 
 use self::errand::{Errand, Task};
 use self::errands::Errands;
-pub use self::history::{Answer, Cut, Reader};
-use self::history::{History, Outlook, Paging};
+pub use self::history::{Answer, Cut, Memory, Reader};
+use self::history::{History, Outlook, Paging, Recall};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
@@ -260,7 +260,7 @@ impl Client {
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
     /// says whether a stream has had a message.
-    pub fn step(&mut self, cx: &mut Context, given: &dyn Fn(Call, Key) -> bool) -> bool {
+    pub fn step(&mut self, cx: &mut Context, given: Recall) -> bool {
         if let Some((purpose, errand, result)) = self.errands.poll() {
             self.conclude(cx, purpose, errand, result, given);
         } else if let Some(Purpose::History(paging)) = self.errands.poll_unsure() {
@@ -343,7 +343,7 @@ impl Client {
         purpose: Purpose,
         errand: Errand,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> bool,
+        given: Recall,
     ) {
         match purpose {
             Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {

@@ -23,7 +23,7 @@ impl Core {
     pub(super) fn client_step(&mut self) -> bool {
         let Some(action) = self.client.poll() else {
             let (client, mut cx, streams) = self.client();
-            let given = |call, key| streams.has_given(call, key);
+            let given = |call, key, published| streams.recall(call, key, published);
             return client.step(&mut cx, &given);
         };
         match action {

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use base::{Instant, Key};
 
 use super::Given;
-use crate::wire::frame::Print;
+use super::given::{Number, Numbered, number_of};
 
-/// The prints in all the archives of one [`Archivist`], of 8 bytes each.
+/// The prints in all the archives of one [`Archivist`], of 12 bytes each.
 const ROOM: usize = 4 << 20;
 /// The ticks in which it visits every stream.
 const LAP: usize = 120;
@@ -15,16 +15,15 @@ const LAP: usize = 120;
 #[derive(Default)]
 pub struct Archive {
     /// Oldest first, each in order and with its highest key.
-    chunks: VecDeque<(Vec<u64>, Key)>,
+    chunks: VecDeque<(Vec<Numbered>, Key)>,
     len: usize,
     /// The highest key that it has dropped. It has all that it was given above that.
     lost: Option<Key>,
 }
 
 impl Archive {
-    pub fn has(&self, key: Key) -> bool {
-        let print = Print::of(key).bits();
-        self.chunks.iter().any(|(prints, top)| key <= *top && prints.binary_search(&print).is_ok())
+    pub fn number(&self, key: Key) -> Option<&Number> {
+        self.chunks.iter().filter(|it| key <= it.1).find_map(|it| number_of(&it.0, key))
     }
 
     pub fn may_have_dropped(&self, key: Key) -> bool {
@@ -32,13 +31,13 @@ impl Archive {
     }
 
     /// `prints` are in order. A chunk grows to an eighth of the whole, so there are few to search.
-    pub fn add(&mut self, prints: Vec<u64>, top: Key) {
+    pub fn add(&mut self, prints: Vec<Numbered>, top: Key) {
         self.len += prints.len();
         match self.chunks.back_mut().filter(|last| last.0.len() + prints.len() <= self.len / 8) {
             Some(last) => {
                 last.0.reserve_exact(prints.len());
                 last.0.extend(prints);
-                last.0.sort();
+                last.0.sort_by_key(|it| it.0.bits());
                 last.1 = last.1.max(top);
             }
             None => self.chunks.push_back((prints, top)),

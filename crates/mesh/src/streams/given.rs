@@ -5,6 +5,7 @@
 //! counts as new, unless the archive is sure. Each origin has its own, since an origin's stamps rise
 //! however wrong its clock is.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use base::{Instant, Key, Message};
 
 use super::archive::Archive;
+use crate::api::{Event, Reply};
 use crate::wire::frame::Print;
 
 /// A generation ends at this size, or at `FEW` messages once it has lasted `LIFE`.
@@ -25,6 +27,10 @@ const MAX_FLOORS: usize = 4096;
 
 /// The start of an origin's id. Two that share it only share a floor.
 type Origin = u32;
+/// Where a message last came among all that the stream has given.
+pub(super) type Number = Cell<u32>;
+pub(super) type Numbered = (Print, Number);
+type Entry = (Key, Origin, Number);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Novelty {
@@ -37,7 +43,9 @@ pub enum Novelty {
 #[derive(Default)]
 pub struct Given {
     /// In key order.
-    newer: Vec<(Key, Origin)>,
+    newer: Vec<Entry>,
+    /// The number of the last message. It wraps.
+    count: u32,
     began: Instant,
     past: Option<Box<Past>>,
     /// While a stream gives old and new messages side by side: the memory of those up to this key.
@@ -56,10 +64,10 @@ struct Past {
     room: usize,
 }
 
-/// One that has ended, in a quarter of the room.
+/// One that has ended, in under half the room.
 struct Generation {
     /// In order.
-    prints: Vec<u64>,
+    prints: Vec<Numbered>,
     /// The highest key of each origin, and of all.
     tops: Vec<(Origin, Key)>,
     top: Key,
@@ -83,15 +91,43 @@ impl Given {
 
     /// Whether `key` is remembered as given.
     pub(crate) fn has(&self, key: Key) -> bool {
-        find(&self.newer, key).is_ok()
-            || self.past.as_ref().is_some_and(|past| past.has(key))
-            || self.behind.as_ref().is_some_and(|behind| behind.1.has(key))
+        self.number(key).is_some()
+    }
+
+    fn number(&self, key: Key) -> Option<&Number> {
+        (find(&self.newer, key).ok().map(|at| &self.newer[at].2))
+            .or_else(|| self.past.as_ref()?.number(key))
+            .or_else(|| self.behind.as_ref()?.1.number(key))
+    }
+
+    /// How to pass on a message that was [admitted](Self::admit) as of this `novelty`.
+    pub(crate) fn reply(&mut self, novelty: Novelty, event: Event) -> Option<Reply> {
+        Some(match novelty {
+            Novelty::Repeat => {
+                Reply::Again { since: self.repeat(event.message.key)?, event: event.into() }
+            }
+            Novelty::New | Novelty::Unsure => Reply::Event(event.into()),
+        })
+    }
+
+    /// Gives a repeat the next number. Returns how many messages have come since its last.
+    fn repeat(&mut self, key: Key) -> Option<u32> {
+        let next = self.count.wrapping_add(1);
+        let since = self.count.wrapping_sub(self.number(key)?.replace(next));
+        self.count = next;
+        Some(since)
     }
 
     /// Judges `message`, and remembers it if it is new.
     pub fn admit(&mut self, now: Instant, message: &Message) -> Novelty {
+        let novelty = self.admit_as(now, message, self.count.wrapping_add(1));
+        self.count = self.count.wrapping_add((novelty != Novelty::Repeat).into());
+        novelty
+    }
+
+    fn admit_as(&mut self, now: Instant, message: &Message, number: u32) -> Novelty {
         if let Some((_, behind)) = self.behind.as_deref_mut().filter(|it| message.key <= it.0) {
-            return behind.admit(now, message);
+            return behind.admit_as(now, message, number);
         }
         let novelty = self.judge(message);
         if novelty != Novelty::New {
@@ -107,7 +143,7 @@ impl Given {
         }
         self.newer.reserve_exact(base::growth(self.newer.len(), self.newer.capacity()));
         let (Ok(at) | Err(at)) = find(&self.newer, message.key);
-        self.newer.insert(at, (message.key, origin_of(message)));
+        self.newer.insert(at, (message.key, origin_of(message), number.into()));
         novelty
     }
 
@@ -128,7 +164,8 @@ impl Given {
     /// Remembers the messages up to `through` apart, so that forgetting later ones casts no doubt
     /// on them.
     pub(crate) fn split(&mut self, through: Key) {
-        self.behind = Some(Box::new((through, std::mem::take(self))));
+        let behind = std::mem::take(self);
+        (self.count, self.behind) = (behind.count, Some(Box::new((through, behind))));
     }
 
     pub(crate) fn split_at(&self) -> Option<Key> {
@@ -150,14 +187,13 @@ impl Given {
 }
 
 impl Past {
-    fn has(&self, key: Key) -> bool {
-        let print = Print::of(key).bits();
-        self.older.iter().any(|it| key <= it.top && it.prints.binary_search(&print).is_ok())
-            || self.archive.has(key)
+    fn number(&self, key: Key) -> Option<&Number> {
+        let mut older = self.older.iter().filter(|it| key <= it.top);
+        older.find_map(|it| number_of(&it.prints, key)).or_else(|| self.archive.number(key))
     }
 
     fn judge(&self, message: &Message) -> Novelty {
-        if self.has(message.key) {
+        if self.number(message.key).is_some() {
             return Novelty::Repeat;
         }
         let own = self.floors.binary_search_by_key(&origin_of(message), |floor| floor.0);
@@ -170,11 +206,13 @@ impl Past {
     }
 
     /// Keeps a generation that ends.
-    fn close(&mut self, now: Instant, generation: Vec<(Key, Origin)>) {
-        let mut prints: Vec<_> = generation.iter().map(|it| Print::of(it.0).bits()).collect();
-        prints.sort_unstable();
+    fn close(&mut self, now: Instant, generation: Vec<Entry>) {
+        let mut prints: Vec<_> =
+            generation.iter().map(|it| (Print::of(it.0), it.2.clone())).collect();
+        prints.sort_unstable_by_key(|it| it.0.bits());
         let top = generation.last().map_or(Key::MIN, |it| it.0);
-        let mut tops: Vec<_> = generation.into_iter().map(|(key, origin)| (origin, key)).collect();
+        let mut tops: Vec<_> =
+            generation.into_iter().map(|(key, origin, _)| (origin, key)).collect();
         keep_highest(&mut tops);
         self.older.reserve_exact(1);
         self.older.push_back(Generation { prints, tops, top, ended: now });
@@ -220,7 +258,13 @@ fn origin_of(message: &Message) -> Origin {
     (message.origin.prefix() >> 32) as Origin
 }
 
-fn find(generation: &[(Key, Origin)], key: Key) -> Result<usize, usize> {
+/// `prints` are in order.
+pub(super) fn number_of(prints: &[Numbered], key: Key) -> Option<&Number> {
+    let at = prints.binary_search_by_key(&Print::of(key).bits(), |it| it.0.bits()).ok()?;
+    Some(&prints[at].1)
+}
+
+fn find(generation: &[Entry], key: Key) -> Result<usize, usize> {
     match generation.last() {
         Some(last) if last.0 >= key => generation.binary_search_by_key(&key, |entry| entry.0),
         _ => Err(generation.len()),
@@ -294,6 +338,20 @@ pub(super) mod tests {
                 .all(|it| [0, 1].map(|late| judge(it, late)) == [Novelty::Repeat, Novelty::New])
         );
         assert!((1..9000).all(|it| [0, 1].map(|late| judge(it, late)) == [Novelty::Unsure; 2]));
+    }
+
+    #[test]
+    fn a_repeat_is_told_how_many_have_followed_it_wherever_it_is_remembered() {
+        let (mut given, key) = (Given::default(), |second| message(1, second * SECOND).key);
+        for second in 1..=2000 {
+            given.admit(Instant(second * SECOND), &message(1, second * SECOND));
+            given.tidy(Instant(second * SECOND), 5000);
+            if second == 1900 {
+                given.split(key(1950));
+            }
+        }
+        let repeats = [2000, 1, 1500, 1920, 1, 2001].map(|second| given.repeat(key(second)));
+        assert_eq!(repeats, [Some(0), Some(2000), Some(502), Some(83), Some(2), None]);
     }
 
     /// No memory of a bounded size can tell.

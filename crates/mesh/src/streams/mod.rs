@@ -66,9 +66,9 @@ impl Streams {
         self.followers.len()
     }
 
-    /// Whether a subscription remembers that it has had a message.
-    pub fn has_given(&self, call: Call, key: Key) -> bool {
-        self.followers.has_given(call, key)
+    /// What a subscription knows of a message that a keeper says was last `published` then.
+    pub fn recall(&self, call: Call, key: Key, published: Stamp) -> client::Memory {
+        self.followers.recall(call, key, published)
     }
 
     /// The links to a topic's subscribers, if it is faster than anybody must be allowed to publish.

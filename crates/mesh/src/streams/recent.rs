@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use base::{Map, Stamp};
+use store::{Came, REARRIVAL};
 
 use crate::wire::cursor::Name;
 use crate::wire::digest::Digest;
@@ -32,6 +33,17 @@ impl Recent {
         self.arrivals.contains_key(&print)
     }
 
+    /// Whether this arrival is of a message that has not gone by, or is a retry of one. That may have
+    /// failed before a subscriber came.
+    pub fn is_news(&self, (arrived, print): (Stamp, Print)) -> bool {
+        self.first(print).is_none_or(|first| is_retry(first, arrived))
+    }
+
+    /// When its last try first arrived.
+    pub fn first(&self, print: Print) -> Option<Stamp> {
+        self.arrivals.get(&print).map(|it| it.0)
+    }
+
     pub fn lone(&self) -> Digest {
         self.lone
     }
@@ -39,6 +51,9 @@ impl Recent {
     /// Notes an arrival, with the keeper that lists it. Returns the first one, if this is not it.
     pub fn add(&mut self, print: Print, arrived: Stamp, keeper: Option<Name>) -> Option<Stamp> {
         if let Some(&(first, _)) = self.arrivals.get(&print) {
+            if is_retry(first, arrived) {
+                self.renew(print, arrived);
+            }
             keeper.into_iter().for_each(|keeper| self.confirm(print, keeper));
             return Some(first);
         }
@@ -49,6 +64,11 @@ impl Recent {
         self.arrivals.insert(print, (arrived, keeper));
         keeper.into_iter().for_each(|_| self.lone.add(print));
         None
+    }
+
+    /// It has gone by again, and counts as having arrived then.
+    pub fn renew(&mut self, print: Print, arrived: Stamp) {
+        self.arrivals.get_mut(&print).into_iter().for_each(|it| it.0 = it.0.max(arrived));
     }
 
     /// `keeper` lists it too.
@@ -95,6 +115,10 @@ impl Recent {
             self.arrivals.shrink_to(2 * self.kept);
         }
     }
+}
+
+fn is_retry(first: Stamp, arrived: Stamp) -> bool {
+    arrived - first > REARRIVAL && Came::of(arrived) == Came::Published
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@ mod callbacks;
 mod feeds;
 mod fresh;
 mod lateness;
+mod order;
+mod retries;
 mod spoilers;
 mod stragglers;
 

@@ -72,7 +72,8 @@ struct Feeds {
     misses: usize,
 }
 
-type Subscribers = Map<Call, Arc<Mailbox>>;
+/// Each with the feed's `count` when it came.
+type Subscribers = Map<Call, (Arc<Mailbox>, u64)>;
 
 struct Feed {
     topic: Topic,
@@ -84,6 +85,8 @@ struct Feed {
     trails: Option<Arc<Trails>>,
     /// Why its messages are held up, if they are.
     interruption: Option<base::Refusal>,
+    /// The live messages that it has had.
+    count: u64,
     listeners: Subscribers,
     /// Those that resume, and have yet to get level with it.
     waiting: Subscribers,
@@ -146,7 +149,7 @@ impl Hub {
         });
         let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
         live.chain(held_up).for_each(|reply| mailbox.pass_on(listener.number, reply));
-        feed.listeners.insert(listener, mailbox.clone());
+        feed.listeners.insert(listener, (mailbox.clone(), feed.count));
         number
     }
 
@@ -224,7 +227,14 @@ impl Hub {
                     touched.extend(feed.unsent.is_empty().then_some(number));
                     self.shown.note(wall, feed.topic.id(), event.message.key.sent_at);
                     let delivery = Delivery::new(&feed.topic, event.message, &event.cursor);
+                    feed.count += 1;
                     feed.unsent.push(delivery.clone());
+                    feed.tail.push(now, Cause::Message(delivery), event.cursor);
+                }
+                Item::Reply(Reply::Again { event, since }) => {
+                    touched.push(number);
+                    let delivery = Delivery::new(&feed.topic, event.message, &event.cursor);
+                    feed.send_again(&delivery, since);
                     feed.tail.push(now, Cause::Message(delivery), event.cursor);
                 }
                 Item::Reply(Reply::Subscribed(Ok(cursor))) if feed.source == Source::Reading => {
@@ -267,9 +277,19 @@ impl State {
         self.next_number += 1;
         self.topics.entry(topic.id()).or_default().feeds.push(self.next_number);
         let (topic, tail) = (topic.clone(), Tail::new(tails.clone()));
-        let (backlog, trails, interruption, listeners, waiting, unsent) = Default::default();
-        let feed =
-            Feed { topic, source, tail, backlog, trails, interruption, listeners, waiting, unsent };
+        let (backlog, trails, interruption, count, listeners, waiting, unsent) = Default::default();
+        let feed = Feed {
+            topic,
+            source,
+            tail,
+            backlog,
+            trails,
+            interruption,
+            count,
+            listeners,
+            waiting,
+            unsent,
+        };
         (self.next_number, self.feeds.entry(self.next_number).or_insert(feed))
     }
 
@@ -287,7 +307,7 @@ impl State {
 impl Feed {
     fn send(&mut self) {
         let bundles = Bundle::split(std::mem::take(&mut self.unsent));
-        for (listener, mailbox) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
+        for (listener, (mailbox, _)) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
             mailbox.deliver(listener.number, &bundles, self.listeners.len());
         }
         if let Some(trails) = self.trails.as_ref().filter(|_| !bundles.is_empty()) {
@@ -296,15 +316,29 @@ impl Feed {
         }
     }
 
+    /// Gives a retry to those who came after its last try, which lies `since` messages back.
+    fn send_again(&mut self, delivery: &Arc<Delivery>, since: u32) {
+        self.send();
+        let (bundles, count) = (Bundle::split(vec![delivery.clone()]), self.count);
+        for (listener, (mailbox, came)) in &self.listeners {
+            if count - came <= since.into() {
+                mailbox.deliver(listener.number, &bundles, self.listeners.len());
+            }
+        }
+        self.count += 1;
+    }
+
     fn tell(&mut self, reply: impl Fn() -> Reply) {
         self.send();
-        self.listeners.iter().for_each(|(it, mailbox)| mailbox.pass_on(it.number, reply()));
+        self.listeners.iter().for_each(|(it, (mailbox, _))| mailbox.pass_on(it.number, reply()));
     }
 
     fn end(mut self, reason: &Refusal) {
         self.send();
-        self.listeners.iter().for_each(|(it, mailbox)| mailbox.refuse(it.number, reason.clone()));
-        for (it, mailbox) in &self.waiting {
+        self.listeners
+            .iter()
+            .for_each(|(it, (mailbox, _))| mailbox.refuse(it.number, reason.clone()));
+        for (it, (mailbox, _)) in &self.waiting {
             mailbox.call_back(it.number, Err(reason.clone()));
         }
     }

@@ -203,7 +203,8 @@ impl Feed {
         let is_live = self.source != Source::Stopped;
         let replay = (self.source != Source::Reading).then(|| self.tail.replay(at, is_live));
         let joins = is_live && replay.as_ref().is_some_and(|it| it.is_last);
-        if joins { &mut self.listeners } else { &mut self.waiting }.insert(call, mailbox.clone());
+        if joins { &mut self.listeners } else { &mut self.waiting }
+            .insert(call, (mailbox.clone(), self.count));
         seeker.waits_at = (!joins).then_some(number);
         let Some(replay) = replay else {
             (seeker.has_waited, seeker.may_start) = (true, false);
@@ -219,6 +220,6 @@ impl Feed {
     }
 
     fn call_waiting(&self) {
-        self.waiting.iter().for_each(|(it, mailbox)| mailbox.call_back(it.number, Ok(())));
+        self.waiting.iter().for_each(|(it, (mailbox, _))| mailbox.call_back(it.number, Ok(())));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use base::{Key, Map, NodeId, Set, Stamp};
 
-use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original};
+use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original, published_since};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
 use crate::wire::digest::Digest;
 use crate::wire::frame::{Finding, Print};
@@ -152,6 +152,16 @@ pub fn stale(findings: &[(NodeId, Finding)], marks: &Marks) -> Set<Key> {
     });
     let fresh: Set<Key> = fresh.into_iter().map(|it| it.1.0).collect();
     stale.into_iter().map(|it| it.1.0).filter(|key| !fresh.contains(key)).collect()
+}
+
+/// When each late message was last published, by any keeper's word.
+pub fn published(findings: &[(NodeId, Finding)]) -> Map<Key, Stamp> {
+    let mut latest = Map::<Key, Stamp>::default();
+    for &(key, arrived) in findings.iter().flat_map(|it| &it.1.late) {
+        let known = latest.entry(key).or_default();
+        *known = published_since(arrived).max(*known);
+    }
+    latest
 }
 
 /// Whether no listed arrival came more than `span` after `time`.

@@ -11,7 +11,7 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Topic, TopicId};
+use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Stamp, Topic, TopicId};
 use membership::Directory;
 use store::Direction;
 
@@ -62,6 +62,18 @@ impl Reader {
         }
     }
 }
+
+/// What a stream knows of a message.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Memory {
+    None,
+    Had,
+    /// It has been published again since the stream had it, so those who came later are owed it.
+    Retried,
+}
+
+/// Asks a stream about a message that was last published at that time.
+pub type Recall<'a> = &'a dyn Fn(Call, Key, Stamp) -> Memory;
 
 /// What it needs to know of the rest of the node.
 pub struct Outlook<'a> {
@@ -243,14 +255,13 @@ impl History {
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
-    /// `given` says whether a stream has had a message, for certain.
     pub fn handle_findings(
         &mut self,
         at: &Outlook,
         mut paging: Box<Paging>,
         findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
-        given: &dyn Fn(Call, Key) -> bool,
+        given: Recall,
     ) {
         if result.is_ok() && paging.meets_chapters(&findings) {
             paging.signs.note(&findings);
@@ -312,7 +323,7 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let given = |key| stream.is_some_and(|call| given(call, key));
+        let given = |key, published| stream.map_or(Memory::None, |it| given(it, key, published));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let is_hurried = paging.is_hurried(at.now.instant);
         let may_ask = |id: &NodeId| !is_hurried || findings.iter().any(|it| it.0 == *id);

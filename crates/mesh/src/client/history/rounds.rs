@@ -6,11 +6,11 @@ use std::time::Duration;
 use base::{Instant, Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
-use super::late::{Late, stale};
+use super::late::{Late, published, stale};
 use super::merge::{Bounds, Entry, Merged};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
-use super::{PARTIAL_PATIENCE, Reader};
+use super::{Memory, PARTIAL_PATIENCE, Reader};
 use crate::api::{Call, DEADLINE, Page};
 use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Rewind};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
@@ -173,7 +173,7 @@ impl Paging {
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: impl Fn(Key) -> bool,
+        given: impl Fn(Key, Stamp) -> Memory,
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
@@ -226,9 +226,17 @@ impl Paging {
         // A cursor's own key is that of a message already read, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
         let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
-        let had = |key| key == passed || (key < passed && (given(key) || stale.contains(&key)));
+        let published = published(findings);
+        let memory = |key| given(key, published.get(&key).copied().unwrap_or_default());
+        let had = |key| {
+            key <= passed
+                && match memory(key) {
+                    Memory::None => key == passed || stale.contains(&key),
+                    known => known == Memory::Had,
+                }
+        };
         round.merged.entries.retain(|entry| !had(entry.0));
-        let is_late = |key| key <= through.min(passed) && !had(key);
+        let is_late = |key| key <= through.min(passed) && !had(key) && memory(key) == Memory::None;
         let late = Late::new(findings, group, is_late);
         self.take_located(round, late, &[])
     }

@@ -268,6 +268,7 @@ impl Channels {
     pub fn wake(&mut self, cx: &mut Cx) {
         while let Some((at, topic)) = self.agenda.timers.pop_due(cx.now) {
             if let Some(channel) = self.channels.get_mut(&topic) {
+                channel.release(cx, &mut self.agenda);
                 channel.on_timer(cx, &mut self.agenda, at);
                 self.tidy(cx, topic);
             }

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Key, Map, NodeId, Refusal, Stamp};
-use store::{Came, REARRIVAL};
 
 use super::Channel;
 use super::search::Agenda;
@@ -36,6 +35,11 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const MAX_UNSENT: usize = 4;
 /// The weight of a witness's batches that wait for records that we have asked it for.
 const MAX_BLOCKED: usize = 1 << 20;
+/// How long a message waits for its [straggler](base::Record::straggler), which nobody has signed.
+/// Any longer, and subscribers would leave the root for withholding it.
+const STRAGGLER_WAIT: Duration = Duration::from_secs(2);
+/// So after a wait in vain, none is heeded for this long.
+const DISTRUST: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Root {
@@ -55,13 +59,16 @@ pub struct Root {
     polled: Instant,
     unpolled: usize,
     poll_is_due: bool,
+    distrusted_until: Instant,
 }
 
 /// This node's own log is one too.
 struct Witness {
     name: Name,
-    /// The first lists records that we have asked for.
+    /// The first lists records that we have asked for, or is held.
     blocked: VecDeque<Batch>,
+    /// Until when that waits for a straggler.
+    held: Option<Instant>,
     blocked_weight: usize,
     /// Since when it has owed an answer.
     asked: Option<Instant>,
@@ -70,8 +77,8 @@ struct Witness {
 
 impl Root {
     pub fn enrol(&mut self, link: LinkId, name: Name) {
-        let (blocked, blocked_weight, asked, is_prompt) = Default::default();
-        let witness = Witness { name, blocked, blocked_weight, asked, is_prompt };
+        let (blocked, held, blocked_weight, asked, is_prompt) = Default::default();
+        let witness = Witness { name, blocked, held, blocked_weight, asked, is_prompt };
         self.witnesses.reserve_exact(1);
         self.witnesses.insert(link, witness);
     }
@@ -118,37 +125,82 @@ impl Channel {
         if batch.reports.len() > 1 || !fit(&batch.reports) || !batch.reports.iter().all(is_its) {
             return Err(Refusal::Invalid);
         }
-        let mut is_answer = batch.reports.is_empty();
+        let is_answer = batch.reports.is_empty();
         match witness.blocked.front_mut() {
-            Some(first) if is_answer => first.deliveries.extend(batch.deliveries),
+            Some(first) if is_answer && witness.held.is_none() => {
+                first.deliveries.extend(batch.deliveries)
+            }
+            _ if is_answer => return Err(Refusal::Invalid),
             Some(_) => {
                 witness.blocked_weight += weight(&Item::Batch(batch.clone()));
                 witness.blocked.push_back(batch);
-                let room = witness.blocked_weight <= MAX_BLOCKED;
-                return if room { Ok(()) } else { Err(Refusal::Overloaded) };
+                match &mut witness.held {
+                    _ if witness.blocked_weight <= MAX_BLOCKED => return Ok(()),
+                    Some(until) => *until = cx.now,
+                    None => return Err(Refusal::Overloaded),
+                }
             }
-            None if is_answer => return Err(Refusal::Invalid),
             None => witness.blocked.push_back(batch),
         }
-        let mut blocked = std::mem::take(&mut witness.blocked);
-        (witness.asked, witness.blocked_weight) = (None, 0);
-        while let Some(batch) = blocked.pop_front() {
-            let lacking = self.lacking(link, &batch);
-            if !lacking.is_empty() && !is_answer {
-                let stream = self.source(link).expect("it has sent this").stream;
-                cx.out.send(link, Frame::Want { topic, stream, prints: lacking });
-                blocked.push_front(batch);
-                let witness = &mut self.root().witnesses[&link];
-                (witness.blocked, witness.asked) = (blocked, Some(cx.now));
-                self.plan_poll(cx, agenda);
-                return Ok(());
-            }
-            self.root().has_gap |= !lacking.is_empty();
-            self.take_report(cx, agenda, link, batch);
-            is_answer = false;
-        }
+        witness.asked = None;
+        self.unblock(cx, agenda, link, is_answer);
+        self.release(cx, agenda);
         self.settle(cx, agenda);
         Ok(())
+    }
+
+    /// Takes a witness's batches, up to one that must wait. Returns whether there was any.
+    fn unblock(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, is_answer: bool) -> bool {
+        let mut blocked = std::mem::take(&mut self.root().witnesses[&link].blocked);
+        let all = blocked.len();
+        while let Some(batch) = blocked.front() {
+            let lacking = self.lacking(link, batch);
+            if !(lacking.is_empty() || is_answer && blocked.len() == all) {
+                let (topic, stream) =
+                    (self.topic, self.source(link).expect("it has sent this").stream);
+                cx.out.send(link, Frame::Want { topic, stream, prints: lacking });
+                let witness = &mut self.root().witnesses[&link];
+                (witness.asked, witness.held) = (Some(cx.now), None);
+                self.plan_poll(cx, agenda);
+                break;
+            } else if self.must_hold(cx, agenda, link, batch) {
+                break;
+            }
+            self.root().has_gap |= !lacking.is_empty();
+            self.take_report(cx, agenda, link, blocked.pop_front().expect("it is the first"));
+        }
+        let (witness, has_taken) = (&mut self.root().witnesses[&link], blocked.len() < all);
+        witness.blocked_weight *= usize::from(!has_taken);
+        witness.blocked = if blocked.is_empty() { VecDeque::new() } else { blocked };
+        has_taken
+    }
+
+    /// Whether `batch` has overtaken a straggler, which another witness is yet to bring.
+    fn must_hold(&mut self, cx: &Cx, agenda: &mut Agenda, link: LinkId, batch: &Batch) -> bool {
+        let root = self.root.as_mut().expect("as above");
+        let records = || batch.deliveries.iter().map(|it| &it.record);
+        let mut named = records().enumerate().filter_map(|(at, it)| Some((at, it.straggler()?)));
+        let is_early = named.any(|(at, key)| {
+            !self.branch.recent.has(Print::of(key)) && records().take(at).all(|it| it.key() != key)
+        });
+        let held = &mut root.witnesses[&link].held;
+        match held.take() {
+            _ if !is_early || !root.begun || cx.now < root.distrusted_until => {}
+            Some(until) if until <= cx.now => root.distrusted_until = cx.now + DISTRUST,
+            Some(until) => *held = Some(until),
+            None => agenda.timers.set(*held.insert(cx.now + STRAGGLER_WAIT), self.topic),
+        }
+        held.is_some()
+    }
+
+    /// Takes the batches whose stragglers have come, or are overdue.
+    pub(super) fn release(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        let witnesses = self.root.iter().flat_map(|root| &root.witnesses);
+        let held: Vec<_> = witnesses.filter(|it| it.1.held.is_some()).map(|it| *it.0).collect();
+        if held.into_iter().any(|link| self.unblock(cx, agenda, link, false)) {
+            self.release(cx, agenda);
+            self.settle(cx, agenda);
+        }
     }
 
     /// What a witness lists, and has neither gone by nor come with its report.
@@ -158,8 +210,8 @@ impl Channel {
         };
         let report = &batch.reports[0];
         let sent = |print| batch.deliveries.iter().any(|it| Print::of(it.record.key()) == print);
-        let listed = report.after(root.marks.since(report.keeper)).map(|(_, print)| print);
-        listed.filter(|&print| !self.branch.recent.has(print) && !sent(print)).collect()
+        let listed = report.after(root.marks.since(report.keeper));
+        listed.filter(|&it| self.branch.recent.is_news(it) && !sent(it.1)).map(|it| it.1).collect()
     }
 
     fn take_report(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, mut batch: Batch) {
@@ -168,14 +220,12 @@ impl Channel {
         let since = if root.begun { root.marks.since(report.keeper) } else { Stamp(0) };
         root.has_gap |= root.begun && report.from > since;
         for (arrived, print) in report.after(since) {
+            let is_news = recent.is_news((arrived, print));
             let first = recent.add(print, arrived, Some(report.keeper));
-            // A publish that is tried again may have failed before a subscriber came.
-            let is_retry =
-                |first| arrived - first > REARRIVAL && Came::of(arrived) == Came::Published;
             let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
             let record =
                 records.find(|it| Print::of(it.key()) == print && it.topic() == self.topic);
-            let record = record.filter(|_| first.is_none_or(is_retry)).cloned();
+            let record = record.filter(|_| is_news).cloned();
             parcels.extend(record.map(|record| Parcel {
                 record,
                 new: first.is_none(),

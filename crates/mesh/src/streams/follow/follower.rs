@@ -455,9 +455,12 @@ impl Follower {
         }
         let (messages, cursors) = (page.messages.split_off(0), page.cursors.split_off(0));
         self.take_page(cx, Page { messages, cursors, ..page.clone() }, true);
+        let first_time = |reply| match reply {
+            Reply::Event(event) => Some((event.message, event.cursor)),
+            _ => None,
+        };
         let (events, outcome) = self.tally.as_mut().expect("as above").take_events();
-        (page.messages, page.cursors) =
-            events.into_iter().map(|it| (it.message, it.cursor)).unzip();
+        (page.messages, page.cursors) = events.into_iter().filter_map(first_time).unzip();
         // The notice has said that.
         (page.more, page.expired) = (page.more && !is_outrun, false);
         let goes_on = page.more;
@@ -505,10 +508,10 @@ impl Follower {
         let Some((events, outcome)) = self.tally.as_mut().map(Tally::take_events) else {
             return Ok(());
         };
-        if !events.is_empty() {
+        if events.iter().any(|it| matches!(it, Reply::Event(_))) {
             (self.moved, self.fed) = (cx.now, Some(cx.now));
         }
-        events.into_iter().for_each(|event| cx.out.reply(self.call, Reply::Event(Box::new(event))));
+        events.into_iter().for_each(|event| cx.out.reply(self.call, event));
         outcome
     }
 

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Now, Refusal, Topic, TopicId};
+use base::{Instant, Key, Map, Now, Refusal, Stamp, Topic, TopicId};
 
 use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
@@ -22,7 +22,7 @@ use super::Archivist;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
 use crate::api::{self, Call, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
-use crate::client::{Answer, Reader};
+use crate::client::{Answer, Memory, Reader};
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
@@ -96,8 +96,9 @@ impl Followers {
         self.all.len()
     }
 
-    pub fn has_given(&self, call: Call, key: Key) -> bool {
-        self.all.get(&call).and_then(|it| it.tally.as_ref()).is_some_and(|tally| tally.has(key))
+    pub fn recall(&self, call: Call, key: Key, published: Stamp) -> Memory {
+        let tally = self.all.get(&call).and_then(|it| it.tally.as_ref());
+        tally.map_or(Memory::None, |tally| tally.recall(key, published))
     }
 
     pub fn next_wish(&mut self) -> Option<Wish> {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Stamp};
 use membership::Group;
+use store::REARRIVAL;
 
 use super::suspicion::Lack;
-use crate::api::Event;
-use crate::client::read_quorum;
+use crate::api::{Event, Reply};
+use crate::client::{Memory, read_quorum};
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::ARRIVAL_SPREAD;
@@ -52,15 +53,17 @@ pub struct Tally {
     given: Given,
     /// A message that may have been given and forgotten is given. Otherwise it ends the stream.
     may_repeat: bool,
-    events: Vec<Event>,
+    /// No message that is too old for `had` arrived later than this, by the page that gave it.
+    paged: Stamp,
+    events: Vec<Reply>,
     is_too_late: bool,
 }
 
 impl Tally {
     pub fn resume(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
-        let (outset, panel, joining, given, events, is_too_late) = Default::default();
+        let (outset, panel, joining, given, paged, events, is_too_late) = Default::default();
         let had = Recent::salted(salt);
-        Self { cursor, had, outset, panel, joining, given, may_repeat, events, is_too_late }
+        Self { cursor, had, outset, panel, joining, given, may_repeat, paged, events, is_too_late }
     }
 
     /// For one who wants only what comes after `start`.
@@ -145,7 +148,7 @@ impl Tally {
     }
 
     /// The events for the user, and whether the stream must end after them.
-    pub fn take_events(&mut self) -> (Vec<Event>, Result<(), Refusal>) {
+    pub fn take_events(&mut self) -> (Vec<Reply>, Result<(), Refusal>) {
         let outcome = if self.is_too_late { Err(Refusal::TooLate) } else { Ok(()) };
         (std::mem::take(&mut self.events), outcome)
     }
@@ -158,6 +161,16 @@ impl Tally {
     /// Whether it remembers that the user has had a message, or came after it.
     pub fn has(&self, key: Key) -> bool {
         self.given.has(key) || self.had.has(Print::of(key))
+    }
+
+    /// What it knows of a message that a keeper says was last `published` then.
+    pub fn recall(&self, key: Key, published: Stamp) -> Memory {
+        let long_ago = || self.paged.max(self.cursor.marks.covered() - REARRIVAL);
+        match self.had.first(Print::of(key)).or_else(|| self.given.has(key).then(long_ago)) {
+            Some(first) if published - first > REARRIVAL => Memory::Retried,
+            Some(_) => Memory::Had,
+            None => Memory::None,
+        }
     }
 
     /// Whether it has had what it lacked, or the keepers' reports have left that behind.
@@ -282,7 +295,7 @@ impl Tally {
     }
 
     fn lacks(&self, report: &Report, after: Stamp, messages: &Map<Print, Option<Message>>) -> bool {
-        report.after(after).any(|(_, print)| !self.had.has(print) && !messages.contains_key(&print))
+        report.after(after).any(|it| self.had.is_news(it) && !messages.contains_key(&it.1))
     }
 
     fn advance(&mut self, keeper: Name, since: Stamp, to: Stamp) {
@@ -339,9 +352,7 @@ impl Tally {
     }
 
     fn give(&mut self, now: Instant, message: &Message) {
-        if self.admit(now, message) {
-            self.events.push(Event { message: message.clone(), cursor: self.cursor.clone() });
-        }
+        self.admit(now, Event { message: message.clone(), cursor: self.cursor.clone() });
     }
 
     /// Gives a page of history, each message with its cursor. Reports may yet list those that were
@@ -356,10 +367,10 @@ impl Tally {
         for (message, cursor) in page {
             if message.key > lately {
                 self.had.add(Print::of(message.key), read, None);
+            } else {
+                self.paged = self.paged.max(read);
             }
-            if self.admit(now, &message) {
-                self.events.push(Event { message, cursor });
-            }
+            self.admit(now, Event { message, cursor });
         }
         self.had.confirm_all();
         self.cursor = newer;
@@ -378,10 +389,13 @@ impl Tally {
         }
     }
 
-    fn admit(&mut self, now: Instant, message: &Message) -> bool {
-        let novelty = self.given.admit(now, message);
+    fn admit(&mut self, now: Instant, event: Event) {
+        let novelty = self.given.admit(now, &event.message);
+        if novelty == Novelty::Repeat {
+            self.had.renew(Print::of(event.message.key), event.cursor.front().1.newest());
+        }
         self.is_too_late |= novelty == Novelty::Unsure && !self.may_repeat;
-        novelty != Novelty::Repeat && !self.is_too_late
+        self.events.extend(self.given.reply(novelty, event).filter(|_| !self.is_too_late));
     }
 }
 

@@ -28,7 +28,6 @@ fn swaps(busy: &Busy, stream: Call) -> impl Iterator<Item = [Key; 2]> {
     pairs.filter(|[first, second]| first > second)
 }
 
-/// Two that lie on the same three stores are in one part, and come in the order in which they reached its root.
 #[test]
 fn streams_keep_the_order_of_a_sender_that_goes_on_in_another_part_of_the_topic() {
     let swapped = |seed| {
@@ -40,11 +39,7 @@ fn streams_keep_the_order_of_a_sender_that_goes_on_in_another_part_of_the_topic(
         busy.run_for(10 * SECOND);
         assert!(busy.refused == 0 && busy.share_at_home() < 0.5);
         streams.iter().for_each(|&it| assert_eq!(busy.streamed(it), busy.expected()));
-        let disks: Vec<_> = readers.iter().map(|&it| busy.world.disk(it).messages()).collect();
-        let are_apart = |pair: &[Key; 2]| {
-            disks.iter().filter(|disk| pair.iter().all(|key| disk.contains(&key.id))).count() < 3
-        };
-        streams.iter().flat_map(|&it| swaps(&busy, it)).filter(are_apart).count()
+        streams.iter().flat_map(|&it| swaps(&busy, it)).count()
     };
     assert_eq!([0, 1, 2].map(swapped), [0; 3]);
 }

@@ -1,0 +1,71 @@
+//! A stream keeps the order of a sender that waits for each acknowledgement.
+
+use std::sync::Arc;
+
+use base::{Instant, Key, Now};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::frame::{Request, Work};
+use mesh::{Command, Core, Frame, Input};
+use sim::{Settings, World};
+
+use super::callbacks::keepers;
+use crate::{SECOND, topic};
+
+/// Misses every other publish, and hears its witnesses a second late.
+#[derive(Default)]
+struct Deaf {
+    publishes: u32,
+    items: Vec<(Instant, Input)>,
+}
+
+impl Filter for Deaf {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        self.items.extract_if(.., |it| it.0 <= now.instant).for_each(|it| pass.inward(it.1));
+        match input {
+            Input::Frame {
+                frame: Frame::Request(Request { work: Work::Store(_), .. }), ..
+            } => {
+                self.publishes += 1;
+                if self.publishes.is_multiple_of(2) {
+                    pass.inward(input)
+                }
+            }
+            Input::Frame { frame: Frame::Item { .. }, .. } if self.publishes > 0 => {
+                self.items.push((now.instant + SECOND, input))
+            }
+            _ => pass.inward(input),
+        }
+    }
+}
+
+#[test]
+fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare() {
+    for home in 0..3 {
+        let mut world = World::new(Settings::default());
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Deaf::default());
+        world.set_build(keepers(&world)[home], Arc::new(build));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let [reader, writer, _] = world.relays()[..] else { unreachable!() };
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let sent = [(); 8].map(|()| world.publish(writer, &topic(0), b"next").unwrap().0);
+        world.run_for(2 * SECOND);
+        let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(given, sent, "home {home}");
+    }
+}
+
+#[test]
+fn stragglers_that_do_not_exist_hold_a_topic_up_once_and_hide_nothing() {
+    let mut world = World::running(Settings::default());
+    let [reader, liar, _] = world.relays()[..] else { unreachable!() };
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let given = [0, 15, 0, 0].map(|seconds| {
+        let record = world.seal(liar, world.now(), &topic(0), b"m");
+        let named = record.after_straggler(Key::first_at(record.sent_at())).unwrap();
+        world.command(liar, Command::Publish(named));
+        world.run_for(seconds * SECOND + SECOND * 2 / 5);
+        world.events(stream).len()
+    });
+    assert_eq!(given, [0, 2, 1, 1]);
+}
