@@ -7,6 +7,7 @@
 
 mod abilities;
 mod addresses;
+mod change;
 mod charter;
 mod credential;
 mod directory;
@@ -29,6 +30,7 @@ mod tests;
 
 pub use abilities::Abilities;
 pub use addresses::MAX_ADDRESSES;
+pub use change::Change;
 pub use charter::{Charter, Namespace, Topics};
 pub use credential::{Allowance, Chain, Credential, MAX_DEPTH, Member, Seat};
 pub use directory::{Directory, Store};

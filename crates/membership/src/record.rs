@@ -24,7 +24,7 @@ pub(crate) const WITNESS_PAGES: u8 = 8;
 pub(crate) const MAX_PLACES: usize = 32;
 
 /// A store's word on itself: a join, or with `live` false a leave.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub id: NodeId,
     pub credential: Credential,

@@ -85,7 +85,7 @@ pub(crate) fn is_union(seat: Seat, all: &[Revocation]) -> bool {
 }
 
 /// As much of a credential as it takes to tell whether it is revoked, and whose room it uses.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pedigree {
     seat: Seat,
     /// The first serial of each invitation, and the start of its key.

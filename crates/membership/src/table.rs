@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::Seat;
-use crate::record::{Key, Listing, Offer, Record, RecordId};
+use crate::record::{Key, Listing, Offer, Record, RecordId, USUAL_BYTES};
 use crate::signing::digest;
 
 pub const BUCKETS: usize = 256;
@@ -76,6 +76,17 @@ impl Table {
 
     pub fn offer(&self, seat: Seat) -> Option<&Offer> {
         self.get(&Key::Offer(seat))?.as_offer()
+    }
+
+    /// What the store on `seat` offers, with the sequence number that would replace it.
+    pub fn next_offer(&self, seat: Seat) -> Option<Offer> {
+        let Listing { id, credential, .. } = self.listing(seat)?.clone();
+        let last = self.offer(seat);
+        let sequence = last.map_or(Some(0), |it| it.sequence.checked_add(1))?;
+        let own = last.filter(|it| it.id == id);
+        let (bytes, places) =
+            own.map_or((USUAL_BYTES, Vec::new()), |it| (it.bytes, it.places.clone()));
+        Some(Offer { id, credential, sequence, bytes, places })
     }
 
     pub fn find(&self, id: &RecordId) -> Option<&Record> {

@@ -103,6 +103,7 @@ pub struct Gossip {
     unrest: Unrest,
     /// The places that this store wanted and the ring had, and since when.
     outgrown: ((usize, usize), Instant),
+    planned: Option<Box<own::Planned>>,
     synced: bool,
     /// Of the credential given to `join`.
     seat: Option<Seat>,
@@ -165,6 +166,7 @@ impl Gossip {
             newcomers: Bucket::default(),
             unrest: Unrest::default(),
             outgrown: <_>::default(),
+            planned: None,
             synced: false,
             seat: None,
             left: false,

@@ -6,29 +6,52 @@ use std::time::Duration;
 use base::{COPIES, GROUP, Instant, NodeId};
 
 use super::Gossip;
+use crate::change::Kind;
 use crate::record::{Ballot, Key, Listing, MAX_VOTES, Offer, USUAL_BYTES};
-use crate::{Credential, Error, Record, Revocation, Store, sizing};
+use crate::{Change, Credential, Error, Record, Revocation, Store, View, position, sizing};
 
 /// A store takes more places only once the ring has been as it is for this long, and up to a tenth
 /// of a second more for each store. So large stores take turns, and each sees what the others took.
 const STEADY: Duration = Duration::from_secs(3);
 
+/// New places that this store has chosen, each with the view of the group that was there.
+pub(super) struct Planned {
+    kind: Kind,
+    sites: Vec<(u64, View)>,
+}
+
 impl Gossip {
-    /// Lists this node as a store, unless its listing is live and current.
+    /// Lists this node as a store at once, if [`plan_join`](Self::plan_join) would.
+    pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
+        self.plan_join(credential, address).into_iter().for_each(|it| self.make(now, it));
+    }
+
+    /// Puts into the directory a change that was planned just now.
+    pub fn make(&mut self, now: Instant, change: Change) {
+        self.planned = None;
+        match change.0 {
+            Kind::Join(listing) => {
+                self.witness(&listing);
+                self.list(now, *listing);
+            }
+            Kind::Leave => self.leave(now),
+            Kind::Grow(places) => self.amend_offer(now, |offer| offer.places.extend(places)),
+            Kind::VoteOut(store) => self.vote_out(now, store),
+        }
+    }
+
+    /// The change that lists this node as a store, unless its listing is live and current.
     ///
-    /// Does nothing after [`leave`](Self::leave), while another store is the serial's
+    /// There is none after [`leave`](Self::leave), while another store is the serial's
     /// [holder](crate::Directory::holder), if the credential is revoked or [barred](crate::Directory::is_barred),
     /// or if the address does not [suit](crate::Directory::suits) the network.
-    pub fn join(&mut self, now: Instant, credential: Credential, address: SocketAddr) {
+    pub fn plan_join(&mut self, credential: Credential, address: SocketAddr) -> Option<Change> {
         let id = self.identity.id();
-        let is_in_the_way = |holder: &Store| holder.id != id && !self.directory.may_succeed(holder);
         if self.left
-            || self.directory.holder(&credential).is_some_and(is_in_the_way)
-            || self.directory.is_revoked(&credential)
-            || self.directory.is_barred(&id)
+            || !self.directory.may_list(&id, &credential)
             || !self.directory.suits(&id, address)
         {
-            return;
+            return None;
         }
         self.seat = Some(credential.seat());
         let seated = self.table.listing(credential.seat());
@@ -41,14 +64,16 @@ impl Gossip {
                 })
         };
         if seated.is_some_and(is_current) {
-            return;
+            return None;
         }
         let latest = seated.map(|own| own.incarnation).max(listed.map(|own| own.incarnation));
-        let Some(incarnation) = latest.unwrap_or(0).checked_add(1) else { return };
+        let incarnation = latest.unwrap_or(0).checked_add(1)?;
         let listing = Listing { id, credential, address, slot: 0, incarnation, live: true };
-        let listing = Listing { slot: self.directory.choose_slot(&listing), ..listing };
-        self.witness(&listing);
-        self.list(now, listing);
+        let slot = match self.planned() {
+            Some(Kind::Join(earlier)) if listed.is_none() => earlier.slot,
+            _ => self.directory.choose_slot(&listing),
+        };
+        Some(self.plan(Kind::Join(Box::new(Listing { slot, ..listing })), &[position(&id, slot)]))
     }
 
     /// States the size of this store's disk, if the directory lists it with another.
@@ -58,11 +83,19 @@ impl Gossip {
         }
     }
 
-    /// Takes more places on the ring, if this store is larger than others and `is_ready` for more. Once
+    /// The change that takes more places on the ring, if this store is larger than others and `is_ready` for more. Once
     /// it `is_filling`, it also takes those that relieve stores which fill faster.
-    pub fn grow(&mut self, now: Instant, is_filling: bool, is_ready: impl FnOnce() -> bool) {
+    pub fn plan_growth(
+        &mut self,
+        now: Instant,
+        is_filling: bool,
+        is_ready: impl FnOnce() -> bool,
+    ) -> Option<Change> {
         let (id, directory) = (self.id(), self.directory.clone());
-        let Some(store) = directory.live_store(&id) else { return };
+        let store = directory.live_store(&id)?;
+        if let Some(planned @ Kind::Grow(_)) = self.planned() {
+            return Some(Change(planned.clone()));
+        }
         let trims = if is_filling && directory.len() > GROUP { sizing::TRIMS } else { 0 };
         let wanted = (directory.places_for(store) + trims).min(directory.places_allowed(&id));
         let held = directory.places_of(&id);
@@ -73,15 +106,23 @@ impl Gossip {
         let turn = Duration::from_millis(id.prefix() % (100 * directory.len() as u64).max(3000));
         let stated = self.own_offer().map_or(0, |it| it.places.len());
         if wanted <= held || stated + 1 != held || now - self.outgrown.1 < STEADY + turn {
-            return;
+            return None;
         }
         self.outgrown.1 = now;
-        if is_ready() {
-            let places = sizing::further_places(&directory, store, wanted);
-            if !places.is_empty() {
-                self.amend_offer(now, |offer| offer.places.extend(places));
-            }
-        }
+        let places = is_ready().then(|| sizing::further_places(&directory, store, wanted))?;
+        (!places.is_empty()).then(|| self.plan(Kind::Grow(places.clone()), &places))
+    }
+
+    fn plan(&mut self, kind: Kind, places: &[u64]) -> Change {
+        let sites = places.iter().map(|&at| (at, self.directory.group(at).view)).collect();
+        self.planned = Some(Box::new(Planned { kind: kind.clone(), sites }));
+        Change(kind)
+    }
+
+    /// Keepers may have copied much for it, so it stands unless a group has changed at one of its places.
+    fn planned(&self) -> Option<&Kind> {
+        let Planned { kind, sites } = self.planned.as_deref()?;
+        sites.iter().all(|(at, view)| self.directory.group(*at).view == *view).then_some(kind)
     }
 
     fn own_offer(&self) -> Option<&Offer> {
@@ -89,12 +130,8 @@ impl Gossip {
     }
 
     fn amend_offer(&mut self, now: Instant, amend: impl FnOnce(&mut Offer)) {
-        let Some(Listing { id, credential, .. }) = self.own_listing().cloned() else { return };
-        let last = self.table.offer(credential.seat());
-        let Some(sequence) = last.map_or(Some(0), |it| it.sequence.checked_add(1)) else { return };
-        let (bytes, places) =
-            self.own_offer().map_or((USUAL_BYTES, Vec::new()), |it| (it.bytes, it.places.clone()));
-        let mut offer = Offer { id, credential, sequence, bytes, places };
+        let seat = self.own_listing().map(|it| it.credential.seat());
+        let Some(mut offer) = seat.and_then(|it| self.table.next_offer(it)) else { return };
         amend(&mut offer);
         self.originate(now, Record::offer(&self.charter.network(), &self.identity, offer));
     }

@@ -30,7 +30,8 @@ fn grown(sizes: &[u64], fills: bool) -> Network {
         for (n, size) in sizes.iter().enumerate() {
             network.act(n, |gossip: &mut Gossip, now| {
                 gossip.offer(now, size * GB);
-                gossip.grow(now, fills && second > 150, || true);
+                let growth = gossip.plan_growth(now, fills && second > 150, || true);
+                growth.into_iter().for_each(|it| gossip.make(now, it));
             });
         }
         network.run(Duration::from_secs(1));

@@ -405,11 +405,12 @@ impl Keeper {
             disk.inspect(|&disk| gossip.offer(now, disk));
             // More than takers can fill, so that they cause no copying.
             let is_filling = self.condition.bytes > self.condition.max_bytes / 5;
-            gossip.grow(now, is_filling, || {
+            let growth = gossip.plan_growth(now, is_filling, || {
                 // A group that changes can do without fewer of its keepers.
                 let report = self.replica.report();
                 report.not_ready.is_none() && report.missing.is_empty()
             });
+            growth.into_iter().for_each(|it| gossip.make(now, it));
         }
     }
 
