@@ -72,8 +72,8 @@ that topics and tokens already had. Each mend has a test, and its script now pas
 The mend for deletions tells too much: since a sender's clock may be 15 minutes ahead, blocked messages from that long after a
 start are also named as deleted, by id.
 
-The ninth is open, with a test that is expected to fail: a restore loses the rooms joined since the backup. The list of rooms
-would have to be kept in the network too.
+The ninth was that a restore lost the rooms joined since the backup. The list of rooms
+is now [kept in the network too](rooms-three-wrong-answers.md).
 
 ## What is left
 

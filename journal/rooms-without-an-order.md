@@ -85,10 +85,10 @@ which is why a revocation undoes no removal.
 - I had reckoned that a false key costs a node one read, as much as its delivery. But one record lists 700 old keys, so
   a removed member caused 2,003 reads with 301 publishes. Only members' lists count now, and 64 keys of each removed
   member: under 150 reads.
-- **Open:** seed 2284, of 1,900 that were run for each kind of room. A modified member keeps a key from a moderator, a third
+- Seed 2284, of 1,900 that were run for each kind of room. A modified member keeps a key from a moderator, a third
   member sends under it, and the moderator removes that one before any node has handed the key on, which takes up to 30 s.
   The removal does not name those messages, so they are hidden. Waiting for the key would let the modified member hold
-  up every removal. A test that is expected to fail shows it.
+  up every removal. It was [mended later](rooms-three-wrong-answers.md), and the complaint went.
 - Four failures of the random schedules were the schedules' own, and were mended before they were committed. The modified
   member, while still a member, gave a key to a removed one, and once published old keys in the clear; any member can
   tell anybody. A demoted announcer whose stream was late got an acknowledgement for a message that nobody shows, which

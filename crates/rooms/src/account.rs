@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::address::{from_text, to_text};
+use crate::backup::{Subject, Version};
 use crate::crypto::{self, Rng};
 use crate::record::{Body, Ids, Invitation, Signed, is_name};
 use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
@@ -24,6 +25,10 @@ pub struct Account {
     pub ignored: BTreeSet<AccountId>,
     /// With the answered ones, which would otherwise come back with the next read.
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
+    pub(crate) versions: BTreeMap<Subject, Version>,
+    /// Its backup has not been read since the start, so it may be out of date.
+    #[serde(skip, default = "is_loaded")]
+    pub is_catching_up: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,8 +54,8 @@ pub struct Invited {
 
 impl Account {
     pub(crate) fn new(key: Identity, name: String) -> Self {
-        let (rooms, ignored, inbox) = Default::default();
-        Self { key, name, rooms, ignored, inbox }
+        let (rooms, ignored, inbox, versions) = Default::default();
+        Self { key, name, rooms, ignored, inbox, versions, is_catching_up: false }
     }
 
     pub fn id(&self) -> AccountId {
@@ -59,7 +64,10 @@ impl Account {
 
     /// Whoever has this text is this person. Rooms' keys are not in it: their logs have a copy of each.
     pub fn export(&self, network: &Network) -> String {
-        to_text(EXPORT, &(network.charter.network(), self))
+        to_text(
+            EXPORT,
+            &(network.charter.network(), Self { versions: BTreeMap::new(), ..self.clone() }),
+        )
     }
 
     pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
@@ -135,6 +143,10 @@ impl Invitation {
     ) -> Option<Bytes> {
         crypto::seal_to(to, Self::PURPOSE, &Signed::sign(from, &(to, node), self).bytes, rng)
     }
+}
+
+fn is_loaded() -> bool {
+    true
 }
 
 fn write_key<S: Serializer>(key: &Identity, serializer: S) -> Result<S::Ok, S::Error> {

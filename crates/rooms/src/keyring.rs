@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Identity, MessageId, Stamp};
+use bytes::Bytes;
 
 use crate::crypto::{self, Rng, Secret};
 use crate::record::{Act, Change, Key, Signed};
@@ -23,18 +24,25 @@ const MAX_DOUBTFUL: usize = 64;
 /// The keys that a node has, each with the time of its last use.
 pub(crate) type Secrets = BTreeMap<KeyId, (Secret, Stamp)>;
 
+/// The hashes of copies that were found to be true. Checking one takes a key exchange.
+pub(crate) type Checked = BTreeSet<MessageId>;
+
 impl Key {
-    /// A reader whose id is no key gets an empty copy, and so holds nobody up.
     pub fn new(
         secret: &Secret,
         epoch: MessageId,
         readers: impl Iterator<Item = AccountId>,
-        rng: &mut Rng,
     ) -> Self {
-        let (id, mut copy) =
-            (secret.id(), |reader| crypto::seal_to(reader, PURPOSE, &secret.0, rng));
-        let copies = readers.map(|it| (Self::tag(id, it), copy(it).unwrap_or_default())).collect();
+        let id = secret.id();
+        let copies = readers.map(|it| (Self::tag(id, it), Self::copy(secret, it))).collect();
         Self { id, epoch, copies }
+    }
+
+    /// It is sealed with randomness that is derived from the secret. So whoever has the secret can make
+    /// the same copy, and tell a false one. A reader whose id is no key gets an empty copy.
+    fn copy(secret: &Secret, reader: AccountId) -> Bytes {
+        let mut rng = Rng::new(crypto::derive("ledgerpost 3 room key copy", &(secret, reader)));
+        crypto::seal_to(reader, PURPOSE, &secret.0, &mut rng).unwrap_or_default()
     }
 
     pub fn tag(id: KeyId, reader: AccountId) -> [u8; 8] {
@@ -53,7 +61,7 @@ impl Key {
 pub(crate) struct Keyring {
     /// The key to send under. `None` if the room must move first.
     pub current: Option<Secret>,
-    /// The readers who have no copy of it.
+    /// The readers who have no true copy of it.
     unserved: Vec<AccountId>,
     /// The other keys that those who have it have not been given.
     unlisted: Vec<(Secret, Stamp)>,
@@ -61,24 +69,22 @@ pub(crate) struct Keyring {
     pub used: BTreeSet<KeyId>,
     /// Those that they may still be sending under.
     pub in_use: BTreeSet<KeyId>,
-    /// The false copies that this node's accounts have yet to complain of.
-    pub lacks: BTreeSet<(AccountId, KeyId)>,
+    pub checked: Checked,
 }
 
 impl Keyring {
-    /// `own` are this node's accounts. Only the word of today's members counts.
+    /// Only the word of today's members counts.
     pub fn of<'a>(
         roster: &Roster,
         records: impl Iterator<Item = &'a Signed<Change>> + Clone,
         secrets: &Secrets,
-        own: &BTreeSet<AccountId>,
+        known: &Checked,
     ) -> Self {
-        let (mut keys, mut lacks, mut listed) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut listed) = (Vec::new(), BTreeSet::new());
         let used = used(roster, records.clone(), secrets);
         for record in records.filter(|it| roster.has_member(it.author)) {
             match &record.body.act {
-                Act::Key(key) => keys.push((record.author, key)),
-                Act::Lack(key) => _ = lacks.insert((record.author, *key)),
+                Act::Key(key) => keys.push(key),
                 Act::OldKeys { under, keys } => {
                     listed.extend(keys.iter().map(|(secret, _)| (secret.0, *under)));
                 }
@@ -86,44 +92,45 @@ impl Keyring {
             }
         }
         let is_present = |key: &Key| key.epoch == roster.epoch;
-        let held = keys.iter().filter_map(|(_, key)| Some((*key, secrets.get(&key.id)?.0)));
+        let held = keys.iter().filter_map(|key| Some((*key, secrets.get(&key.id)?.0)));
         let current = held.clone().filter(|(key, _)| is_present(key)).min_by_key(|(key, _)| key.id);
         let id = current.map(|(key, _)| key.id);
 
-        // For each copy, whether this node made it. After a complaint it believes no other.
-        let mut copies = BTreeMap::<_, bool>::new();
-        for (author, key) in keys.iter().filter(|(_, key)| Some(key.id) == id) {
-            key.copies
-                .keys()
-                .for_each(|tag| *copies.entry(tag).or_default() |= own.contains(author));
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for key in keys.iter().filter(|key| Some(key.id) == id) {
+            key.copies.iter().for_each(|(tag, copy)| copies.entry(tag).or_default().push(copy));
         }
-        let is_served = |reader: AccountId| {
-            id.is_some_and(|id| {
-                let is_own = copies.get(&Key::tag(id, reader));
-                is_own.is_some_and(|is_own| *is_own || !lacks.contains(&(reader, id)))
+        let true_copy = |reader: AccountId| {
+            let (key, secret) = current?;
+            let mut given = copies.get(&Key::tag(key.id, reader))?.iter();
+            let hash = |copy: &&Bytes| crypto::hash(PURPOSE, &(key.id, reader, copy));
+            given.clone().map(hash).find(|it| known.contains(it)).or_else(|| {
+                let expected = Key::copy(&secret, reader);
+                given.find(|copy| ***copy == expected).map(hash)
             })
         };
+        let (mut checked, mut unserved) = (Checked::new(), Vec::new());
+        for (reader, _) in roster.holders() {
+            match true_copy(reader) {
+                Some(hash) => _ = checked.insert(hash),
+                None => unserved.push(reader),
+            }
+        }
         let is_listed = |key: &KeyId, secret: &Secret| {
             id.is_some_and(|id| id == *key || listed.contains(&(secret.0, id)))
         };
         let old: BTreeSet<_> = listed.iter().map(|(secret, _)| secret).collect();
         let in_use = held.filter(|(key, secret)| is_present(key) || !old.contains(&secret.0));
-        let unopened =
-            keys.iter().filter(|(_, key)| is_present(key) && !secrets.contains_key(&key.id));
-        let false_copies = unopened.flat_map(|(_, key)| {
-            let readers = own.iter().filter(|it| key.copies.contains_key(&Key::tag(key.id, **it)));
-            readers.map(|reader| (*reader, key.id))
-        });
         Self {
             current: current.map(|(_, secret)| secret),
-            unserved: roster.holders().map(|(id, _)| id).filter(|it| !is_served(*it)).collect(),
+            unserved,
             unlisted: secrets
                 .iter()
                 .filter(|(id, it)| used.contains(id) && !is_listed(id, &it.0))
                 .map(|it| *it.1)
                 .collect(),
             in_use: in_use.map(|(key, _)| key.id).collect(),
-            lacks: false_copies.filter(|it| !lacks.contains(it)).collect(),
+            checked,
             used,
         }
     }
@@ -141,7 +148,7 @@ impl Keyring {
         let mut acts: Vec<_> =
             old.map(|keys| Act::OldKeys { under: id, keys: keys.into() }).collect();
         for readers in self.unserved.chunks(A_RECORD) {
-            acts.push(Act::Key(Key::new(&secret, roster.epoch, readers.iter().copied(), rng)));
+            acts.push(Act::Key(Key::new(&secret, roster.epoch, readers.iter().copied())));
         }
         (secret, acts)
     }

@@ -12,10 +12,12 @@
 //! | `keyring` | a private room's keys, and which one is safe to send under |
 //! | `room` | one room's records, and what they show |
 //! | `account` | an account's rooms and invitations, and its export |
+//! | `backup` | the copy of those that the network keeps |
 //! | `driver` | tells a node what to publish, read, follow and save |
 
 mod account;
 mod address;
+mod backup;
 pub mod crypto;
 mod driver;
 mod error;

@@ -117,8 +117,6 @@ pub enum Act {
     Delete(Ids),
     Presence(Presence),
     Key(Key),
-    /// Its author cannot open the copy of this key that it was given.
-    Lack(KeyId),
     /// Gives those who have the key `under` the others, each with the time of its last use.
     OldKeys {
         under: KeyId,

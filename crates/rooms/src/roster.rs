@@ -167,7 +167,7 @@ impl Roster {
                 Act::Remove(removal) if removal.who == record.author => {
                     judge.resignations.entry(record.author).or_default().push((record.id, removal));
                 }
-                Act::Presence(_) | Act::Key(_) | Act::Lack(_) | Act::OldKeys { .. } => {}
+                Act::Presence(_) | Act::Key(_) | Act::OldKeys { .. } => {}
                 _ => {
                     judge.under.entry((record.author, record.body.under)).or_default().push(record)
                 }

@@ -159,7 +159,6 @@ async fn senders_who_retry_while_each_node_is_killed_leave_every_message_once_an
 }
 
 #[tokio::test]
-#[should_panic(expected = "the room is forgotten")]
 async fn a_restored_account_has_the_rooms_that_it_made_since_the_backup() {
     let (mut cluster, _dir) = network(&[]).await;
     let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
@@ -171,4 +170,24 @@ async fn a_restored_account_has_the_rooms_that_it_made_since_the_backup() {
     cluster.restart(RELAYS[0]).unwrap();
     assert_eq!(ada.id().await, id);
     assert_eq!(ada.refusal("messages", room).await, None, "the room is forgotten");
+}
+
+#[tokio::test]
+async fn a_send_that_is_retried_after_a_failure_and_a_crash_has_the_time_of_its_first_try_everywhere()
+ {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let send = json!({ "room": room, "text": "once", "key": "1" });
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
+    assert_eq!(code(bob.try_once("send", send.clone()).await), Some(Code::Unavailable));
+    cluster.kill(RELAYS[1]);
+    cluster.manifest().heal().unwrap();
+    let between = text(&ada.call("send", json!({ "room": room, "text": "x" })).await["sent_at"]);
+    cluster.restart(RELAYS[1]).unwrap();
+    let sent_at = text(&bob.call("send", send).await["sent_at"]);
+    assert!(sent_at < between, "it is dated by its retry");
+    let times =
+        async || each(&ada.call("messages", json!({ "room": room })).await["messages"], "sent_at");
+    eventually(true, async || times().await.contains(&sent_at)).await;
 }

@@ -1,13 +1,15 @@
 //! What the driver does for an account by itself, and what it tells one.
 
-use base::Identity;
+use base::{Identity, Instant};
 
 use super::api::{Output, Source, Standing};
+use super::backups::Backup;
 use super::feed::Feed;
 use super::jobs::Finished;
 use super::plan::Outcome;
 use super::space::Space;
 use super::{Done, Driver, Slot};
+use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, RecordId, Room, RoomId};
 
@@ -47,6 +49,8 @@ impl<E: Clone> Driver<E> {
         }
         self.seat(account);
         self.announce(id);
+        self.announce_change(id);
+        self.next_tick = Instant(0);
         Ok(id)
     }
 
@@ -57,26 +61,24 @@ impl<E: Clone> Driver<E> {
             self.space(joined.address).0.accounts.remove(&id);
         }
         self.inboxes.remove(&id).into_iter().for_each(|mut inbox| inbox.reset(&mut self.cx));
-        self.save_account(id);
+        self.backups.remove(&id).into_iter().for_each(|mut it| it.feed.reset(&mut self.cx));
+        self.announce_change(id);
     }
 
     pub fn rename(&mut self, id: AccountId, name: String) -> Result<(), Error<E>> {
-        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
-        account.name = Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?;
-        self.announce(id);
+        self.account(id).ok_or(Error::NoAccount)?;
+        self.change(id, Fact::Name(Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?));
         Ok(())
     }
 
     /// Nobody else learns of it.
     pub fn ignore(&mut self, id: AccountId, whom: AccountId, is_on: bool) -> Result<(), Error<E>> {
-        let ignored = &mut self.accounts.get_mut(&id).ok_or(Error::NoAccount)?.ignored;
+        let ignored = &self.account(id).ok_or(Error::NoAccount)?.ignored;
         match is_on {
             true if whom == id => return Err(Error::Target),
             true if ignored.len() >= MAX_ROOMS => return Err(Error::TooMany),
-            true => ignored.insert(whom),
-            false => ignored.remove(&whom),
-        };
-        self.save_account(id);
+            _ => self.change(id, Fact::Ignores(whom, is_on)),
+        }
         Ok(())
     }
 
@@ -97,7 +99,7 @@ impl<E: Clone> Driver<E> {
     pub fn decline(&mut self, id: AccountId, invitation: RecordId) -> Result<(), Error<E>> {
         let inbox = &mut self.accounts.get_mut(&id).ok_or(Error::NoAccount)?.inbox;
         inbox.get_mut(&invitation).ok_or(Error::NoInvitation)?.is_answered = true;
-        self.save_account(id);
+        self.announce_change(id);
         Ok(())
     }
 
@@ -118,6 +120,7 @@ impl<E: Clone> Driver<E> {
         let id = account.id();
         account.rooms.values().for_each(|joined| self.space(joined.address).0.seat(id));
         self.inboxes.insert(id, Feed::new(Source::Inbox(id), id.inbox(&self.cx.network)));
+        self.backups.insert(id, Backup::new(&self.cx, &account));
         self.accounts.insert(id, account);
     }
 
@@ -134,41 +137,36 @@ impl<E: Clone> Driver<E> {
         outcome: Outcome,
     ) -> Result<Done, Error<E>> {
         let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
-        let space = self.spaces.get_mut(&room).expect("a room outlasts its jobs");
-        let done = match outcome {
+        let (entry, done) = match outcome {
             Outcome::Done(done) => return Ok(done),
-            Outcome::Joined(joined) => {
-                let answered = account.invitations(&self.cx.network).map(|(it, _)| it);
-                for it in
-                    answered.filter(|it| it.body.address == joined.address).collect::<Vec<_>>()
-                {
+            Outcome::Joined(entry) => {
+                let all = account.invitations(&self.cx.network).map(|(it, _)| it);
+                for it in all.filter(|it| it.body.address.id() == room).collect::<Vec<_>>() {
                     account.inbox.entry(it.id).and_modify(|it| it.is_answered = true);
                 }
-                account.rooms.insert(room, *joined);
-                space.seat(id);
-                Done::Joined(room)
+                (entry, Done::Joined(room))
             }
-            Outcome::Left => {
-                account.rooms.remove(&room);
-                space.accounts.remove(&id);
-                Done::Ok
-            }
+            Outcome::Left(entry) => (entry, Done::Ok),
         };
-        self.save_account(id);
+        self.apply(id, [(entry, self.cx.now.wall)]);
         Ok(done)
     }
 
-    /// Saves the account, and has its rooms hear of its name and its node.
-    fn announce(&mut self, id: AccountId) {
+    /// Has the account's rooms hear of its name and its node.
+    pub(super) fn announce(&mut self, id: AccountId) {
         for room in self.accounts[&id].rooms.keys() {
             self.spaces.get_mut(room).into_iter().for_each(Space::hasten_upkeep);
             self.touched.insert(*room);
         }
+    }
+
+    /// Saves the account, and has its user hear of that.
+    pub(super) fn announce_change(&mut self, id: AccountId) {
         self.save_account(id);
+        self.cx.push(Output::AccountChanged(id));
     }
 
     pub(super) fn save_account(&mut self, id: AccountId) {
         self.cx.save(Slot::Account(id), self.accounts.get(&id).map(base::codec::encode));
-        self.cx.push(Output::AccountChanged(id));
     }
 }

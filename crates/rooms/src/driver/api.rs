@@ -88,6 +88,7 @@ pub struct Blocked {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Source {
     Inbox(AccountId),
+    Backup(AccountId),
     Log(RoomId),
     Messages(RoomId, Option<KeyId>),
 }
@@ -101,7 +102,7 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// `None` if it is for an inbox.
+    /// `None` if it is for an inbox or a backup.
     pub fn room(&self) -> Option<RoomId> {
         let (Source::Log(room) | Source::Messages(room, _)) = self.source else { return None };
         Some(room)
@@ -139,6 +140,9 @@ pub enum Output<E> {
         payer: AccountId,
         topic: Topic,
         payload: Bytes,
+        /// The message, if it has a key and so may be tried again. The node notes the time of its first
+        /// try on its disk, and [dates](Message::redate) each later one by that.
+        keyed: Option<RecordId>,
     },
     /// From the start of history if there is no cursor. Answered by [`on_page`](super::Driver::on_page).
     Read {

@@ -1,7 +1,5 @@
 //! Gathers what one job publishes, and turns it into payloads. A private room moves here.
 
-use std::collections::BTreeSet;
-
 use base::{Identity, Stamp, Topic};
 use bytes::Bytes;
 
@@ -22,6 +20,8 @@ pub(super) struct Publish {
     pub source: Source,
     pub topic: Topic,
     pub payload: Bytes,
+    /// The message that it carries, if that may be tried again.
+    pub keyed: Option<RecordId>,
 }
 
 pub(super) struct Draft<'a, E> {
@@ -34,8 +34,8 @@ pub(super) struct Draft<'a, E> {
     credentials: Vec<Item>,
     /// The room's key must be made ready, even if there are no records.
     needs_key: bool,
-    /// It goes to another topic, after all else.
-    pub last: Option<Publish>,
+    /// They go to other topics, after all else.
+    pub last: Vec<Publish>,
 }
 
 impl Room {
@@ -110,9 +110,6 @@ impl<'a, E> Draft<'a, E> {
     pub fn upkeep(&mut self, pays: bool) {
         let (room, account) = (self.room, self.account);
         self.presence(true, &account.rooms[&room.id].after, false);
-        for (_, key) in room.keyring.lacks.iter().filter(|it| it.0 == account.id()) {
-            self.note(Act::Lack(*key));
-        }
         if pays {
             self.prepare();
             // A move can wait for a sender, or every node would make one.
@@ -121,13 +118,13 @@ impl<'a, E> Draft<'a, E> {
         }
     }
 
-    /// The publishes, each of which must be acknowledged before the next. `own` are the node's accounts.
-    pub fn finish(mut self, own: &BTreeSet<AccountId>) -> Result<Vec<Publish>, Error<E>> {
+    /// The publishes, each of which must be acknowledged before the next.
+    pub fn finish(mut self) -> Result<Vec<Publish>, Error<E>> {
         if self.is_empty() {
-            return Ok(self.last.into_iter().collect());
+            return Ok(self.last);
         }
         let key = match self.room.address.kind {
-            Kind::Private => Some(self.ready_key(own)?),
+            Kind::Private => Some(self.ready_key()?),
             _ => None,
         };
         let (mut items, mut sealed, mut copies) = (Vec::new(), self.credentials, Vec::new());
@@ -144,12 +141,13 @@ impl<'a, E> Draft<'a, E> {
         let sealed = key.map(|key| packet::seal(&sealed, &key, &mut self.cx.rng)).unwrap_or(sealed);
         let (source, topic) = (Source::Log(self.room.id), self.room.address.log(&self.cx.network));
         let payloads = packet::pack(&[sealed, items, copies].concat()).into_iter();
-        let log = payloads.map(|payload| Publish { source, topic: topic.clone(), payload });
+        let log =
+            payloads.map(|payload| Publish { source, topic: topic.clone(), payload, keyed: None });
         Ok(log.chain(self.last).collect())
     }
 
     /// The key of the room as it will be after these records. Adds what it takes for all to have it.
-    fn ready_key(&mut self, own: &BTreeSet<AccountId>) -> Result<Secret, Error<E>> {
+    fn ready_key(&mut self) -> Result<Secret, Error<E>> {
         let room = self.room;
         let after = self.roster_after();
         // One who leaves must not make the key that follows.
@@ -157,7 +155,7 @@ impl<'a, E> Draft<'a, E> {
         if roster.holders().count() > MAX_COPIES {
             return Err(Error::Full);
         }
-        let keyring = Keyring::of(roster, room.records(), &room.secrets, own);
+        let keyring = Keyring::of(roster, room.records(), &room.secrets, &room.keyring.checked);
         if keyring.current.is_none() {
             self.records.extend(room.latest_removals().cloned());
         }

@@ -206,13 +206,19 @@ impl<E: Clone> Space<E> {
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
                     let outcome = draft.plan(&job.task, listed)?;
-                    let publishes = draft.finish(&self.accounts)?;
+                    let publishes = draft.finish()?;
                     Stage::Publishing(None, publishes.into_iter().rev().collect(), outcome)
                 }
                 Stage::Publishing(awaited @ None, rest, outcome) => match rest.last().cloned() {
-                    Some(Publish { topic, payload, .. }) => {
+                    Some(Publish { topic, payload, keyed, .. }) => {
                         let ticket = *awaited.insert(cx.ticket(log));
-                        cx.push(Output::Publish { ticket, payer: job.account, topic, payload });
+                        cx.push(Output::Publish {
+                            ticket,
+                            payer: job.account,
+                            topic,
+                            payload,
+                            keyed,
+                        });
                         return Ok(());
                     }
                     None => outcome.take().map_or(Stage::Waiting, |it| Stage::Over(Ok(it))),
@@ -240,6 +246,12 @@ impl<E: Clone> Space<E> {
         let is_private = self.room.address.kind == Kind::Private;
         let (log, messages) = match job.task {
             Task::Create(_) => return Ok(true),
+            // Its entry must outrank all that the backup has.
+            Task::Join(_) | Task::Direct(_) | Task::Act(Action::Leave)
+                if account.is_catching_up =>
+            {
+                return Ok(false);
+            }
             Task::Act(Action::Send { .. }) if is_private => (Need::Within(FRESH), None),
             Task::Act(Action::Typing) if is_private => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, None),

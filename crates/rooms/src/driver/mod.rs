@@ -5,6 +5,7 @@
 
 mod accounts;
 mod api;
+mod backups;
 mod draft;
 mod feed;
 mod jobs;
@@ -25,6 +26,7 @@ use crate::room::{Carrier, Part};
 use crate::{Account, AccountId, Address, Error, Kind, Link, MAX_ROOMS, Message, Network};
 use crate::{Room, RoomId, Scope};
 use api::Source;
+use backups::Backup;
 use feed::Feed;
 use jobs::Task;
 use space::Space;
@@ -41,6 +43,7 @@ pub struct Driver<E> {
     cx: Cx<E>,
     accounts: Accounts,
     inboxes: BTreeMap<AccountId, Feed<E>>,
+    backups: BTreeMap<AccountId, Backup<E>>,
     spaces: BTreeMap<RoomId, Space<E>>,
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
@@ -83,7 +86,8 @@ impl<E> Cx<E> {
     }
 
     fn save(&mut self, slot: Slot, value: Option<Vec<u8>>) {
-        let is_of_account = matches!(slot, Slot::Account(_) | Slot::Cursor(Source::Inbox(_)));
+        let is_of_account =
+            matches!(slot, Slot::Account(_) | Slot::Cursor(Source::Inbox(_) | Source::Backup(_)));
         self.push(Output::Save(Saved { key: codec::encode(&slot), value, is_of_account }));
     }
 
@@ -102,8 +106,10 @@ impl<E: Clone> Driver<E> {
         saved: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
     ) -> Option<Self> {
         let cx = Cx { network, now, rng: Rng::new(seed), outputs: Vec::new(), numbers: 0 };
-        let (accounts, inboxes, spaces, blocked, touched, moved, next_tick) = Default::default();
-        let mut driver = Self { cx, accounts, inboxes, spaces, blocked, touched, moved, next_tick };
+        let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
+            Default::default();
+        let mut driver =
+            Self { cx, accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick };
         let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
         let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?.into_iter();
         // Which topics a private room has follows from its records.
@@ -163,7 +169,7 @@ impl<E: Clone> Driver<E> {
     /// The accounts for whom the topic of `ticket` is read.
     pub fn readers(&self, ticket: Ticket) -> Vec<AccountId> {
         match ticket.source {
-            Source::Inbox(account) => vec![account],
+            Source::Inbox(account) | Source::Backup(account) => vec![account],
             Source::Log(room) | Source::Messages(room, _) => {
                 let (members, removed): (Vec<_>, _) =
                     self.joined(room).partition(|it| self.room(*it, room).is_ok());
@@ -215,7 +221,9 @@ impl<E: Clone> Driver<E> {
 
     /// `sent_at` is the time that the node gave the publish.
     pub fn on_published(&mut self, ticket: Ticket, sent_at: Result<Stamp, E>) {
-        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
+        if let Source::Backup(account) = ticket.source {
+            self.on_backed_up(account, ticket, sent_at);
+        } else if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
             space.on_published(&mut self.cx, ticket, sent_at);
         }
     }
@@ -227,11 +235,16 @@ impl<E: Clone> Driver<E> {
     }
 
     pub fn on_page(&mut self, ticket: Ticket, page: Result<Page, E>) {
-        if let (Source::Log(room), Ok(Page { retention: Some(retention), .. })) =
-            (ticket.source, &page)
-            && let Some(space) = self.spaces.get_mut(&room)
-        {
-            space.room.retention = Some(*retention);
+        if let Ok(Page { retention: retention @ Some(_), .. }) = page {
+            match ticket.source {
+                Source::Log(id) => {
+                    _ = self.spaces.entry(id).and_modify(|it| it.room.retention = retention)
+                }
+                Source::Backup(id) => {
+                    _ = self.backups.entry(id).and_modify(|it| it.retention = retention)
+                }
+                Source::Inbox(_) | Source::Messages(..) => {}
+            }
         }
         let Some((feed, cx)) = self.feed(ticket.source) else { return };
         let messages = feed.on_page(cx, ticket, page);
@@ -257,6 +270,9 @@ impl<E: Clone> Driver<E> {
         if now.instant >= self.next_tick {
             self.next_tick = now.instant + TICK;
             self.inboxes.values_mut().for_each(|inbox| inbox.drive(&mut self.cx, true));
+            for (id, backup) in &mut self.backups {
+                backup.drive(&mut self.cx, &self.accounts[id]);
+            }
             self.touched.extend(self.spaces.keys());
         }
         while let Some(room) = self.touched.pop_first() {
@@ -279,8 +295,10 @@ impl<E: Clone> Driver<E> {
         if let Source::Inbox(id) = source {
             let Some(account) = self.accounts.get_mut(&id) else { return };
             if messages.filter(|it| account.receive(&self.cx.network, it)).count() > 0 {
-                self.save_account(id);
+                self.announce_change(id);
             }
+        } else if let Source::Backup(id) = source {
+            self.on_backup_read(id, messages);
         } else if let Some(space) = touch(&mut self.spaces, &mut self.touched, source) {
             for message in messages {
                 let carrier = Carrier { origin: message.origin, sent_at: message.key.sent_at };
@@ -299,6 +317,7 @@ impl<E: Clone> Driver<E> {
     fn feed(&mut self, source: Source) -> Option<(&mut Feed<E>, &mut Cx<E>)> {
         let feed = match source {
             Source::Inbox(account) => self.inboxes.get_mut(&account)?,
+            Source::Backup(account) => &mut self.backups.get_mut(&account)?.feed,
             Source::Log(room) => &mut self.spaces.get_mut(&room)?.log,
             Source::Messages(room, key) => {
                 &mut self.spaces.get_mut(&room)?.topics.get_mut(&key)?.feed

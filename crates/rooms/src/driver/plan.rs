@@ -8,13 +8,14 @@ use base::Identity;
 use super::api::{Action, Done, Source};
 use super::draft::{Draft, Publish};
 use super::jobs::Task;
+use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
 use crate::record::{
     About, Act, Content, Ids, Invitation, Post, Removal, Role, Sanction, Signed, is_name,
 };
 use crate::roster::{Person, Rank};
 use crate::{
-    AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, RecordId,
+    AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
 };
 
 /// So many ids fit in one record.
@@ -26,8 +27,8 @@ pub(super) type Listed = BTreeMap<RecordId, AccountId>;
 /// What a job comes to, once all its publishes are acknowledged.
 pub(super) enum Outcome {
     Done(Done),
-    Joined(Box<Joined>),
-    Left,
+    Joined(Entry),
+    Left(Entry),
 }
 
 impl<'a, E> Draft<'a, E> {
@@ -46,7 +47,7 @@ impl<'a, E> Draft<'a, E> {
                 }
                 self.enter(&About::default())?
             }
-            Task::Act(Action::Leave) if !is_in => Outcome::Left,
+            Task::Act(Action::Leave) if !is_in => Outcome::Left(self.back_up(None)),
             _ if !is_in => return Err(Error::NotMember),
             Task::Upkeep => {
                 self.upkeep(true);
@@ -122,10 +123,11 @@ impl<'a, E> Draft<'a, E> {
         let post = Post { salt, name, after: me.purges(), content };
         let post = Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post);
         let secret = room.keyring.current.as_ref();
-        self.last = Some(Publish {
+        self.last.push(Publish {
             source: Source::Messages(room.id, secret.map(Secret::id)),
             topic: room.address.messages(&self.cx.network, secret),
-            payload: post.bytes,
+            payload: Message::payload(None, &post.bytes),
+            keyed: key.map(|_| post.id),
         });
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
     }
@@ -159,12 +161,25 @@ impl<'a, E> Draft<'a, E> {
         let after = self.person(self.account.id()).expulsions();
         self.prepare();
         self.presence(true, &after, true);
-        Ok(Outcome::Joined(Box::new(Joined {
+        Ok(Outcome::Joined(self.back_up(Some(Joined {
             address: self.room.address,
             name: about.name.clone(),
             at: self.cx.now.wall,
             after,
-        })))
+        }))))
+    }
+
+    /// Writes to the account's backup that it is in the room, or is not.
+    fn back_up(&mut self, joined: Option<Joined>) -> Entry {
+        let (account, fact) = (self.account, Fact::Room(self.room.id, joined.map(Box::new)));
+        let entry = account.entry(fact, self.cx.now.wall);
+        self.last.push(Publish {
+            source: Source::Backup(account.id()),
+            topic: account.backup(&self.cx.network),
+            payload: account.seal_entries(std::slice::from_ref(&entry), &mut self.cx.rng),
+            keyed: None,
+        });
+        entry
     }
 
     fn leave(&mut self, listed: &Listed) -> Result<Outcome, Error<E>> {
@@ -176,7 +191,7 @@ impl<'a, E> Draft<'a, E> {
             self.remove(me, Sanction::Remove, listed, false);
         }
         self.presence(false, &Default::default(), true);
-        Ok(Outcome::Left)
+        Ok(Outcome::Left(self.back_up(None)))
     }
 
     fn describe(&mut self, about: About) -> Result<(), Error<E>> {
@@ -221,7 +236,8 @@ impl<'a, E> Draft<'a, E> {
         };
         let sealed = invitation.seal(&from.key, to, network.node, &mut self.cx.rng);
         let payload = sealed.filter(|_| to != from.id()).ok_or(Error::Target)?;
-        self.last = Some(Publish { source: Source::Inbox(to), topic: to.inbox(network), payload });
+        let (source, topic) = (Source::Inbox(to), to.inbox(network));
+        self.last.push(Publish { source, topic, payload, keyed: None });
         Ok(())
     }
 

@@ -11,7 +11,6 @@ use super::draft::Draft;
 use super::feed::Feed;
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
-use crate::record::Signed;
 use crate::room::Carrier;
 use crate::{AccountId, KeyId, Kind, Message, Room};
 
@@ -19,6 +18,10 @@ use crate::{AccountId, KeyId, Kind, Message, Room};
 const LINGER: Duration = Duration::from_secs(60);
 /// How often a node looks for what it should publish unasked, unless the retention is very short.
 const UPKEEP: Duration = Duration::from_secs(20);
+
+pub(super) fn upkeep_interval<E>(cx: &mut Cx<E>, retention: Duration) -> Duration {
+    UPKEEP.min(retention / 20).mul_f64(cx.jitter())
+}
 
 pub(super) struct Space<E> {
     pub room: Room,
@@ -88,11 +91,11 @@ impl<E: Clone> Space<E> {
     pub fn receive(&mut self, cx: &mut Cx<E>, source: Source, carrier: Carrier, payload: &Bytes) {
         let (id, Carrier { origin, sent_at }) = (self.room.id, carrier);
         match source {
-            Source::Inbox(_) => {}
+            Source::Inbox(_) | Source::Backup(_) => {}
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
             Source::Messages(..) => {
-                let Some(post) = Signed::verify(payload.clone(), &(id, origin)) else { return };
-                cx.push(Output::Keep(id, Box::new(Message { post, origin, sent_at })));
+                let message = Message::open(payload, id, origin, sent_at);
+                cx.outputs.extend(message.map(|it| Output::Keep(id, Box::new(it))));
             }
         }
     }
@@ -128,15 +131,12 @@ impl<E: Clone> Space<E> {
             let own = own.filter_map(|id| accounts.get(id)).map(|account| account.key.clone());
             own.chain(self.jobs.iter().filter_map(Job::link_key)).collect()
         };
-        let (id, lacks) = (self.room.id, self.room.keyring.lacks.len());
+        let id = self.room.id;
         let settled = self.room.settle(&cx.network, readers);
         cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
         cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
         if settled.must_reread {
             self.log.reset(cx);
-        }
-        if self.room.keyring.lacks.len() > lacks {
-            self.hasten_upkeep();
         }
         self.add_topics(cx);
     }
@@ -165,8 +165,7 @@ impl<E: Clone> Space<E> {
     }
 
     fn upkeep(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
-        let rest = UPKEEP.min(self.room.retention(&cx.network) / 20);
-        self.next_upkeep = cx.now.instant + rest.mul_f64(cx.jitter());
+        self.next_upkeep = cx.now.instant + upkeep_interval(cx, self.room.retention(&cx.network));
         let expired = self.room.expire(&cx.network);
         if expired > self.expired {
             self.expired = expired;
@@ -180,8 +179,11 @@ impl<E: Clone> Space<E> {
             return;
         }
         let (room, due) = (&self.room, self.due(cx));
-        let members =
-            self.accounts.iter().filter_map(|id| accounts.get(id)).filter(|it| it.is_in(room));
+        let members = self
+            .accounts
+            .iter()
+            .filter_map(|id| accounts.get(id))
+            .filter(|it| it.is_in(room) && !it.is_catching_up);
         let members: Vec<_> = members.collect();
         // They take turns to pay for the room's own needs.
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);

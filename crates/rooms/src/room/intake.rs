@@ -13,7 +13,7 @@ use crate::keyring::Keyring;
 use crate::packet::{Item, unpack};
 use crate::record::{Act, Change, Signed};
 use crate::roster::Roster;
-use crate::{AccountId, KeyId, Kind, Network, RecordId};
+use crate::{KeyId, Kind, Network, RecordId};
 
 /// Past this many bytes of items without a key, the oldest go, and the log is read again when a key comes.
 const MAX_UNOPENED: usize = 2 << 20;
@@ -69,8 +69,9 @@ impl Room {
             has_grown = true;
         }
         if has_keys {
-            let own = readers.iter().map(AccountId::of).collect();
-            self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &own);
+            let known = mem::take(&mut self.keyring.checked);
+            self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &known);
+            self.news.unsaved.extend((self.keyring.checked != known).then_some(Part::Checked));
         }
         if mem::take(&mut self.news.nodes) {
             let sound =
@@ -170,7 +171,18 @@ impl Room {
     fn take_sealed(&mut self, network: &Network, carrier: Carrier, key: KeyId, sealed: Bytes) {
         if let Some((secret, _)) = self.secrets.get(&key) {
             let items = unpack(&secret.open(&sealed).unwrap_or_default());
-            let items = items.into_iter().filter(|it| !matches!(it, Item::Sealed(..)));
+            // A copy of a key that its reader cannot reach would pass for one that was given.
+            let room = self.id;
+            let items =
+                items.into_iter().filter(|item| match item {
+                    Item::Change(bytes) => Signed::<Change>::trust(bytes.clone(), &room)
+                        .is_some_and(|it| match it.body.act {
+                            Act::OldKeys { under, .. } => under == key,
+                            _ => !it.is_plain(),
+                        }),
+                    Item::Credential(..) => true,
+                    Item::Sealed(..) => false,
+                });
             return items.for_each(|item| self.take(network, carrier, item));
         }
         self.unopened_bytes += sealed.len() + OVERHEAD;

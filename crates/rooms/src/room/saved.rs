@@ -17,6 +17,7 @@ pub(crate) enum Part {
     Record(RecordId),
     Credential(NodeId, RecordId),
     Secret(KeyId),
+    Checked,
 }
 
 impl Room {
@@ -28,7 +29,7 @@ impl Room {
         let records = self.records.keys().copied().map(Part::Record);
         let credentials = self.credentials.keys().map(|(node, id)| Part::Credential(*node, *id));
         let secrets = self.secrets.keys().copied().map(Part::Secret);
-        records.chain(credentials).chain(secrets).chain([Part::Head])
+        records.chain(credentials).chain(secrets).chain([Part::Head, Part::Checked])
     }
 
     /// `None` if it is gone.
@@ -40,6 +41,7 @@ impl Room {
             Part::Record(id) => self.records.get(&id).map(|it| codec::encode(&(&it.0.bytes, it.1))),
             Part::Credential(node, id) => self.credentials.get(&(node, id)).map(codec::encode),
             Part::Secret(id) => self.secrets.get(&id).map(codec::encode),
+            Part::Checked => Some(codec::encode(&self.keyring.checked)),
         }
     }
 
@@ -61,6 +63,7 @@ impl Room {
                 self.news.nodes = true;
             }
             Part::Secret(id) => _ = self.secrets.insert(id, decode(value)?),
+            Part::Checked => self.keyring.checked = decode(value)?,
         }
         Some(())
     }

@@ -2,19 +2,40 @@
 
 use std::collections::BTreeSet;
 
-use base::{NodeId, Stamp};
+use base::{NodeId, Stamp, codec};
+use bytes::Bytes;
 use serde::Serialize;
 
 use super::{Carrier, Room};
 use crate::record::{About, Act, Change, Post, Presence, Role, Signed};
-use crate::{AccountId, Kind, RecordId};
+use crate::{AccountId, Kind, RecordId, RoomId};
 
 #[derive(Clone, Debug)]
 pub struct Message {
     pub post: Signed<Post>,
     pub origin: NodeId,
-    /// By its origin's clock. A retry has the same id and a later time, and the earliest counts.
+    /// That of its first try, by its origin's clock. If two copies differ, the earlier counts.
     pub sent_at: Stamp,
+}
+
+impl Message {
+    /// What a publish carries: for a retry the time of the first try, and then the signed `post`.
+    pub fn payload(first_try: Option<Stamp>, post: &[u8]) -> Bytes {
+        [&codec::encode(&first_try), post].concat().into()
+    }
+
+    /// The `payload` for a retry. An earlier try may be stored though it failed, and both must agree.
+    pub fn redate(payload: &[u8], first_try: Stamp) -> Bytes {
+        let (_, post) = codec::decode_prefix::<Option<Stamp>>(payload).expect("the driver made it");
+        Self::payload(Some(first_try), post)
+    }
+
+    /// `None` if `payload` is no message that `origin` may publish in `room`.
+    pub fn open(payload: &Bytes, room: RoomId, origin: NodeId, published: Stamp) -> Option<Self> {
+        let (first_try, post) = codec::decode_prefix::<Option<Stamp>>(payload).ok()?;
+        let post = Signed::verify(payload.slice_ref(post), &(room, origin))?;
+        Some(Self { post, origin, sent_at: first_try.map_or(published, |it| it.min(published)) })
+    }
 }
 
 /// Some of a room's messages.

@@ -24,6 +24,34 @@ fn an_exported_account_is_the_same_person_in_the_same_rooms_after_its_node_has_g
 }
 
 #[test]
+fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_retentions() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let left = world.room(Kind::Public, &all);
+    let (disk, export) =
+        (world.nodes[bob.node].disk.clone(), world.account(bob).export(world.network()));
+    let joined = world.room(Kind::Private, &all);
+    world.act(bob, left, Action::Leave);
+    world.nodes[bob.node].driver.rename(bob.id, "Robert".into()).unwrap();
+    world.nodes[bob.node].driver.ignore(bob.id, mal.id, true).unwrap();
+    world.restart(bob.node);
+    world.run(3 * RETENTION);
+
+    let node = world.add_node(true);
+    let account = Account::import(&export, world.network()).unwrap();
+    let imported = Who { node, id: world.nodes[node].driver.add_account(account).unwrap() };
+    world.nodes[bob.node].disk = disk;
+    world.restart(bob.node);
+    world.say(ada, joined, "hello");
+    world.all_see(&[bob, imported], joined, &["hello"]);
+    for account in [world.account(bob), world.account(imported)] {
+        assert!(account.rooms.keys().eq([&joined]) && account.ignored.contains(&mal.id));
+        assert_eq!(account.name, "Robert");
+    }
+    world.run(60 * SECOND);
+    assert_eq!(world.names(ada, left), ["Ada", "Mal"]);
+}
+
+#[test]
 fn an_export_that_is_cut_short_or_from_another_network_is_refused() {
     let (world, [ada]) = World::of(["Ada"]);
     let (text, mut other) = (world.account(ada).export(world.network()), world.network().clone());

@@ -135,14 +135,22 @@ fn a_message_is_one_publish_and_only_a_quiet_private_room_reads_first() {
                 world.nodes[ada.node].reads - reads,
             )
         };
-        assert_eq!(cost(false), (1, 116, usize::from(kind == Kind::Private)));
-        assert_eq!(cost(true), (1, 116, 0));
+        assert_eq!(cost(false), (1, 117, usize::from(kind == Kind::Private)));
+        assert_eq!(cost(true), (1, 117, 0));
     }
 }
 
-/// Waiting for the key would let a modified member hold up every removal.
 #[test]
-#[should_panic(expected = "left: []")]
+fn a_member_cannot_shut_another_out_with_a_true_copy_that_is_sealed_under_its_own_key() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    Modified::of(&world, mal, room).hide_copy(&mut world, bob.id, ada.id);
+    world.run(SECOND);
+    world.say(bob, room, "for all");
+    world.all_see(&[ada], room, &["for all"]);
+}
+
+#[test]
 fn a_removal_keeps_a_message_sent_under_a_key_that_a_third_member_kept_from_the_moderator() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);

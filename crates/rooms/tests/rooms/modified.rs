@@ -82,13 +82,10 @@ impl Modified {
         self.study(world);
         let topics = self.topics(world);
         let stored = topics.iter().filter_map(|it| world.topics.get(&it.id())).flatten();
-        let open = |it: &Stored| {
-            Signed::<Post>::trust(
-                it.message.payload.clone(),
-                &(self.address.id(), it.message.origin),
-            )
+        let open = |Stored { message, .. }: &Stored| {
+            Message::open(&message.payload, self.address.id(), message.origin, message.key.sent_at)
         };
-        stored.filter_map(open).map(|post| post.id).collect()
+        stored.filter_map(open).map(|it| it.post.id).collect()
     }
 
     /// The highest that it was ever given.
@@ -145,7 +142,7 @@ impl Modified {
         let node = world.nodes[self.who.node].driver.network().node;
         let post = Signed::sign(&self.keys[0], &(self.address.id(), node), post);
         for topic in self.topics(world) {
-            world.inject(self.who.node, &topic, post.bytes.clone(), age);
+            world.inject(self.who.node, &topic, Message::payload(None, &post.bytes), age);
         }
         post.id
     }
@@ -153,19 +150,33 @@ impl Modified {
     /// Makes a key for the last epoch that it has seen, which sorts first and so is chosen. Of the
     /// `readers`, those marked false get a copy that does not open.
     pub fn split_key(&mut self, world: &mut World, readers: &[(AccountId, bool)]) {
+        let (_, key) = self.make_key(world, readers);
+        self.publish(world, Act::Key(key));
+    }
+
+    /// Gives `friend` such a key, and seals a true copy for `victim` under that same key.
+    pub fn hide_copy(&mut self, world: &mut World, friend: AccountId, victim: AccountId) {
+        let (secret, key) = self.make_key(world, &[(self.who.id, true), (friend, true)]);
+        let act = Act::Key(Key::new(&secret, key.epoch, [victim].into_iter()));
+        let hidden = Signed::sign(&self.keys[0], &self.address.id(), Change { under: None, act });
+        self.publish(world, Act::Key(key));
+        let sealed = packet::seal(&[hidden.item()], &secret, &mut self.rng);
+        self.publish_items(world, &sealed);
+    }
+
+    fn make_key(&mut self, world: &World, readers: &[(AccountId, bool)]) -> (Secret, Key) {
         self.study(world);
         let epoch = self.records.iter().rev().find_map(|it| match &it.body.act {
             Act::Key(key) => Some(key.epoch),
             _ => None,
         });
         let secret = (0..500).map(|_| Secret(self.rng.bytes())).min_by_key(Secret::id).unwrap();
-        let mut key =
-            Key::new(&secret, epoch.unwrap(), readers.iter().map(|it| it.0), &mut self.rng);
+        let mut key = Key::new(&secret, epoch.unwrap(), readers.iter().map(|it| it.0));
         for (reader, _) in readers.iter().filter(|it| !it.1) {
             key.copies.insert(Key::tag(key.id, *reader), vec![0; 80].into());
         }
         self.secrets.push(secret);
-        self.publish(world, Act::Key(key));
+        (secret, key)
     }
 
     /// All that a removed member might try, by `choice`.

@@ -229,10 +229,7 @@ impl Trial {
         }
         let is_touched = |call: &Call, id| {
             let is_founding = self.people[..8].contains(&call.by);
-            // Its ban cannot name what it has sent under a key that it kept from the founder.
-            let may_hide = call.by == self.modified.who && self.address.kind == Kind::Private;
             !is_founding
-                || may_hide
                 || self.actions().any(|(other, action)| match action {
                     Action::Delete(deleted) => *deleted == id,
                     Action::Purge(who) | Action::Remove { who, purge: true, .. } => {

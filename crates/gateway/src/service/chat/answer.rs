@@ -18,6 +18,8 @@ pub struct Me {
     /// The limits of the token that asked, unless that is the user's own.
     pub device: Option<Device>,
     pub is_admin: bool,
+    /// The node has yet to check its disk against the network, so rooms may be missing.
+    pub catching_up: bool,
     /// For `updates`.
     pub cursor: u64,
 }

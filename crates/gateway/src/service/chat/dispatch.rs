@@ -313,6 +313,7 @@ impl Engine {
             )
             .into());
         }
+        self.check_caught_up(asker)?;
         let id = self.driver.add_account(account)?;
         self.retire(asker.account)?;
         self.registry.remove_owner(asker.account)?;

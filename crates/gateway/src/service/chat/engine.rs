@@ -247,14 +247,19 @@ impl Engine {
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
         match output {
-            Output::Publish { ticket, payer, topic, payload } => {
+            Output::Publish { ticket, payer, topic, payload, keyed } => {
+                let keyed = ticket.room().zip(keyed);
+                let first_try =
+                    keyed.map_or(Ok(None), |(room, id)| self.timeline.first_try(room, id))?;
                 let gone =
                     || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
                 let payer = self.user(payer).ok_or_else(gone);
-                if let Err(refusal) =
-                    payer.and_then(|it| self.uplink.publish(ticket, it, topic, &payload))
-                {
-                    self.driver.on_published(ticket, Err(refusal));
+                let publish =
+                    |payer| self.uplink.publish(ticket, payer, topic, &payload, first_try);
+                match (payer.and_then(publish), keyed, first_try) {
+                    (Ok(at), Some((room, id)), None) => self.timeline.note_try(room, id, at)?,
+                    (Ok(_), ..) => {}
+                    (Err(refusal), ..) => self.driver.on_published(ticket, Err(refusal)),
                 }
             }
             Output::Read { ticket, topic, after } => {
@@ -304,6 +309,7 @@ impl Engine {
         // Accounts go first: a room that the timeline lacks is read again.
         self.registry.0.commit()?;
         self.timeline.commit()?;
+        self.uplink.release();
         self.service.chat.is_failing.store(false, Relaxed);
         self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
         while let Some(room) = self.rooms_with_news.pop_first() {

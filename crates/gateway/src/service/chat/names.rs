@@ -59,7 +59,17 @@ pub fn find<T: Display + Ord>(
 impl Engine {
     pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {
         let whole = name.parse().ok().filter(|id| self.rooms_of(asker).any(|it| it == *id));
-        whole.map_or_else(|| find("room", name, self.rooms_of(asker)), Ok)
+        let found = whole.map_or_else(|| find("room", name, self.rooms_of(asker)), Ok);
+        found.or_else(|refusal| self.check_caught_up(asker).and(Err(refusal)))
+    }
+
+    /// For an answer that rests on the account's being in no other room.
+    pub fn check_caught_up(&self, asker: &Asker) -> Result<(), Refusal> {
+        let problem = "the node is still reading your list of rooms; retry shortly";
+        match self.account(asker).is_catching_up {
+            true => Err(Refusal::new(Code::Unavailable, problem)),
+            false => Ok(()),
+        }
     }
 
     /// A short name must be that of somebody in the asker's rooms, or whom they ignore.

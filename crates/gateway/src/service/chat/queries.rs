@@ -64,6 +64,7 @@ impl Engine {
             ignored: account.ignored.iter().copied().filter(|_| sees_all).collect(),
             device: device.map(Into::into),
             is_admin: asker.user.is_admin,
+            catching_up: account.is_catching_up,
             cursor: self.timeline.number(),
         }
     }

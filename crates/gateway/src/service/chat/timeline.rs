@@ -28,6 +28,9 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_number ON messages (room, number);
     CREATE INDEX IF NOT EXISTS by_author ON messages (room, author);
     CREATE INDEX IF NOT EXISTS by_origin ON messages (room, origin);
+    CREATE TABLE IF NOT EXISTS tries (
+        room BLOB, id BLOB, sent_at INTEGER NOT NULL, PRIMARY KEY (room, id)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS numbers (id INTEGER PRIMARY KEY, last INTEGER NOT NULL);
 ";
 const SELECT: &str = "SELECT origin, sent_at, shown, number, record FROM messages WHERE room = ?";
@@ -85,6 +88,7 @@ impl Timeline {
     ) -> Result<bool> {
         let Message { post, origin, sent_at } = message;
         let (key, id, sent_at) = (room.0.0, post.id.0.0, integer(sent_at.0));
+        self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", (key, id))?;
         let number = is_told.then_some(integer(self.number + 1));
         let row = (key, id, post.author.0.0, origin.0, sent_at, is_shown, number, &post.bytes[..]);
         if self
@@ -127,8 +131,24 @@ impl Timeline {
     }
 
     pub fn expire(&self, room: RoomId, before: Stamp) -> Result<()> {
-        let sql = "DELETE FROM messages WHERE room = ? AND sent_at < ?";
-        self.database.write(sql, (room.0.0, integer(before.0))).map(drop)
+        for table in ["messages", "tries"] {
+            let sql = format!("DELETE FROM {table} WHERE room = ? AND sent_at < ?");
+            self.database.write(&sql, (room.0.0, integer(before.0)))?;
+        }
+        Ok(())
+    }
+
+    /// When this node first tried to publish a message, if it has.
+    pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
+        let sql = "SELECT sent_at FROM messages WHERE room = ?1 AND id = ?2
+            UNION ALL SELECT sent_at FROM tries WHERE room = ?1 AND id = ?2";
+        let times = self.database.all(sql, (room.0.0, id.0.0), |row| Ok(row.get::<_, i64>(0)?))?;
+        Ok(times.first().map(|it| Stamp(*it as u64)))
+    }
+
+    pub fn note_try(&self, room: RoomId, id: RecordId, at: Stamp) -> Result<()> {
+        let row = (room.0.0, id.0.0, integer(at.0));
+        self.database.write("INSERT INTO tries VALUES (?, ?, ?)", row).map(drop)
     }
 
     /// Gives `take` the shown messages before a place, the latest first, while it returns true.

@@ -28,6 +28,8 @@ pub struct Uplink {
     pub line: Line,
     /// By the numbers of their tickets.
     calls: HashMap<u64, (Ticket, Place, Work)>,
+    /// They leave once the times of their first tries are on the disk.
+    publishes: Vec<(u64, Command)>,
     /// Reads that await their turn. The latest goes first, since after a start a user may be waiting
     /// for it, and nobody for the thousands before.
     waiting: Vec<(u64, Command)>,
@@ -46,22 +48,26 @@ enum Work {
 
 impl Uplink {
     pub fn new(service: Arc<Service>) -> Self {
-        let (line, (calls, waiting, reading, interrupted, changed)) =
+        let (line, (calls, publishes, waiting, reading, interrupted, changed)) =
             (service.switch.connect(MAX_BACKLOG), Default::default());
-        Self { service, line, calls, waiting, reading, interrupted, changed }
+        Self { service, line, calls, publishes, waiting, reading, interrupted, changed }
     }
 
     pub fn ask_for_membership(&self) {
         self.submit(MEMBERSHIP, Command::Membership);
     }
 
+    /// Returns the time that it gets. It leaves with the next [`release`](Self::release).
     pub fn publish(
         &mut self,
         ticket: Ticket,
         payer: Arc<User>,
         topic: Topic,
         payload: &[u8],
-    ) -> Result<(), Refusal> {
+        first_try: Option<Stamp>,
+    ) -> Result<Stamp, Refusal> {
+        let redated = first_try.map(|at| rooms::Message::redate(payload, at));
+        let payload = redated.as_deref().unwrap_or(payload);
         let (now, place, bytes) =
             (clock::wall_clock(), topic.id().into(), MESSAGE_OVERHEAD + payload.len());
         payer.usage.check(Kind::Publish)?;
@@ -70,12 +76,17 @@ impl Uplink {
         let own = stamper.next(now);
         let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
         let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
-        self.submit(ticket.number, Command::Publish(topics.seal_alone(topic, draft)?));
+        self.publishes.push((ticket.number, Command::Publish(topics.seal_alone(topic, draft)?)));
         payer.usage.add(Kind::Publish, bytes);
         payer.usage.add_at(now, Kind::Publish, place, bytes as i64);
+        let sent_at = first_try.map_or(sent_at, |it| it.min(sent_at));
         let work = Work::Publish { payer, sent_at, bytes, may_be_kept: false };
         self.calls.insert(ticket.number, (ticket, place, work));
-        Ok(())
+        Ok(sent_at)
+    }
+
+    pub fn release(&mut self) {
+        std::mem::take(&mut self.publishes).into_iter().for_each(|(n, it)| self.submit(n, it));
     }
 
     /// A client is shown a message of this time, so what the room is sent next is stamped later.

@@ -59,7 +59,8 @@ fn me(me: Me) -> Vec<String> {
     let invitations = me.invitations.iter().map(|it| format!("invitation {}  {it}", it.id));
     let ignored = me.ignored.iter().map(|account| format!("ignoring {account}"));
     let account = format!("account {}  {}", me.account, me.name);
-    [account].into_iter().chain(rooms).chain(invitations).chain(ignored).collect()
+    let doubt = me.catching_up.then(|| "The node is still reading this list.".into());
+    [account].into_iter().chain(doubt).chain(rooms).chain(invitations).chain(ignored).collect()
 }
 
 fn members(Members { members, links, next }: Members) -> Vec<String> {

@@ -1,0 +1,144 @@
+//! An account's name, rooms and ignored people as entries of a secret topic, its *backup*. A node whose
+//! disk is old, or which imports an old export, finds there what has changed since.
+//!
+//! Each entry is about one subject, and the highest version holds.
+
+use std::collections::BTreeSet;
+
+use base::{MAX_PAYLOAD, Stamp, Topic, codec};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{self, Rng, Secret};
+use crate::record::decode;
+use crate::{Account, AccountId, Joined, MAX_ROOMS, Network, RoomId};
+
+/// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
+const MAX_SUBJECTS: usize = 4 * MAX_ROOMS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Name,
+    Room(RoomId),
+    Person(AccountId),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Fact {
+    Name(String),
+    /// `None` if the account has left it.
+    Room(RoomId, Option<Box<Joined>>),
+    Ignores(AccountId, bool),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    version: u64,
+    pub fact: Fact,
+}
+
+/// What an account knows of its entry for a subject.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Version {
+    number: u64,
+    /// The time of its latest copy in the backup.
+    copied: Stamp,
+}
+
+impl Fact {
+    fn subject(&self) -> Subject {
+        match *self {
+            Self::Name(_) => Subject::Name,
+            Self::Room(room, _) => Subject::Room(room),
+            Self::Ignores(person, _) => Subject::Person(person),
+        }
+    }
+}
+
+impl Account {
+    pub(crate) fn backup(&self, network: &Network) -> Topic {
+        network.topic(&("backup", self.backup_key()))
+    }
+
+    /// An entry that outranks all that the account knows of.
+    pub(crate) fn entry(&self, fact: Fact, now: Stamp) -> Entry {
+        Entry { version: now.0.max(self.version(fact.subject()).number.saturating_add(1)), fact }
+    }
+
+    /// Takes in an entry whose latest copy is of that time. Returns whether it is news.
+    pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
+        let known = self.versions.entry(fact.subject()).or_default();
+        if version <= known.number {
+            known.copied =
+                if version == known.number { copied } else { Stamp(0) }.max(known.copied);
+            return false;
+        }
+        *known = Version { number: version, copied };
+        match fact {
+            Fact::Name(name) => self.name = name,
+            Fact::Room(room, Some(joined)) => _ = self.rooms.insert(room, *joined),
+            Fact::Room(room, None) => _ = self.rooms.remove(&room),
+            Fact::Ignores(person, true) => _ = self.ignored.insert(person),
+            Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
+        }
+        if self.versions.len() > MAX_SUBJECTS {
+            let is_over = |it: &Subject| {
+                matches!(self.fact(*it), Fact::Room(_, None) | Fact::Ignores(_, false))
+            };
+            let oldest = self.subjects().filter(is_over).min_by_key(|it| self.version(*it).number);
+            oldest.into_iter().for_each(|subject| _ = self.versions.remove(&subject));
+        }
+        true
+    }
+
+    /// The entries that have had no copy since `due`, as many as fit in one publish.
+    pub(crate) fn fading(&self, due: Stamp) -> Vec<Entry> {
+        let fading = self.subjects().filter(|it| self.version(*it).copied < due);
+        let mut room = MAX_PAYLOAD / 2;
+        fading
+            .map(|it| Entry { version: self.version(it).number, fact: self.fact(it) })
+            .take_while(|entry| {
+                let fits = room > 0;
+                room = room.saturating_sub(codec::encoded_len(entry));
+                fits
+            })
+            .collect()
+    }
+
+    pub(crate) fn seal_entries(&self, entries: &[Entry], rng: &mut Rng) -> Bytes {
+        let entries: Vec<Bytes> = entries.iter().map(|it| codec::encode(it).into()).collect();
+        self.backup_key().seal(codec::encode(&entries), rng)
+    }
+
+    /// Leaves out those that this release cannot read.
+    pub(crate) fn open_entries(&self, payload: &[u8]) -> Vec<Entry> {
+        let entries = self.backup_key().open(payload).and_then(|it| decode::<Vec<Bytes>>(&it));
+        entries.unwrap_or_default().iter().filter_map(|it| decode(it)).collect()
+    }
+
+    fn subjects(&self) -> impl Iterator<Item = Subject> + use<> {
+        let rooms = self.rooms.keys().copied().map(Subject::Room);
+        let people = self.ignored.iter().copied().map(Subject::Person);
+        rooms
+            .chain(people)
+            .chain(self.versions.keys().copied())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+    }
+
+    fn fact(&self, subject: Subject) -> Fact {
+        match subject {
+            Subject::Name => Fact::Name(self.name.clone()),
+            Subject::Room(room) => Fact::Room(room, self.rooms.get(&room).cloned().map(Box::new)),
+            Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
+        }
+    }
+
+    fn version(&self, subject: Subject) -> Version {
+        self.versions.get(&subject).copied().unwrap_or_default()
+    }
+
+    fn backup_key(&self) -> Secret {
+        Secret(crypto::derive("ledgerpost 3 account backup", &self.key.seed()))
+    }
+}
