@@ -11,7 +11,9 @@ mod wide;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Stamp, Topic, TopicId};
+use base::{
+    COPIES, Instant, Key, MAX_RECORD, Message, NodeId, Now, Party, Refusal, Stamp, Topic, TopicId,
+};
 use membership::Directory;
 use store::Direction;
 
@@ -464,13 +466,15 @@ fn is_passing(reason: Refusal) -> bool {
     matches!(reason, Refusal::CatchingUp | Refusal::StaleView | Refusal::Unreachable)
 }
 
-/// Those of a cursor's keepers that a new lap should read again: as few as can check each other.
+/// Those of a cursor's keepers that a new lap should read again: as few as can check each other, and
+/// no spare in place of a sound home. Spares hold next to nothing, so a lap with only two homes has
+/// one keeper's word for all that it has read once either fails.
 fn to_keep(at: &Outlook, group: &[NodeId], marks: &Marks) -> Marks {
-    let (panel, mut kept) = (Panel::of(group), Marks::default());
-    for id in group.iter().filter(|id| !(at.doubts)(id)) {
-        if let Some(mark) = marks.get(id).filter(|_| kept.checked(&panel).is_none()) {
-            kept.set(id, mark);
-        }
-    }
-    kept
+    let is_missed = |id: &NodeId| marks.get(id).is_none() && !(at.doubts)(id);
+    // That home may be what broke the last lap.
+    let takes_home = !marks.are_broken() && group.iter().take(COPIES).any(is_missed);
+    let most = group.len() - usize::from(takes_home && group.len() > COPIES);
+    let sound = group[..most].iter().filter(|id| !(at.doubts)(id));
+    let marked = sound.filter_map(|id| Some((id, marks.get(id)?)));
+    marked.take(group.len().saturating_sub(1).max(1)).collect()
 }

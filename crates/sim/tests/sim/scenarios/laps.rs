@@ -22,12 +22,23 @@ struct Reader {
 impl Reader {
     /// Its last message came from a clock that was `ahead_ms` fast.
     fn behind(settings: Settings, ahead_ms: i64, backlog: usize) -> Self {
+        Self::new(settings, ahead_ms, backlog, false)
+    }
+
+    /// The same, where a home may be too slow for its first page.
+    fn new(settings: Settings, ahead_ms: i64, backlog: usize, is_home_slow: bool) -> Self {
         let mut world = World::running(settings);
         let (fast, writer) = (world.relays()[0], world.relays()[1]);
         world.set_clock(fast, ahead_ms);
         let (_, published) = world.publish(fast, &topic(0), b"first").unwrap();
         let homes = published.copies.iter().filter_map(|&id| world.node(id)).collect();
+        let slow = is_home_slow.then(|| world.node(published.copies[1]).unwrap());
+        slow.into_iter().for_each(|home| world.pause(home));
         let cursor = world.page(writer, &topic(0), Start::Latest, 1).unwrap().newer;
+        if let Some(home) = slow {
+            world.resume(home);
+            world.run_for(30 * SECOND);
+        }
         let mut unread = Set::default();
         while unread.len() < backlog {
             unread.extend((0..25).map(|_| world.send(writer, &topic(0), &[b'x'; 250]).1));
@@ -111,6 +122,19 @@ fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_two_others_cann
         repeats += if failures == 1 { reader.repeats } else { 0 };
     }
     assert!(repeats <= 14 * 350, "{repeats} repeats");
+}
+
+#[test]
+fn a_home_that_missed_a_readers_first_page_leaves_it_no_backlog_to_repeat_when_another_fails() {
+    for seed in 0..4 {
+        let mut settings = lossy(seed, 6, 3);
+        settings.wires.loss = 0.0;
+        let mut reader = Reader::new(settings, 240_000, 2000, true);
+        (0..2).for_each(|_| _ = reader.step(MAX_PAGE));
+        reader.world.kill(reader.homes[0]);
+        reader.catch_up(MAX_PAGE);
+        assert_eq!(reader.repeats, 0, "seed {seed}");
+    }
 }
 
 /// A keeper that was slow once is passed over for a time, yet it alone knows what the reader has had.

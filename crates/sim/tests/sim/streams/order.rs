@@ -11,7 +11,7 @@ use sim::{Settings, World};
 use super::callbacks::keepers;
 use crate::{SECOND, topic};
 
-/// Misses every other publish, and hears its witnesses a second late.
+/// Misses every other publish, and then hears its fellows three seconds late. It hears no tips.
 #[derive(Default)]
 struct Deaf {
     publishes: u32,
@@ -30,9 +30,12 @@ impl Filter for Deaf {
                     pass.inward(input)
                 }
             }
-            Input::Frame { frame: Frame::Item { .. }, .. } if self.publishes > 0 => {
-                self.items.push((now.instant + SECOND, input))
+            Input::Frame { frame: Frame::Item { .. } | Frame::Replica(_), .. }
+                if self.publishes > 0 =>
+            {
+                self.items.push((now.instant + 3 * SECOND, input))
             }
+            Input::Frame { frame: Frame::Tip(_), .. } => {}
             _ => pass.inward(input),
         }
     }
@@ -44,12 +47,19 @@ fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare()
         let mut world = World::new(Settings::default());
         let build = |setup, now| filter(Box::new(Core::new(setup, now)), Deaf::default());
         world.set_build(keepers(&world)[home], Arc::new(build));
+        world.set_build(world.relays()[0], Arc::new(build));
         world.nodes().for_each(|node| world.start(node));
         world.settle(60 * SECOND).unwrap();
         let [reader, writer, _] = world.relays()[..] else { unreachable!() };
         let stream = world.subscribe(reader, &topic(0), None).unwrap();
-        let sent = [(); 8].map(|()| world.publish(writer, &topic(0), b"next").unwrap().0);
-        world.run_for(2 * SECOND);
+        // A first stream soon reads history once.
+        world.run_for(15 * SECOND);
+        let sent = [(); 2].map(|()| {
+            let (id, _) = world.publish(writer, &topic(0), b"next").unwrap();
+            // The writer passes the home over for a little less.
+            world.run_for(SECOND * 5 / 2);
+            id
+        });
         let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
         assert_eq!(given, sent, "home {home}");
     }
