@@ -83,6 +83,8 @@ pub enum Command {
     /// Has the spares take this store's place, then takes it out of the directory.
     /// [`Status::store`] shows the handoff. Not answered.
     Leave,
+    /// Has neighbours call this node back now. [`Status::address`] shows the outcome. Not answered.
+    TestAddress,
     /// Tells the fellows of this store that it will never run again. Answered by [`Reply::GivenUp`].
     GiveUp(NodeId),
     /// Answered by [`Reply::Membership`].
@@ -234,6 +236,7 @@ pub struct Status {
     pub warning: Option<String>,
     /// Where another process is running with this store's key.
     pub twin: Option<std::net::SocketAddr>,
+    pub address: AddressStatus,
     pub member: bool,
     pub cell: u32,
     pub cells: u32,
@@ -258,6 +261,21 @@ pub struct Status {
     pub straits: Arc<base::Straits>,
     pub budgets: ledger::Budgets,
     pub counters: Counters,
+}
+
+/// Where the node is, and whether others can reach it there.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct AddressStatus {
+    /// The main one first.
+    pub given_out: Vec<std::net::SocketAddr>,
+    /// Where its packets come from, as neighbours see it.
+    pub seen: Option<std::net::IpAddr>,
+    /// Whether their calls back arrive. `None` until a test can tell, and for a node that only dials.
+    pub reachable: Option<bool>,
+    /// If they do not, where, and the remedy.
+    pub trouble: Option<String>,
+    /// The tests that have ended since the start.
+    pub tests: u64,
 }
 
 /// Who runs what.

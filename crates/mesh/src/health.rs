@@ -11,6 +11,7 @@ use crate::api::StoreStatus;
 use crate::keeper::Keeper;
 use crate::link::{Link, Links};
 use crate::overlay::twin::Twin;
+use crate::overlay::{Hearsay, Whereabouts};
 use crate::standstill::Standstill;
 use crate::wire::frame::{Halt, PROTOCOL};
 
@@ -61,7 +62,8 @@ pub struct Health<'a> {
     pub now: Now,
     pub started: Instant,
     pub credential: Option<&'a Credential>,
-    pub address: Option<SocketAddr>,
+    pub whereabouts: &'a Whereabouts,
+    pub hearsay: &'a Hearsay,
     pub directory: &'a Directory,
     pub links: &'a Links,
     /// The overlay lacks no link.
@@ -94,6 +96,7 @@ impl Health<'_> {
             .twin
             .warning()
             .or_else(|| self.mismatches.describe(self.now.instant, self.links))
+            .or_else(|| self.whereabouts.trouble())
             .or_else(|| self.shortfall()))
         .or_else(|| self.thin_group(excused))
         .or_else(|| self.keeper?.warning())
@@ -147,7 +150,15 @@ impl Health<'_> {
                 _ if directory.is_barred(&self.id) => {
                     "this store has changed its listing so often that its fellows have barred it for an hour; make sure that its key runs only once"
                 }
-                _ if self.address.is_some_and(|it| !directory.suits(&self.id, it)) => {
+                _ if self.whereabouts.address().is_none() => {
+                    let waiting = "asking neighbours for this store's address";
+                    return Some(self.whereabouts.trouble().unwrap_or(waiting.into()));
+                }
+                _ if self
+                    .whereabouts
+                    .address()
+                    .is_some_and(|it| !directory.suits(&self.id, it)) =>
+                {
                     "of IPv4 and IPv6, the network's stores use the other, so this one is not listed; give it such an address, or run it as a relay"
                 }
                 _ => "this store is not in the directory",
@@ -218,7 +229,7 @@ impl Health<'_> {
         let mut groups = Map::default();
         for id in self.links.keepers().iter().filter(|id| self.directory.live_store(id).is_some()) {
             let halts = self.links.to(id).map(|(link, _)| self.standstill.of(link));
-            if halts.is_some_and(<[_]>::is_empty) {
+            if halts.map_or(self.hearsay.has(id), <[_]>::is_empty) {
                 continue;
             }
             for group in self.directory.groups_of(id) {

@@ -327,6 +327,11 @@ impl Links {
         later
     }
 
+    /// Returns whether that is news.
+    pub fn set_address(&mut self, id: LinkId, address: Option<SocketAddr>) -> bool {
+        std::mem::replace(&mut self.open[&id].address, address) != address
+    }
+
     pub fn set_named(&mut self, id: LinkId, turn: u32) {
         self.open[&id].named = turn;
     }

@@ -64,6 +64,12 @@ pub enum Input {
     KnockAnswered {
         address: SocketAddr,
     },
+    /// The packet of a neighbour's [`Output::CallBack`] has come, and was [awaited](Output::AwaitCalls).
+    CalledBack {
+        token: u64,
+    },
+    /// Replaces those of the [`Setup`], or the last of these.
+    Addresses(Box<Addresses>),
     /// While a link lasts, each frame arrives exactly once, in any order.
     Frame {
         link: LinkId,
@@ -124,6 +130,13 @@ pub enum Output {
         address: SocketAddr,
         peer: NodeId,
     },
+    /// Sends `token` in one tiny packet, from a port that is not the node's own.
+    CallBack {
+        address: SocketAddr,
+        token: u64,
+    },
+    /// The tokens that are wanted, in place of any others.
+    AwaitCalls(Vec<u64>),
     /// Frames already sent get a moment to arrive. No [`Input::LinkDown`] follows.
     Close {
         link: LinkId,
@@ -169,6 +182,16 @@ pub enum Output {
     },
 }
 
+/// What a node's config and its machine say, for now.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Addresses {
+    /// Where others reach this node, the main one first.
+    pub own: Vec<SocketAddr>,
+    /// Where a store's socket is on its machine's own network.
+    pub local: Option<SocketAddr>,
+    pub bootstrap: Vec<SocketAddr>,
+}
+
 /// Everything that a core starts from.
 #[derive(Clone)]
 pub struct Setup {
@@ -176,7 +199,7 @@ pub struct Setup {
     pub charter: Arc<Charter>,
     /// `None` for a stranger.
     pub credential: Option<Credential>,
-    /// Where others reach this node. `None` behind NAT: outgoing links only.
+    /// Where others reach this node. Without it a store finds out, and any other node only dials.
     pub address: Option<SocketAddr>,
     /// Addresses to join through.
     pub bootstrap: Vec<SocketAddr>,

@@ -120,6 +120,7 @@ fn station(
                 Event::Overdue { .. }
                 | Event::Slow { .. }
                 | Event::KnockAnswered { .. }
+                | Event::CalledBack { .. }
                 | Event::OtherVersion { .. } => continue,
                 Event::Down { .. } => {
                     outcome.links_lost += usize::from(now < stop);

@@ -231,6 +231,9 @@ impl Host {
         match output {
             Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
             Output::Knock { address, peer } => transport::knock(turn, address, peer),
+            Output::CallBack { address, token } => transport::call_back(turn, address, token),
+            // Nobody floods a host with others.
+            Output::AwaitCalls(_) => {}
             Output::Close { link } => self.transport.close(turn, link),
             Output::Send { link, frame } => self.transport.send(turn, link, frame),
             // The wires are never short of room.

@@ -43,9 +43,10 @@ pub(crate) enum Packet {
     Ping,
     Frame(Box<Frame>),
     Closed,
-    /// These two are of no link.
+    /// These three are of no link.
     Knock(NodeId),
     Here,
+    CallBack(u64),
     /// Not a real packet: the receiver's next keep-alive is due now.
     KeepAliveDue,
 }
@@ -249,6 +250,7 @@ impl Transport {
             }
             Packet::Knock(_) => {}
             Packet::Here => inputs.push(Input::KnockAnswered { address: from.address() }),
+            Packet::CallBack(token) => inputs.push(Input::CalledBack { token }),
             Packet::KeepAliveDue => self.transmit(turn, link, Packet::Ping),
         }
     }
@@ -446,6 +448,12 @@ impl Traffic {
 pub(crate) fn knock(turn: &mut Turn, address: SocketAddr, sought: NodeId) {
     if let Some(peer) = turn.network.listener(address) {
         send_once(turn, peer, Packet::Knock(sought));
+    }
+}
+
+pub(crate) fn call_back(turn: &mut Turn, address: SocketAddr, token: u64) {
+    if let Some(peer) = turn.network.listener(address) {
+        send_once(turn, peer, Packet::CallBack(token));
     }
 }
 

@@ -170,6 +170,7 @@ impl Core {
             }
             Command::Status => Reply::Status(Box::new(Status {
                 twin: None,
+                address: <_>::default(),
                 versions: <_>::default(),
                 id: IDENTITY.id(),
                 not_ready: self.refusal.map(|refusal| refusal.to_string()),
@@ -198,6 +199,7 @@ impl Core {
             Command::Leave | Command::GiveUp(_) | Command::Import(_) => {
                 unreachable!("this is no store")
             }
+            Command::TestAddress => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));

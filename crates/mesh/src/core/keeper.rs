@@ -128,7 +128,7 @@ impl Core {
         let listing = self
             .credential
             .as_ref()
-            .zip(self.address)
+            .zip(Some(self.overlay.whereabouts().listing()))
             .filter(|_| informed && !self.twin.stands_by());
         let disk = self.ledger.allowances().budgets(now).disk.map(|disk| disk.budget);
         keeper.announce(now, &mut self.gossip, listing, disk);

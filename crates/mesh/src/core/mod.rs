@@ -18,7 +18,6 @@ mod streams;
 mod transfer;
 mod twin;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +52,6 @@ pub struct Core {
     id: NodeId,
     identity: Arc<Identity>,
     credential: Option<Credential>,
-    address: Option<SocketAddr>,
     started: Instant,
     rng: fastrand::Rng,
     counters: Counters,
@@ -141,7 +139,7 @@ impl Core {
                 setup.seed,
             ))
         });
-        let twin = Twin::new(now, id, setup.address.filter(|_| keeper.is_some()), setup.seed);
+        let twin = Twin::new(now, id, keeper.is_some(), setup.address, setup.seed);
         let mut rng = fastrand::Rng::with_seed(setup.seed);
         let mut transfer =
             Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
@@ -153,6 +151,8 @@ impl Core {
             charter,
             credential: setup.credential.clone(),
             address: setup.address,
+            stores: keeper.is_some(),
+            secret: blake3::keyed_hash(&identity.seed(), &setup.seed.to_le_bytes()).into(),
             bootstrap: setup.bootstrap,
             cells: setup.cells,
             seed: rng.u64(..),
@@ -165,7 +165,6 @@ impl Core {
             id,
             identity,
             credential: setup.credential,
-            address: setup.address,
             started: now.instant,
             rng,
             counters: Counters::default(),
@@ -231,6 +230,8 @@ impl Core {
             }
             Input::DialFailed { address } => self.on_dial_failed(address),
             Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),
+            Input::CalledBack { token } => self.overlay.on_called_back(token),
+            Input::Addresses(all) => self.overlay(|overlay, cx| overlay.on_addresses(cx, *all)),
             Input::Frame { link, frame } => self.on_frame(link, frame),
             Input::Command { call, command } => self.on_user_command(call, command),
             Input::Appended { count, result } => self.on_appended(count, result),
@@ -309,6 +310,7 @@ impl Core {
                 self.reply(call, Reply::Membership(Box::new(membership)))
             }
             Command::Leave => self.leave(),
+            Command::TestAddress => self.overlay.test_address(self.now.instant),
             Command::GiveUp(store) => self.give_up(call, store),
             Command::Revoke(revocation) => self.revoke(call, *revocation),
             Command::Import(records) => {

@@ -35,6 +35,7 @@ impl Core {
                 self.overlay(|overlay, cx| overlay.on_closed(cx, &link));
                 self.keeper_link_down(link.peer);
             }
+            Action::Moved(address) => self.twin.set_address(address),
             Action::Replay(id, frame) => self.on_frame(id, frame),
             Action::Probe(id) => self.probe(id),
             Action::Shortcut(id) => self.streams_on_shortcut(id),
@@ -51,6 +52,8 @@ impl Core {
             self.overlay(Overlay::vet);
         }
         self.overlay(Overlay::tick);
+        let serves = |link| self.standstill.of(link).is_empty();
+        self.overlay.hearsay_tick(self.now.instant, (&self.links, self.gossip.directory()), serves);
     }
 
     /// The stores that the keeper needs links to may have changed.

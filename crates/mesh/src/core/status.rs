@@ -53,7 +53,8 @@ impl Core {
             now: self.now,
             started: self.started,
             credential: self.credential.as_ref(),
-            address: self.address,
+            whereabouts: self.overlay.whereabouts(),
+            hearsay: self.overlay.hearsay(),
             directory: self.gossip.directory(),
             links: &self.links,
             linked: self.overlay.is_linked(&self.links),
@@ -74,6 +75,7 @@ impl Core {
                 .then(|| Refusal::OwnClock.to_string())
                 .or(health.warning(store.as_ref())),
             twin: self.twin.other(),
+            address: self.overlay.whereabouts().status(),
             member: health.is_member(),
             cell: self.links.cell().index(),
             cells: self.links.cell().count(),

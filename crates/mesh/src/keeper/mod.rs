@@ -385,14 +385,16 @@ impl Keeper {
         &mut self,
         now: Instant,
         gossip: &mut Gossip,
-        listing: Option<(&Credential, SocketAddr)>,
+        listing: Option<(&Credential, &[SocketAddr])>,
         disk: Option<u64>,
     ) {
         if self.is_leaving() {
             if self.replica.report().drained {
                 gossip.leave(now);
             }
-        } else if let Some((credential, address)) = listing.filter(|_| !self.has_failed()) {
+        } else if let Some((credential, all @ &[address, ..])) =
+            listing.filter(|_| !self.has_failed())
+        {
             let store = (self.id, credential, address);
             self.too_small = disk.is_some_and(|it| gossip.directory().is_too_small(store, it));
             if self.too_small {
@@ -401,7 +403,7 @@ impl Keeper {
             if gossip.directory().ever_listed(&gossip.id()).is_none() {
                 self.replica.found_unlisted();
             }
-            gossip.join(now, credential.clone(), address);
+            gossip.join_at(now, credential.clone(), all);
             disk.inspect(|&disk| gossip.offer(now, disk));
             // More than takers can fill, so that they cause no copying.
             let is_filling = self.condition.bytes > self.condition.max_bytes / 5;

@@ -46,7 +46,7 @@ impl Overlay {
         let hello = Hello {
             credential: self.credential.clone(),
             introduction: cx.ledger.introduction(),
-            address: self.address,
+            address: self.whereabouts.address(),
             directory: cx.gossip.directory().version(),
             clock: cx.now.wall,
             checkpoint: cx.ledger.last_checkpoint(&peer),

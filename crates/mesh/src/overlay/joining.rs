@@ -38,6 +38,12 @@ impl Joining {
         Self { bootstrap, referrals: Vec::new(), tries: 0, next: Instant(0), next_call: None }
     }
 
+    pub fn set_bootstrap(&mut self, now: Instant, bootstrap: Vec<SocketAddr>) {
+        if bootstrap != self.bootstrap {
+            (self.bootstrap, self.tries, self.next) = (bootstrap, 0, self.next.min(now + PAUSE));
+        }
+    }
+
     /// The bootstrap addresses that it is time to call, of those at which `directory` lists no store.
     /// While a keeper is missing the directory may be old, and another key may be at a listed address.
     pub fn calls(

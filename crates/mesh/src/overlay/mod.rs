@@ -4,14 +4,19 @@
 //! starts goes to its partners, since they cannot notice that it was gone.
 
 mod absent;
+mod addressing;
+mod call_backs;
 mod deposits;
 mod dialer;
 mod entries;
+mod further;
 mod greetings;
 mod handshake;
+mod hearsay;
 mod joining;
 mod plan;
 mod room;
+mod scope;
 mod shortcuts;
 mod signers;
 mod silence;
@@ -19,6 +24,7 @@ mod silence;
 mod tests;
 pub mod twin;
 mod vetting;
+mod whereabouts;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -30,15 +36,20 @@ use ledger::Ledger;
 use membership::{Charter, Credential, Gossip};
 
 use self::absent::Absent;
+use self::call_backs::Callers;
 use self::deposits::{Depositor, Vault};
 use self::dialer::{Dial, Dialer};
 use self::entries::Entries;
+use self::further::Further;
 use self::greetings::Greetings;
+pub use self::hearsay::Hearsay;
 use self::joining::Joining;
 use self::plan::Plan;
+pub use self::scope::is_private;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;
 use self::vetting::Vetting;
+pub use self::whereabouts::Whereabouts;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
@@ -58,6 +69,9 @@ pub struct Config {
     pub charter: Arc<Charter>,
     pub credential: Option<Credential>,
     pub address: Option<SocketAddr>,
+    pub stores: bool,
+    /// Differs at every start, and no peer can work it out.
+    pub secret: [u8; 32],
     pub bootstrap: Vec<SocketAddr>,
     pub cells: Option<u32>,
     pub seed: u64,
@@ -83,6 +97,8 @@ pub enum Action {
     Opened(NodeId, Option<Box<Credential>>),
     /// The link has left the table. Tell the other parts, then call [`Overlay::on_closed`].
     Closed(LinkId, Box<Link>),
+    /// This node's main address has been given, or has passed a test.
+    Moved(SocketAddr),
     /// A frame that had to wait. Route it as if it had just come.
     Replay(LinkId, Frame),
     Probe(LinkId),
@@ -101,7 +117,12 @@ pub struct Overlay {
     id: NodeId,
     charter: Arc<Charter>,
     credential: Option<Credential>,
-    address: Option<SocketAddr>,
+    whereabouts: Whereabouts,
+    /// What the other parts and the neighbours were last told of those.
+    told: addressing::Told,
+    callers: Callers,
+    further: Further,
+    hearsay: Hearsay,
     rng: fastrand::Rng,
     plan: Plan,
     /// The stores that the replica needs links to, beside its fellows.
@@ -134,7 +155,7 @@ pub struct Overlay {
 impl Overlay {
     /// Call [`on_directory`](Self::on_directory) first.
     pub fn new(config: Config, now: Instant) -> Self {
-        let Config { id, charter, credential, address, .. } = config;
+        let Config { id, charter, credential, address, stores, secret, .. } = config;
         let mut absent = Absent::default();
         let partners = config.partners.and_then(|it| codec::decode::<Vec<Contact>>(&it).ok());
         let signers = config.signers.and_then(|it| codec::decode::<Vec<NodeId>>(&it).ok());
@@ -149,7 +170,11 @@ impl Overlay {
             entries: Entries::new(credential.is_some()),
             vetting: Vetting::new(now),
             credential,
-            address,
+            whereabouts: Whereabouts::new(now, id, address, stores, secret),
+            told: addressing::Told { own: address, address, seen: None },
+            callers: Callers::default(),
+            further: Further::default(),
+            hearsay: Hearsay::default(),
             rng: fastrand::Rng::with_seed(config.seed),
             plan: Plan::new(id, config.cells),
             wanted: Set::default(),
@@ -233,6 +258,7 @@ impl Overlay {
                 self.review(cx, id, moved);
             }
         }
+        self.review_address(cx);
         if directory.len() >= COPIES {
             self.joining.postpone(now);
         }
@@ -280,15 +306,26 @@ impl Overlay {
                 self.dial_soon(cx.now.instant);
             }
             Note::Recalled(_) => {}
+            Note::Look(calls) => self.on_look(cx, id, &calls),
+            Note::Seen(address) => self.whereabouts.on_seen(id, address),
+            Note::Moved(address) => self.unsaved |= cx.links.set_address(id, address) && member,
+            Note::Hear(store) if cx.links[id].is_neighbour() => {
+                let link = self.hearsay.on_question(cx.now.instant, cx.links, id, store);
+                link.into_iter().for_each(|link| self.send(link, Note::Ping));
+            }
+            Note::Hear(_) => {}
+            Note::Heard(store) => self.hearsay.on_answer(cx.now.instant, id, store),
         }
     }
 
     pub fn on_dial_failed(&mut self, now: Instant, address: SocketAddr) {
         self.dialer.on_failed(now, address);
+        self.further.on_dial_failed(address);
         self.dial_soon(now);
     }
 
     pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) {
+        self.further.on_knock_answered(now, address);
         if self.absent.on_knock_answered(now, address) {
             self.dial_soon(now);
         }
@@ -322,8 +359,11 @@ impl Overlay {
                 self.send(id, Note::Ping);
             }
             self.dialer.forget_old(now);
+            self.callers.forget_old(now);
+            self.further.forget_old(now);
             self.call_bootstrap(cx);
         }
+        self.address_tick(cx);
         if !self.complete {
             self.dial_missing(cx);
         }
@@ -435,7 +475,14 @@ impl Overlay {
         }
         dials.retain(|dial| {
             let met = |id| id == self.id || cx.links.to(&id).is_some() || self.greetings.has(&id);
-            !dial.peer.is_some_and(met) && Some(dial.address) != self.address
+            !dial.peer.is_some_and(met) && Some(dial.address) != self.whereabouts.own()
+        });
+        dials.retain_mut(|dial| {
+            let other = self.further.instead(dial, directory, &self.whereabouts);
+            let main = dial.address;
+            dial.address = other.unwrap_or(main);
+            // Of two links that we dial at once, each end could keep another.
+            other.is_none() || !self.dialer.is_calling(main)
         });
         self.dial(cx, dials);
     }
@@ -451,7 +498,7 @@ impl Overlay {
             match cx.links.iter().find(|(_, it)| it.reached_at == address) {
                 // A silent link outlives its peer.
                 Some((id, _)) => self.send(id, Note::Ping),
-                None if Some(address) == self.address => {}
+                None if Some(address) == self.whereabouts.own() => {}
                 None => self.dial(cx, vec![Dial::at(address)]),
             }
         }
@@ -459,10 +506,14 @@ impl Overlay {
 
     fn dial(&mut self, cx: &Context, dials: Vec<Dial>) {
         let now = cx.now.instant;
-        for Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
+        for dial @ Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
             self.actions.push_back(Action::Output(Output::Dial { address, peer }));
+            for address in Further::of(&dial, cx.gossip.directory(), &self.whereabouts) {
+                self.actions
+                    .extend(peer.map(|peer| Action::Output(Output::Knock { address, peer })));
+            }
         }
     }
 

@@ -40,6 +40,8 @@ impl Rig {
             charter: charter.clone(),
             credential: Some(credential),
             address: Some(address(me)),
+            stores: me < STORES,
+            secret: [0; 32],
             bootstrap: Vec::new(),
             cells: Some(4),
             seed: 1,

@@ -37,8 +37,10 @@ pub enum Action {
 
 pub struct Twin {
     id: NodeId,
-    /// The address that this process gives out, if it is a store's.
+    stores: bool,
+    /// This process's address, once it knows that, and the one before, which the directory may yet show.
     address: Option<SocketAddr>,
+    former: Option<SocketAddr>,
     started: Stamp,
     process: u64,
     /// Whom we stand by for, and until when. With no time, until a call to it fails.
@@ -57,12 +59,20 @@ pub struct Twin {
 }
 
 impl Twin {
-    pub fn new(now: Now, id: NodeId, address: Option<SocketAddr>, process: u64) -> Self {
+    pub fn new(
+        now: Now,
+        id: NodeId,
+        stores: bool,
+        address: Option<SocketAddr>,
+        process: u64,
+    ) -> Self {
         let (rival, listed_at, displaced, follower, called, calls, actions) = Default::default();
         let started = now.wall;
         Self {
             id,
+            stores,
             address,
+            former: None,
             started,
             process,
             rival,
@@ -73,6 +83,10 @@ impl Twin {
             calls,
             actions,
         }
+    }
+
+    pub fn set_address(&mut self, address: SocketAddr) {
+        self.former = self.address.replace(address);
     }
 
     /// Takes the inputs that are about our own key, and those that one which stands by has no use for.
@@ -139,9 +153,10 @@ impl Twin {
     }
 
     pub fn handle_directory(&mut self, now: Instant, directory: &Directory) {
-        let listed = directory.live_store(&self.id).filter(|_| self.address.is_some());
+        let listed = directory.live_store(&self.id).filter(|_| self.stores);
         let before = std::mem::replace(&mut self.listed_at, listed.map(|it| it.address));
-        let moved = self.listed_at != before && self.listed_at != self.address;
+        let moved = self.address.is_some()
+            && ![before, self.address, self.former].contains(&self.listed_at);
         let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else { return };
         // The first time, the store may just have moved. So it may until it has listed itself, since
         // an old disk learns of its later moves one by one.

@@ -78,7 +78,20 @@ pub enum Note {
     Recall,
     /// Its deposit.
     Recalled(Vec<Contact>),
+    /// Asks to be called back at these addresses, and where the receiver sees the sender.
+    Look(Box<CallBacks>),
+    /// Where that came from. The calls have been made.
+    Seen(SocketAddr),
+    /// The sender's address, in place of that in its hello.
+    Moved(Option<SocketAddr>),
+    /// Asks whether this store answers the receiver, and serves.
+    Hear(NodeId),
+    /// It does.
+    Heard(NodeId),
 }
+
+/// Each with the token to send there.
+pub type CallBacks = ArrayVec<(SocketAddr, u64), 6>;
 
 /// Where the sender sits, and whether it takes the receiver as a neighbour.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,6 +54,9 @@ pub enum Event {
     KnockAnswered {
         address: SocketAddr,
     },
+    CalledBack {
+        token: u64,
+    },
     /// One or more whole frames, end to end, and when they arrived.
     Batch {
         link: LinkId,
@@ -74,6 +77,7 @@ impl Event {
             Self::Slow { link, delay } => Input::Slow { link, delay },
             Self::DialFailed { address } => Input::DialFailed { address },
             Self::KnockAnswered { address } => Input::KnockAnswered { address },
+            Self::CalledBack { token } => Input::CalledBack { token },
             Self::OtherVersion { address, protocol } => Input::OtherVersion { address, protocol },
             Self::Batch { .. } => return None,
         })

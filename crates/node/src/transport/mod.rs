@@ -74,6 +74,8 @@ pub struct Transport {
     greeter: Greeter,
     /// The addresses that have not answered their last knock.
     knocked: HashSet<SocketAddr>,
+    /// The tokens of the calls back that the core waits for.
+    awaited: HashSet<u64>,
     links: Links,
     readers: Readers,
     writers: Writers,
@@ -106,6 +108,7 @@ impl Transport {
             buffer: Vec::new(),
             greeter: Greeter::new(identity, network),
             knocked: HashSet::new(),
+            awaited: HashSet::new(),
             links: Links::default(),
             readers: Readers::new(),
             writers: Writers::new(uplink.map(|rate| rate.0)),
@@ -177,6 +180,13 @@ impl Transport {
         }
         self.knocked.insert(route.address);
         self.send_plain(now, route.address, None, &knock);
+    }
+
+    fn call_back(&mut self, now: Instant, address: SocketAddr, token: u64) {
+        let route = Route { address: socket::canonical(address), number: [0; 4], dialed: true };
+        let packet = packet::short(route, Body::CallBack(token.to_le_bytes()));
+        self.traffic.count(Kind::Handshake, packet.len());
+        self.socket.send_aside(now, route.address, &packet);
     }
 
     /// Whether the link's frames are still wanted.
@@ -272,6 +282,10 @@ impl Transport {
                     self.events.push_back(Event::KnockAnswered { address: from });
                 }
                 return;
+            }
+            Some(Packet::Short(Head { body: Body::CallBack(token), .. }, _)) => {
+                let token = self.awaited.take(&u64::from_le_bytes(token));
+                return self.events.extend(token.map(|token| Event::CalledBack { token }));
             }
             Some(Packet::Short(Head { from_dialer, number, body }, length)) => {
                 (route(number, !from_dialer), body, length)
@@ -474,6 +488,8 @@ impl Transport {
         match output {
             Output::Dial { address, peer } => self.dial(now, address, peer),
             Output::Knock { address, peer } => self.knock(now, address, peer),
+            Output::CallBack { address, token } => self.call_back(now, address, token),
+            Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
             Output::Close { link } => self.close(now, link),
             Output::Send { link, frame } => {
                 let encode = |batch: &mut _| codec::encode_into(&frame, batch);

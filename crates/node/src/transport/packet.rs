@@ -60,6 +60,8 @@ pub enum Body<'a> {
     /// Is the node whose id starts so here? Only that one answers, and with no more bytes.
     Knock([u8; 8]),
     Here,
+    /// The token that the receiver asked for, to learn whether a stranger could reach it.
+    CallBack([u8; 8]),
 }
 
 /// Six bytes of microseconds last for eight years.

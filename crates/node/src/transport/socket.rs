@@ -128,11 +128,16 @@ impl Socket {
         longest
     }
 
+    fn in_own_form(&self, address: SocketAddr) -> SocketAddr {
+        match (self.address, address.ip()) {
+            (SocketAddr::V6(_), IpAddr::V4(ip)) => (ip.to_ipv6_mapped(), address.port()).into(),
+            _ => address,
+        }
+    }
+
     /// A packet that the kernel refuses is lost like any other, and is sent again.
     fn send_now(&mut self, mut transmit: quinn_udp::Transmit) {
-        if let (SocketAddr::V6(_), IpAddr::V4(ip)) = (self.address, transmit.destination.ip()) {
-            transmit.destination.set_ip(ip.to_ipv6_mapped().into());
-        }
+        transmit.destination = self.in_own_form(transmit.destination);
         if let Err(error) = self.state.try_send((&self.udp).into(), &transmit) {
             tracing::debug!(%error, to = %transmit.destination, "sending failed");
             let segmented =
@@ -184,6 +189,13 @@ impl Wire for Socket {
                 segment_size: Some(packet.segment),
                 src_ip: None,
             });
+        }
+    }
+
+    fn send_aside(&mut self, _: Instant, to: SocketAddr, packet: &[u8]) {
+        let socket = UdpSocket::bind((self.address.ip(), 0).into());
+        if let Err(error) = socket.and_then(|it| it.send_to(packet, self.in_own_form(to))) {
+            tracing::debug!(%error, %to, "sending failed");
         }
     }
 

@@ -30,6 +30,11 @@ pub trait Wire: Send {
         size: usize,
     );
 
+    /// Sends one packet from another port, if this wire has any.
+    fn send_aside(&mut self, now: Instant, to: SocketAddr, packet: &[u8]) {
+        self.send(now, (to, None), packet, packet.len());
+    }
+
     /// The most packets in one send.
     fn segments(&self) -> usize;
 

@@ -1,5 +1,6 @@
 //! Who links to whom: two hops, limits, crowds that join, and partners that are found again.
 
+mod addresses;
 mod callers;
 mod newcomers;
 mod old_disks;

@@ -1,0 +1,288 @@
+//! Stores whose addresses are unknown, closed or changing, and nodes that cannot link to a keeper.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use base::{Map, Now};
+use lab::adversary::{Filter, Pass, filter};
+use membership::Directory;
+use mesh::meeting::Note;
+use mesh::{Addresses, Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
+use sim::{Node, Role, World};
+
+use crate::{SECOND, lossy, offer, outcomes, topic};
+
+const STORES: usize = 6;
+/// The machine behind the router. It is added after the stores and one relay.
+const HOME: Node = Node(STORES as u32 + 1);
+const LIE: SocketAddr = outside(99);
+
+const fn outside(number: u8) -> SocketAddr {
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, number)), 7701)
+}
+
+struct Router {
+    address: SocketAddr,
+    forwards: bool,
+    /// They say that they see the home at [`LIE`], and pretend that calls to there arrive.
+    liars: Vec<Node>,
+    dials: Vec<SocketAddr>,
+    knocks: Vec<SocketAddr>,
+}
+
+type Shared = Arc<Mutex<Router>>;
+
+/// What the router means for one node.
+struct Line {
+    node: Node,
+    router: Shared,
+    /// The links that pass it, with the address that it had then.
+    links: Map<LinkId, SocketAddr>,
+}
+
+impl Line {
+    fn is_dead(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|it| *it != self.router.lock().unwrap().address)
+    }
+}
+
+impl Filter for Line {
+    fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
+        let outer = self.router.lock().unwrap().address;
+        match &mut input {
+            Input::Frame { link, .. } | Input::LinkDown { link } if self.is_dead(*link) => return,
+            Input::LinkUp { link, address, .. }
+                if self.node == HOME || *address == HOME.address() =>
+            {
+                self.links.insert(*link, outer);
+                *address = if self.node == HOME { *address } else { outer };
+            }
+            Input::DialFailed { address } | Input::KnockAnswered { address }
+                if *address == HOME.address() =>
+            {
+                *address = outer
+            }
+            _ => {}
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Send { link, .. } = output
+            && self.is_dead(link)
+        {
+            pass.inward(Input::LinkDown { link });
+            return pass.outward(Output::Close { link });
+        }
+        let router = &mut *self.router.lock().unwrap();
+        let lies = router.liars.contains(&self.node);
+        match &mut output {
+            Output::Dial { address, .. } => router.dials.push(*address),
+            Output::Knock { address, .. } => router.knocks.push(*address),
+            Output::CallBack { address, .. } if lies && *address == LIE => {
+                *address = HOME.address()
+            }
+            Output::Send { frame: Frame::Overlay(note), .. }
+                if lies && matches!(**note, Note::Seen(_)) =>
+            {
+                **note = Note::Seen(LIE)
+            }
+            _ => {}
+        }
+        if let Output::Dial { address, .. }
+        | Output::Knock { address, .. }
+        | Output::CallBack { address, .. } = &mut output
+            && (*address, true) == (router.address, router.forwards)
+        {
+            *address = HOME.address();
+        }
+        pass.outward(output);
+    }
+}
+
+fn start(world: &mut World, node: Node, router: &Shared, given: Option<SocketAddr>) {
+    let router = router.clone();
+    let build = move |setup: Setup, now| {
+        let core = Core::new(Setup { address: given, ..setup }, now);
+        filter(Box::new(core), Line { node, router: router.clone(), links: Map::default() })
+    };
+    world.set_build(node, Arc::new(build));
+    world.start(node);
+}
+
+/// A network that a store at [`HOME`] has had 20 s to join.
+fn with_home(
+    seed: u64,
+    given: Option<SocketAddr>,
+    adjust: impl FnOnce(&mut Router),
+) -> (World, Shared) {
+    let (liars, dials, knocks) = Default::default();
+    let mut router = Router { address: outside(1), forwards: true, liars, dials, knocks };
+    adjust(&mut router);
+    let (mut world, router) = (World::new(lossy(seed, STORES, 1)), Arc::new(Mutex::new(router)));
+    world.nodes().for_each(|node| start(&mut world, node, &router, Some(node.address())));
+    world.settle(20 * SECOND).unwrap();
+    assert_eq!(world.add(Role::Store), HOME);
+    start(&mut world, HOME, &router, given);
+    world.run_for(20 * SECOND);
+    (world, router)
+}
+
+fn directory(world: &mut World) -> Directory {
+    let call = world.command(Node(0), Command::Membership);
+    let Reply::Membership(membership) = world.wait(call) else { panic!("another reply") };
+    membership.directory
+}
+
+fn listed(world: &mut World) -> Option<SocketAddr> {
+    directory(world).live_store(&world.id(HOME)).map(|it| it.address)
+}
+
+fn give(world: &mut World, own: &[SocketAddr]) {
+    let addresses = Addresses { own: own.to_vec(), ..<_>::default() };
+    world.inject(HOME, world.now(), Input::Addresses(Box::new(addresses)));
+}
+
+/// Every other store must stay ready meanwhile, and any publish be acknowledged.
+fn run_undisturbed(world: &mut World, seconds: u32, per_s: u32) {
+    let (relay, groups) = (world.relays()[0], directory(world).groups().to_vec());
+    for _ in 0..2 * seconds {
+        match per_s {
+            0 => world.run_for(SECOND / 2),
+            _ => offer(world, &[relay], per_s, SECOND / 2),
+        }
+        assert!(outcomes(world, relay).iter().all(Result::is_ok));
+        for store in (0..STORES as u32).map(Node) {
+            assert_eq!(world.status(store).not_ready, None);
+        }
+    }
+    assert_eq!(directory(world).groups(), groups);
+}
+
+fn a_newcomer_links_to_the_home(world: &mut World, router: &Shared) -> bool {
+    let relay = world.add(Role::Relay);
+    start(world, relay, router, Some(relay.address()));
+    world.run_for(10 * SECOND);
+    world.neighbours(relay).contains(&HOME)
+}
+
+#[test]
+fn a_store_without_an_address_finds_it_and_follows_a_change_that_disturbs_no_group() {
+    for seed in 0..6 {
+        let (mut world, router) = with_home(seed, None, |_| {});
+        assert_eq!(listed(&mut world), Some(outside(1)), "seed {seed}");
+        for number in [2, 3, 1] {
+            router.lock().unwrap().address = outside(number);
+            run_undisturbed(&mut world, 25, 20 * (seed as u32 % 2));
+            assert_eq!(listed(&mut world), Some(outside(number)), "seed {seed}");
+            let status = world.status(HOME);
+            assert_eq!((status.not_ready, status.warning), (None, None), "seed {seed}");
+            assert_eq!(status.address.reachable, Some(true), "seed {seed}");
+        }
+        assert!(a_newcomer_links_to_the_home(&mut world, &router), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_store_that_comes_back_from_a_power_cut_at_another_address_changes_no_group() {
+    for given in [None, Some(outside)] {
+        let (mut world, router) = with_home(1, given.map(|it| it(1)), |_| {});
+        world.power_cut(HOME);
+        router.lock().unwrap().address = outside(2);
+        start(&mut world, HOME, &router, given.map(|it| it(2)));
+        run_undisturbed(&mut world, 20, 0);
+        assert_eq!((listed(&mut world), world.status(HOME).not_ready), (Some(outside(2)), None));
+    }
+}
+
+#[test]
+fn a_store_behind_a_closed_port_stays_unlisted_and_says_why_until_it_is_opened() {
+    let (mut world, router) = with_home(1, None, |router| router.forwards = false);
+    world.run_for(300 * SECOND);
+    let reason = world.status(HOME).not_ready.unwrap();
+    assert!(reason.contains("192.0.2.1:7701; forward that UDP port"), "{reason}");
+    assert_eq!(listed(&mut world), None);
+    router.lock().unwrap().forwards = true;
+    world.run_for(45 * SECOND);
+    assert_eq!((listed(&mut world), world.status(HOME).not_ready), (Some(outside(1)), None));
+}
+
+#[test]
+fn a_given_address_that_has_changed_is_named_until_its_name_follows() {
+    let (mut world, router) = with_home(1, Some(outside(1)), |_| {});
+    router.lock().unwrap().address = outside(2);
+    run_undisturbed(&mut world, 25, 0);
+    let status = world.status(HOME);
+    assert!(status.warning.unwrap().contains("192.0.2.1:7701; they see it at 192.0.2.2"));
+    assert_eq!((status.address.reachable, listed(&mut world)), (Some(false), Some(outside(1))));
+
+    give(&mut world, &[outside(2)]);
+    for _ in 0..50 {
+        world.run_for(SECOND / 10);
+        assert_eq!(world.status(HOME).not_ready, None, "it takes its old address for a twin's");
+    }
+    run_undisturbed(&mut world, 5, 0);
+    assert_eq!((world.status(HOME).warning, listed(&mut world)), (None, Some(outside(2))));
+    assert!(a_newcomer_links_to_the_home(&mut world, &router));
+}
+
+#[test]
+fn a_port_that_is_closed_behind_open_links_is_noticed_at_the_next_test() {
+    let (mut world, router) = with_home(1, Some(outside(1)), |_| {});
+    assert_eq!(world.status(HOME).address.reachable, Some(true));
+    router.lock().unwrap().forwards = false;
+    world.command(HOME, Command::TestAddress);
+    world.run_for(5 * SECOND);
+    assert!(world.status(HOME).warning.unwrap().contains("open or forward that UDP port"));
+}
+
+#[test]
+fn two_lying_stores_cannot_give_a_store_a_false_address() {
+    for first in 0..STORES as u32 - 1 {
+        let liars = vec![Node(first), Node(first + 1)];
+        let (mut world, _) = with_home(first.into(), None, |router| router.liars = liars);
+        assert_eq!(listed(&mut world), Some(outside(1)), "from store {first}");
+    }
+}
+
+#[test]
+fn a_further_address_is_only_knocked_at_until_it_answers() {
+    let (mut world, router) = with_home(1, Some(outside(1)), |_| {});
+    give(&mut world, &[outside(1), outside(2), outside(3)]);
+    world.run_for(5 * SECOND);
+    router.lock().unwrap().address = outside(3);
+    assert!(a_newcomer_links_to_the_home(&mut world, &router));
+    let router = router.lock().unwrap();
+    assert!(router.knocks.contains(&outside(2)) && !router.dials.contains(&outside(2)));
+}
+
+#[test]
+fn an_idle_node_tests_its_address_every_ten_minutes_and_dials_nobody_for_it() {
+    let mut world = World::running(lossy(1, STORES, 1));
+    let relay = world.relays()[0];
+    world.run_for(60 * SECOND);
+    let (before, tests) = (world.traffic(relay), world.status(relay).address.tests);
+    world.run_for(1800 * SECOND);
+    let (after, status) = (world.traffic(relay), world.status(relay).address);
+    assert_eq!((status.tests - tests, status.reachable), (3, Some(true)));
+    assert_eq!(after.dials, before.dials);
+    assert!(after.frames - before.frames <= 3 * 4 + 2, "{}", after.frames - before.frames);
+}
+
+#[test]
+fn a_relay_that_cannot_link_to_one_of_three_stores_is_ready_for_as_long_as_that_runs() {
+    let mut world = World::running(lossy(1, 3, 0));
+    let relay = world.add(Role::Relay);
+    world.sever(&[relay], &[Node(2)]);
+    world.start(relay);
+    world.run_for(10 * SECOND);
+    for _ in 0..30 {
+        world.publish(relay, &topic(0), b"m").unwrap();
+        let status = world.status(relay);
+        assert_eq!((status.not_ready, status.warning), (None, None));
+        world.run_for(SECOND);
+    }
+    world.kill(Node(2));
+    world.run_for(15 * SECOND);
+    assert!(world.status(relay).not_ready.unwrap().starts_with("only 2 of the 3 stores"));
+}
