@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{NodeId, Record, Span, Stamp};
 use membership::Heirs;
 use serde::{Deserialize, Serialize};
-use store::{Bucket, Entry, Outline, Stored};
+use store::{Bucket, Entry, Outline, Position, Stored};
 
 use crate::absent::Absence;
 use crate::arrivals::{Named, Run, Shown, Word};
@@ -19,6 +19,7 @@ use crate::memory::{Epoch, Past};
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
 pub(crate) const MAX_ENTRIES: usize = 2048;
+pub(crate) const MAX_RANGES: usize = 128;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
 pub(crate) const MAX_STATUSES: usize = 2048;
@@ -224,6 +225,24 @@ pub(crate) enum Question {
         after: Option<Entry>,
     },
     Expired,
+    /// When the messages were sent that the source has appended since its log ended here. If that is
+    /// unknown or no longer holds, it is about all of them.
+    Appended(Option<LogEnd>),
+}
+
+/// How far a store's log has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    /// Differs at every start, even within one life.
+    pub process: u64,
+    pub position: Position,
+}
+
+impl LogEnd {
+    /// Whether only appends and expiry have changed the log since `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.process == earlier.process && self.position.follows(&earlier.position)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,6 +266,10 @@ pub(crate) enum Reply {
     Busy,
     Failed,
     Expired(Outline),
+    Appended {
+        sent: Vec<Range<Stamp>>,
+        end: LogEnd,
+    },
 }
 
 /// What a source's answers are worth.

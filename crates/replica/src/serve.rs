@@ -9,8 +9,8 @@ use store::{Answer, Entry, Query, StoreError};
 use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::note::{
-    Aged, Body, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES, Question, Reply, SHIFTS,
-    Standing,
+    Aged, Body, LogEnd, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES, MAX_RANGES, Question,
+    Reply, SHIFTS, Standing,
 };
 use crate::port::{Throttle, weigh};
 
@@ -36,6 +36,8 @@ type Asker = (NodeId, u64);
 pub(crate) struct Server {
     /// Times that we have found damage in this life.
     pub losses: u64,
+    /// See [`LogEnd::process`].
+    process: u64,
     /// Our disk has failed, so our standings promise nothing.
     pub failed: bool,
     /// Standings, each waiting for a save, with the count of losses at the time.
@@ -52,9 +54,10 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(rate: u64) -> Self {
+    pub fn new(rate: u64, process: u64) -> Self {
         Self {
             losses: 0,
+            process,
             failed: false,
             held: VecDeque::new(),
             comparisons: VecDeque::new(),
@@ -88,7 +91,7 @@ impl Server {
     }
 
     pub fn enqueue(&mut self, cx: &mut Context, asker: Asker, span: Span, question: Question) {
-        match query(span, question) {
+        match query(span, self.process, question) {
             Some(query @ Query::Fetch { .. }) => {
                 self.fetches.push_back((asker, query, cx.now.instant))
             }
@@ -145,6 +148,9 @@ impl Server {
                 Reply::Records { records, more, clock }
             }
             Ok(Answer::Expired(expired)) => Reply::Expired(expired),
+            Ok(Answer::Appended { sent, end: position }) => {
+                Reply::Appended { sent, end: LogEnd { process: self.process, position } }
+            }
             _ => Reply::Failed,
         };
         self.reply(cx, asker, reply);
@@ -183,10 +189,14 @@ impl Server {
 }
 
 /// `None` for a question that strays outside `span` or the limits.
-fn query(span: Span, question: Question) -> Option<Query> {
+fn query(span: Span, process: u64, question: Question) -> Option<Query> {
     match question {
         Question::Standing(..) => None,
         Question::Expired => Some(Query::Expired(span)),
+        Question::Appended(since) => {
+            let since = since.filter(|it| it.process == process).map(|it| it.position);
+            Some(Query::Appended { span, since, limit: MAX_RANGES })
+        }
         Question::Summary { sent, shift, salt } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
             let bounded = SHIFTS.contains(&shift)

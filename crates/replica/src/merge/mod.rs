@@ -10,10 +10,12 @@ mod laggard;
 mod plan;
 mod recount;
 mod review;
+mod since;
 mod squeeze;
 mod thrift;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set, Stamp};
@@ -23,7 +25,7 @@ use crate::api::{Action, Occasion};
 use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::memory::Epoch;
-use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, Question, Reply, SHIFTS};
+use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_RANGES, Question, Reply};
 use crate::port::weigh;
 use crate::retries::Doubt;
 use claims::Claims;
@@ -31,8 +33,9 @@ pub(crate) use claims::Contents;
 use jury::Jury;
 use laggard::Delays;
 pub(crate) use plan::Memo;
-use plan::{Listed, Planner, Sources, Step};
+use plan::{ALWAYS, Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
+use since::Positions;
 pub(crate) use squeeze::Squeeze;
 use thrift::Thrift;
 
@@ -88,6 +91,11 @@ pub(crate) struct Merge {
     checks_dates: bool,
     /// About the messages that we hold, and that a source has had published later.
     pub doubt: Option<Doubt>,
+    /// Where the logs ended when it began, if it is [incremental](Merge::incremental).
+    positions: Option<Box<Positions>>,
+    /// See [`Merge::only_settled`], and when the messages were sent that it has left.
+    settled_since: Option<Stamp>,
+    left: Vec<Range<Stamp>>,
 }
 
 #[derive(Debug)]
@@ -102,14 +110,8 @@ struct Running {
 
 impl Merge {
     pub fn new(cx: &Context, epoch: Epoch, sources: impl IntoIterator<Item = Source>) -> Self {
-        let (mut merge, sent) = (Self::idle(cx, epoch, sources), Stamp(0)..Stamp::MAX);
-        merge.push(Step::Compare {
-            sent,
-            shift: SHIFTS[0],
-            salt: None,
-            from: merge.alive,
-            missing: 0,
-        });
+        let mut merge = Self::idle(cx, epoch, sources);
+        merge.push(Step::compare_all(merge.alive));
         merge
     }
 
@@ -157,6 +159,9 @@ impl Merge {
             review: None,
             checks_dates: false,
             doubt: None,
+            positions: None,
+            settled_since: None,
+            left: Vec::new(),
         }
     }
 
@@ -180,7 +185,7 @@ impl Merge {
     }
 
     /// Returns the sources that were merged in full.
-    pub fn finish(self, cx: &Context, memo: &mut Memo) -> Result<Vec<NodeId>, StoreError> {
+    pub fn finish(mut self, cx: &Context, memo: &mut Memo) -> Result<Vec<NodeId>, StoreError> {
         if !self.is_squeezed {
             let is_full = self.error == Some(StoreError::Full);
             memo.squeeze = is_full.then(|| Squeeze::after(memo.squeeze, cx));
@@ -190,7 +195,10 @@ impl Merge {
         }
         let merged = self.alive.but(self.claims.unpaid.or(self.claims.bystanders));
         let merged: Vec<_> = merged.iter().map(|at| self.sources[at].id).collect();
-        memo.absorb(self.learned, &merged);
+        if self.left.is_empty() {
+            memo.absorb(std::mem::take(&mut self.learned), &merged);
+        }
+        memo.positions = self.take_positions(&merged).or(memo.positions.take());
         Ok(merged)
     }
 
@@ -233,10 +241,10 @@ impl Merge {
         if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
             return self.drop_source(at);
         }
-        if let Reply::Buckets(buckets) = &reply
+        if let (Step::Compare { sent: ALWAYS, .. }, Reply::Buckets(buckets)) =
+            (&running.step, &reply)
             && self.claims.by.contains(at)
         {
-            // The first comparison is of the whole span.
             self.contents.entry(at).or_insert_with(|| Contents::of(buckets));
         }
         if let Reply::Expired(outline) = &reply {
@@ -292,12 +300,12 @@ impl Merge {
                 {
                     (self.error, self.is_squeezed) = (Some(StoreError::Full), true);
                 } else {
-                    self.start(cx, step);
+                    self.start(cx, memo, step);
                 }
             } else if self.is_idle()
                 && let Some(step) = self.last_step.take()
             {
-                self.start(cx, step);
+                self.start(cx, memo, step);
             } else {
                 break;
             }
@@ -315,7 +323,7 @@ impl Merge {
         self.queue.insert((kind, holders, self.queued), step);
     }
 
-    fn start(&mut self, cx: &mut Context, mut step: Step) {
+    fn start(&mut self, cx: &mut Context, memo: &Memo, mut step: Step) {
         let mut calls = Map::default();
         let mut ask = |from: Sources, question: Question| {
             for at in from.and(self.alive).iter() {
@@ -326,6 +334,14 @@ impl Merge {
             }
         };
         match &mut step {
+            Step::Appended => {
+                for at in self.alive.iter() {
+                    let since = memo.end_of(&self.sources[at].id);
+                    ask(Sources::default().with(at), Question::Appended(since));
+                }
+                let own = Query::Appended { span: self.epoch.span, since: None, limit: 1 };
+                calls.insert(cx.port.query(own), None);
+            }
             Step::Expired => ask(self.alive, Question::Expired),
             Step::Compare { sent, shift, salt, from, .. } => {
                 let (span, sent, shift, salt) = (self.epoch.span, sent.clone(), *shift, *salt);
@@ -375,6 +391,7 @@ impl Merge {
 
     fn complete(&mut self, memo: &Memo, running: Running) {
         let Running { step, replies, mut answers, .. } = running;
+        let is_fetch = matches!(step, Step::Fetch { .. });
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
         let planner = Planner {
             sources: &self.sources,
@@ -386,7 +403,19 @@ impl Merge {
             is_wary: self.review.is_some(),
             checks_dates: self.checks_dates,
         };
-        let next = match step {
+        let mut next = match step {
+            Step::Appended => {
+                let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
+                    Reply::Appended { sent, end } => Some((at, sent, end)),
+                    _ => None,
+                });
+                match answers.pop_last() {
+                    Some((_, Answer::Appended { end, .. })) => {
+                        self.after_appended(memo, end, theirs.collect())
+                    }
+                    _ => vec![Step::compare_all(self.alive)],
+                }
+            }
             Step::Compare { sent, shift, salt, .. } => {
                 let theirs = replies.into_iter().filter_map(|(at, reply)| match reply {
                     Reply::Buckets(buckets) => Some((at, buckets)),
@@ -441,6 +470,9 @@ impl Merge {
             }
             Step::Store { .. } | Step::Expired => Vec::new(),
         };
+        if !is_fetch {
+            next.retain_mut(|step| self.keep_settled(step));
+        }
         next.into_iter().for_each(|step| self.push(step));
     }
 }
@@ -514,6 +546,7 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
             records.len() <= MAX_FETCH && records.iter().all(|aged| listed(entries, aged).is_some())
         }
+        (Step::Appended, Reply::Appended { sent, .. }) => sent.len() <= MAX_RANGES,
         (Step::Fetch { .. }, Reply::Busy) | (Step::Expired, Reply::Expired(_)) => true,
         _ => false,
     }

@@ -6,13 +6,14 @@ use std::ops::Range;
 use base::{COPIES, NodeId, Stamp};
 use store::{Bucket, Entry};
 
-use super::{Claims, Recount, Source, Squeeze, Thrift};
+use super::{Claims, Positions, Recount, Source, Squeeze, Thrift};
 use crate::api::Occasion;
 use crate::arrivals::{CLOSE, Shown, Stretch, most_close};
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, SHIFTS};
 
 /// A bucket this small is listed: that costs about what a finer summary would.
 const SMALL: u64 = 256;
+pub(super) const ALWAYS: Range<Stamp> = Stamp(0)..Stamp::MAX;
 const PAGE: u64 = MAX_ENTRIES as u64;
 /// Buckets of each width that a memo holds: all of 30 days, or the last hour, for four sources.
 const MAX_MEMO: usize = 4096;
@@ -75,6 +76,8 @@ pub(super) type Listed = (Entry, Shown);
 /// `missing` is an estimate, for the backlog.
 #[derive(Debug)]
 pub(super) enum Step {
+    /// Asks the sources what they have appended since the last merge.
+    Appended,
     Compare {
         sent: Range<Stamp>,
         shift: u32,
@@ -106,10 +109,14 @@ pub(super) enum Step {
 }
 
 impl Step {
+    pub fn compare_all(from: Sources) -> Self {
+        Self::Compare { sent: ALWAYS, shift: SHIFTS[0], salt: None, from, missing: 0 }
+    }
+
     /// The lowest starts first: later steps, which bounds the queue, then the fewest copies.
     pub fn rank(&self) -> (u8, u32) {
         match self {
-            Self::Store { .. } | Self::Expired => (0, 0),
+            Self::Store { .. } | Self::Appended | Self::Expired => (0, 0),
             Self::Fetch { from, .. } => (1, from.len()),
             Self::Check(_) => (2, 0),
             Self::List { from, .. } => (3, from.len()),
@@ -120,7 +127,7 @@ impl Step {
     pub fn missing(&self) -> u64 {
         match self {
             Self::Compare { missing, .. } | Self::List { missing, .. } => *missing,
-            Self::Check(_) | Self::Expired => 0,
+            Self::Check(_) | Self::Appended | Self::Expired => 0,
             Self::Fetch { entries, .. } => entries.len() as u64,
             Self::Store { count, .. } => *count as u64,
         }
@@ -128,11 +135,12 @@ impl Step {
 }
 
 /// What one merge leaves for the next.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Memo {
     /// Sources' buckets that differ from ours and yet hold nothing that we lack, as a spare's do.
     buckets: [BTreeMap<(u64, NodeId), u64>; 2],
     pub(super) squeeze: Option<Squeeze>,
+    pub(super) positions: Option<Box<Positions>>,
 }
 
 impl Memo {

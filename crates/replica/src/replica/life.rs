@@ -56,7 +56,7 @@ impl Replica {
         saves.doubts = saves.request();
         let mut replica = Self {
             shares: shares.collect(),
-            server: Server::new(config.repair_rate),
+            server: Server::new(config.repair_rate, seed),
             settling: Settling::new(&watermark, condition.last_arrival),
             heart: Heart::new(condition.last_arrival),
             condition,

@@ -3,6 +3,8 @@
 mod admission;
 mod homes;
 mod life;
+#[cfg(test)]
+mod merges;
 mod notes;
 mod whole;
 
