@@ -9,7 +9,7 @@ use crate::config::{MAX_SEGMENT_BYTES, SECRET_NUMBERS};
 use crate::disk::unless_gone;
 use crate::notes::{Note, note_of};
 use crate::reader::Reader;
-use crate::row::{Period, Row};
+use crate::row::Row;
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
 use crate::{
     Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced, frame,
@@ -71,27 +71,24 @@ impl Store {
 
     /// Sorts `batch` into new messages, new arrivals, and what changes nothing.
     fn plan<'a>(&self, batch: &'a [Append]) -> Result<Plan<'a>, Fault> {
-        let mut sent = Period::default();
-        batch.iter().for_each(|append| sent.add(append.record.sent_at()));
-        let all = self.segments();
-        let segments: Vec<_> =
-            all.iter().filter(|it| it.facts.sent.overlaps(sent)).cloned().collect();
-        let expiry = self.state.read().expiry;
+        let (segments, expiry) = (self.segments(), self.state.read().expiry);
         let horizon = expiry.horizon();
         let mut reader = Reader::new(&*self.disk, &segments, horizon);
+        let entry = |it: &Append| Entry { topic: it.record.topic(), key: it.record.key() };
+        let found = reader.find_each(&batch.iter().map(entry).collect::<Vec<_>>())?;
 
         let mut plan: Vec<Planned> = Vec::with_capacity(batch.len());
         // Each message's last place in `plan`.
         let mut planned = Map::<(TopicId, MessageId), usize>::default();
         planned.reserve(batch.len());
         let (mut added, mut overdue) = (vec![Added::Nothing; batch.len()], Vec::new());
-        for (&Append { ref record, arrived, stored_at, copy }, added) in
-            batch.iter().zip(&mut added)
+        for ((&Append { ref record, arrived, stored_at, copy }, found), added) in
+            batch.iter().zip(found).zip(&mut added)
         {
             let (topic, key) = (record.topic(), record.key());
             let held = match planned.get(&(topic, key.id)) {
                 Some(&at) => Some((plan[at].arrived, plan[at].stored_at)),
-                None => match reader.find(Entry { topic, key })? {
+                None => match found {
                     Some(held) => {
                         // Success is a promise that the record is here, so make sure of it.
                         reader.records(&[held])?;

@@ -230,8 +230,8 @@ fn find_all(
     entries: impl Iterator<Item = Entry>,
 ) -> Result<Vec<Held>, Fault> {
     let mut asked = Set::default();
-    let distinct = entries.filter(|entry| asked.insert((entry.topic, entry.key)));
-    distinct.filter_map(|entry| reader.find(entry).transpose()).collect()
+    let distinct: Vec<_> = entries.filter(|entry| asked.insert((entry.topic, entry.key))).collect();
+    Ok(reader.find_each(&distinct)?.into_iter().flatten().collect())
 }
 
 /// Applies both limits, and says whether they left anything out.

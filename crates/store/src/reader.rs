@@ -16,6 +16,8 @@ use crate::{Direction, Disk, Entry, FileName, Stored, frame};
 const MAX_GAP: usize = 1024;
 /// The least that a search looks at in one round, once a round has turned up too little.
 const RETRY_ROUND: usize = 256;
+/// The most segments that a search prefetches from at once.
+const MAX_WAVE: usize = 128;
 
 /// A message whose record the log holds.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +35,7 @@ impl Held {
 }
 
 /// The rows of one message that have been met so far.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Sightings {
     record: Option<(u64, Row)>,
     arrivals: Period,
@@ -66,13 +68,59 @@ impl<'a> Reader<'a> {
         Self { segments, blocks: Blocks::new(disk), live: Period::since(horizon) }
     }
 
-    pub fn find(&mut self, Entry { topic, key }: Entry) -> Result<Option<Held>, Fault> {
-        let selection = Selection::keys(topic, key, key, self.live);
-        let mut seen = Sightings::default();
-        for segment in self.segments.iter().filter(|it| it.facts.sent.contains(key.sent_at)) {
-            segment.sweep(&mut self.blocks, &selection, |row| seen.add(segment, row))?;
+    pub fn find(&mut self, entry: Entry) -> Result<Option<Held>, Fault> {
+        Ok(self.find_each(&[entry])?[0])
+    }
+
+    /// One answer for each of `entries`. It goes segment by segment, and reads no block twice.
+    pub fn find_each(&mut self, entries: &[Entry]) -> Result<Vec<Option<Held>>, Fault> {
+        let live = self.live;
+        let select = |at: usize| {
+            let Entry { topic, key } = entries[at];
+            Selection::keys(topic, key, key, live)
+        };
+        let mut by_time: Vec<_> = entries.iter().map(|it| it.key.sent_at).zip(0..).collect();
+        by_time.sort_unstable_by_key(|it| it.0);
+        let mut sent = Period::default();
+        by_time.iter().for_each(|it| sent.add(it.0));
+
+        let mut probes: Vec<(&Segment, usize)> = Vec::new();
+        for segment in self.segments.iter().filter(|it| it.facts.sent.overlaps(sent)) {
+            let first = probes.len();
+            for Period { first, last } in segment.stretches() {
+                let later = &by_time[by_time.partition_point(|it| it.0 < first)..];
+                let within =
+                    later.iter().take_while(|it| it.0 <= last).map(|it| (&**segment, it.1));
+                probes.extend(within.filter(|(_, at)| segment.may_hold(&select(*at))));
+            }
+            probes[first..].sort_unstable_by_key(|(_, at)| entries[*at]);
         }
-        Ok(seen.held())
+
+        let (mut seen, mut is_prefetched) = (vec![Sightings::default(); entries.len()], false);
+        for (done, &(segment, at)) in probes.iter().enumerate() {
+            if self.blocks.is_cold && !std::mem::replace(&mut is_prefetched, true) {
+                let rest = probes[done..].iter().map(|&(segment, at)| (segment, select(at)));
+                self.prefetch(rest, Direction::Newer);
+            }
+            segment.sweep(&mut self.blocks, &select(at), |row| seen[at].add(segment, row))?;
+        }
+        Ok(seen.into_iter().map(Sightings::held).collect())
+    }
+
+    /// Starts reading the block at which each of these walks begins.
+    fn prefetch<'s>(
+        &self,
+        walks: impl Iterator<Item = (&'s Segment, Selection)>,
+        direction: Direction,
+    ) {
+        let mut last = None;
+        for (segment, selection) in walks {
+            let Some(index) = segment.file() else { continue };
+            let block = index.first_block(&selection, direction);
+            if last.replace((segment.facts.number, block)) != last {
+                index.prefetch(self.blocks.disk, block);
+            }
+        }
     }
 
     /// Adds to `found`, until it has `count`, the selected messages that `wanted` accepts, in
@@ -117,8 +165,18 @@ impl<'a> Reader<'a> {
         }
         let mut best: BTreeMap<Entry, Sightings> = BTreeMap::new();
         let mut narrowed = *selection;
-        for segment in segments {
+        let (mut walked, mut prefetched) = (0, 0usize);
+        for (at, segment) in segments.iter().enumerate() {
             let within = narrowed;
+            if !segment.may_hold(&within) {
+                continue;
+            }
+            if self.blocks.is_cold && prefetched == 0 {
+                prefetched = wave(walked, best.len(), count);
+                let next = segments[at..].iter().filter(|it| it.may_hold(&within)).take(prefetched);
+                self.prefetch(next.map(|it| (&***it, within)), direction);
+            }
+            (walked, prefetched) = (walked + 1, prefetched.saturating_sub(1));
             segment.walk(&mut self.blocks, &within, direction, |row| {
                 if best.len() == count && !narrowed.contains(row) {
                     return ControlFlow::Break(());
@@ -140,7 +198,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads and checks the records of `messages`.
-    pub fn records(&self, messages: &[Held]) -> Result<Vec<Stored>, Fault> {
+    pub fn records(&mut self, messages: &[Held]) -> Result<Vec<Stored>, Fault> {
         let start = |held: &Held| held.row.offset() as usize;
         let end = |held: &Held| start(held) + held.row.frame_len();
         let mut order: Vec<_> = messages.iter().enumerate().collect();
@@ -149,7 +207,15 @@ impl<'a> Reader<'a> {
         let mut buffer = Vec::with_capacity(messages.iter().map(|it| it.row.frame_len()).sum());
         let mut places = vec![0; messages.len()];
         let near = |a: &Held, b: &Held| a.segment == b.segment && start(b) <= end(a) + MAX_GAP;
-        for run in order.chunk_by(|(_, a), (_, b)| near(a, b)) {
+        let (mut runs, mut is_prefetched) = (order.chunk_by(|(_, a), (_, b)| near(a, b)), false);
+        while let Some(run) = runs.next() {
+            if self.blocks.is_cold && !std::mem::replace(&mut is_prefetched, true) {
+                for run in [run].into_iter().chain(runs.clone()) {
+                    let (first, last) = (run[0].1, run[run.len() - 1].1);
+                    let (name, at) = (FileName::Segment(first.segment), start(first));
+                    self.blocks.disk.prefetch(name, at as u64, end(last) - at);
+                }
+            }
             let (first, last, base) = (run[0].1, run[run.len() - 1].1, buffer.len());
             buffer.resize(base + end(last) - start(first), 0);
             let name = FileName::Segment(first.segment);
@@ -167,6 +233,17 @@ impl<'a> Reader<'a> {
         };
         messages.iter().zip(places).map(check).collect()
     }
+}
+
+/// How many more segments a search for `count` messages is likely to need, if those that it has `walked`
+/// have given so many. A quarter too many cost less than waiting for the device once more.
+fn wave(walked: usize, found: usize, count: usize) -> usize {
+    match count - found {
+        // Only those are left that overlap the answer.
+        0 => MAX_WAVE,
+        left => (left.saturating_mul(walked) / found.max(1)).saturating_mul(5) / 4 + 1,
+    }
+    .min(MAX_WAVE)
 }
 
 fn farthest<V>(

@@ -120,6 +120,17 @@ impl Segment {
         }
     }
 
+    /// Its index, if that is in a file.
+    pub fn file(&self) -> Option<&FileIndex> {
+        if let Index::File(index) = &self.index { Some(index) } else { None }
+    }
+
+    /// Times, in order and apart, that cover when its messages were sent.
+    pub fn stretches(&self) -> impl Iterator<Item = Period> {
+        let whole = (!self.is_sealed()).then_some(self.facts.sent);
+        self.file().into_iter().flat_map(FileIndex::stretches).chain(whole)
+    }
+
     pub fn is_sealed(&self) -> bool {
         matches!(self.index, Index::File(_))
     }
@@ -159,7 +170,7 @@ impl Segment {
             Index::File(index) => {
                 let filtered = one.zip(self.messages.as_ref());
                 filtered.is_none_or(|(key, messages)| messages.may_hold(key.id.0))
-                    && selection.only_topic().is_none_or(|topic| index.may_hold(topic))
+                    && index.may_hold(selection)
             }
         }
     }

@@ -10,14 +10,14 @@ use crate::Bucket;
 use crate::index::{FileIndex, TALLY_SHIFT};
 use crate::reader::Reader;
 use crate::row::{Period, Selection};
-use crate::segment::{Fault, Index, Segment};
+use crate::segment::{Fault, Segment};
 use crate::tally::{Tallies, Tally};
 
 /// About 4 MiB.
 const MAX_CACHED_TALLIES: usize = 1 << 16;
 /// What a cache entry costs beside its tallies, in tallies.
 const ENTRY_COST: usize = 2;
-/// Buckets of 4 s.
+/// Buckets of 4 s. They and the saved ones are asked for again and again, and no others.
 const FINE_SHIFT: u32 = 22;
 
 #[derive(Default)]
@@ -54,10 +54,10 @@ impl Summaries {
         let live = reader.live;
         let mut total = Tallies::new(shift).salted(salt);
         for segment in reader.segments {
-            if !segment.facts.sent.overlaps(sent) || !segment.facts.stored.overlaps(live) {
+            if !Selection::span(span, sent, live).any(|part| segment.may_hold(&part)) {
                 continue;
             }
-            if let (Index::File(index), None) = (&segment.index, salt) {
+            if let (Some(index), None, FINE_SHIFT | TALLY_SHIFT) = (segment.file(), salt, shift) {
                 let all = self.of_sealed(reader, segment, index, span, shift)?;
                 let met =
                     all.iter().filter(|it| sent.overlaps(it.sent) && live.overlaps(it.stored));
@@ -84,7 +84,7 @@ impl Summaries {
         let (mut sent, mut rows) = (Vec::new(), Tallies::new(FINE_SHIFT));
         for segment in reader.segments.iter().filter(|it| (it.facts.number, it.facts.len) > since) {
             let is_new = |offset| (segment.facts.number, offset) >= since;
-            if let (Index::File(index), true) = (&segment.index, is_new(0)) {
+            if let (Some(index), true) = (segment.file(), is_new(0)) {
                 let all = self.of_sealed(reader, segment, index, span, TALLY_SHIFT)?;
                 sent.extend(all.iter().map(|it| it.sent));
                 continue;

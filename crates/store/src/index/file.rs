@@ -8,9 +8,10 @@ use base::{Stamp, TopicId};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromZeros, IntoBytes};
 
+use super::stretch::{Stretch, Stretches};
 use super::{Filter, MemoryIndex, visit_toward};
 use crate::disk::salvage;
-use crate::row::{Row, Selection};
+use crate::row::{Period, Row, Selection};
 use crate::segment::{Facts, Fault};
 use crate::tally::{Tallies, Tally};
 use crate::{Direction, Disk, Entry, FileName, envelope};
@@ -30,11 +31,15 @@ pub struct FileIndex {
     number: u64,
     rows: u32,
     blocks: Vec<Block>,
+    /// Stands for the `stretches` in a file that has only one.
     topics: Filter,
     tallies_len: u32,
     /// In an envelope of their own after the footer's, if there are any.
     #[serde(skip)]
     contents: Vec<TopicId>,
+    /// In an envelope after that one, if there are several.
+    #[serde(skip)]
+    stretches: Vec<Stretch>,
     #[serde(skip)]
     file_len: u64,
 }
@@ -52,18 +57,25 @@ pub struct Blocks<'a> {
     /// If set, reads fail where they would wait for the device, and so does any block beyond this
     /// many more.
     pub cached_only: Option<usize>,
+    /// A read has had to wait for the device, so those to come are worth [prefetching](Disk::prefetch).
+    pub is_cold: bool,
     loaded: Option<(u64, usize)>,
     rows: Vec<Row>,
 }
 
 impl<'a> Blocks<'a> {
     pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, cached_only: None, loaded: None, rows: Vec::new() }
+        Self { disk, cached_only: None, is_cold: false, loaded: None, rows: Vec::new() }
     }
 
-    pub fn read(&self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let read = if self.cached_only.is_some() { Disk::read_cached } else { Disk::read };
-        read(self.disk, name, at, buffer)
+    pub fn read(&mut self, name: FileName, at: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if !self.is_cold {
+            match self.disk.read_cached(name, at, buffer) {
+                Err(_) if self.cached_only.is_none() => self.is_cold = true,
+                result => return result,
+            }
+        }
+        self.disk.read(name, at, buffer)
     }
 
     fn load(&mut self, index: &FileIndex, block: usize) -> Result<&[Row], Fault> {
@@ -93,7 +105,9 @@ impl FileIndex {
         let name = FileName::Index(facts.number);
         disk.create(name)?;
         let (mut blocks, mut groups, mut at) = (Vec::new(), Vec::new(), 0);
+        let mut stretches = Stretches::new(memory.sent());
         memory.export(WRITE_ROWS, |rows| {
+            rows.iter().for_each(|row| stretches.add(row));
             blocks.extend(rows.chunks(BLOCK_ROWS).map(|block| Block {
                 starts: (block[0].topic(), block[0].sent_at()),
                 checksum: crc32fast::hash(block.as_bytes()),
@@ -107,25 +121,42 @@ impl FileIndex {
             at += size_of_val(rows) as u64;
             disk.write(name, start, rows.as_bytes())
         })?;
-        blocks.shrink_to_fit();
         let tallies = envelope::wrap(&groups);
+        let mut stretches = stretches.finish();
+        let topics = match stretches.len() {
+            1 => stretches.remove(0).topics,
+            _ => Filter::full(),
+        };
         let index = Self {
             number: facts.number,
             rows: facts.rows,
             blocks,
-            topics: memory.topic_filter(),
+            topics,
             tallies_len: tallies.len() as u32,
             contents: memory.contents(),
+            stretches,
             file_len: 0,
         };
         let mut footer = envelope::wrap(&(facts, &index));
-        if !index.contents.is_empty() {
+        if !index.contents.is_empty() || !index.stretches.is_empty() {
             footer.extend(envelope::wrap(&index.contents));
+        }
+        if !index.stretches.is_empty() {
+            footer.extend(envelope::wrap(&index.stretches));
         }
         let rest = [&tallies[..], &footer, &(footer.len() as u32).to_le_bytes()].concat();
         disk.write(name, at, &rest)?;
         disk.sync(name)?;
-        Ok(Self { file_len: at + rest.len() as u64, ..index })
+        Ok(index.loaded(facts, at + rest.len() as u64))
+    }
+
+    /// Makes what the footer says ready for use.
+    fn loaded(mut self, facts: &Facts, file_len: u64) -> Self {
+        if self.stretches.is_empty() {
+            self.stretches = vec![Stretch::whole(facts.sent, std::mem::take(&mut self.topics))];
+        }
+        self.blocks.shrink_to_fit();
+        Self { file_len, ..self }
     }
 
     /// Reads the footer. `None` if the file is damaged, unfinished or of another format.
@@ -143,12 +174,15 @@ impl FileIndex {
             let Ok(contents) = envelope::unwrap(rest) else { return Ok(None) };
             index.contents = contents;
         }
+        if let rest @ [_, ..] = envelope::after(envelope::after(&footer)) {
+            let Ok(stretches) = envelope::unwrap(rest) else { return Ok(None) };
+            index.stretches = stretches;
+        }
         if crate::in_range(facts.arrived.last) != facts.arrived.last {
             facts.arrived.last = Stamp(crate::RENEWED.0 + 7);
             facts.arrived.add(crate::RENEWED);
         }
-        index.file_len = file_len;
-        index.blocks.shrink_to_fit();
+        let index = index.loaded(&facts, file_len);
         let fits = (facts.number, index.number) == (number, number)
             && index.blocks.len() == (index.rows as usize).div_ceil(BLOCK_ROWS)
             && index.tallies_at() + u64::from(index.tallies_len) == start;
@@ -163,8 +197,26 @@ impl FileIndex {
         &self.contents
     }
 
-    pub fn may_hold(&self, topic: TopicId) -> bool {
-        self.topics.may_hold(topic.0)
+    pub fn may_hold(&self, selection: &Selection) -> bool {
+        self.stretches.iter().any(|it| it.may_hold(selection))
+    }
+
+    /// When its messages were sent, in order.
+    pub fn stretches(&self) -> impl Iterator<Item = Period> {
+        self.stretches.iter().map(|it| it.sent)
+    }
+
+    /// The block at which a walk is likely to begin.
+    pub fn first_block(&self, selection: &Selection, direction: Direction) -> usize {
+        let Entry { topic, key } = match direction {
+            Direction::Newer => selection.first,
+            Direction::Older => selection.last,
+        };
+        self.blocks.partition_point(|block| block.starts < (topic, key.sent_at)).saturating_sub(1)
+    }
+
+    pub fn prefetch(&self, disk: &dyn Disk, block: usize) {
+        disk.prefetch(FileName::Index(self.number), (block * BLOCK_BYTES) as u64, BLOCK_BYTES);
     }
 
     /// Visits the selected rows in order, until `visit` breaks off.

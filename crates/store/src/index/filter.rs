@@ -14,6 +14,11 @@ impl Filter {
         Self(vec![0; (ids * BITS_PER_ID).div_ceil(64)])
     }
 
+    /// One that every id passes.
+    pub fn full() -> Self {
+        Self(vec![u64::MAX])
+    }
+
     pub fn capacity(&self) -> usize {
         self.0.len() * 64 / BITS_PER_ID
     }

@@ -11,7 +11,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::{Filter, visit_toward};
 use crate::Direction;
-use crate::row::{Row, Selection};
+use crate::row::{Period, Row, Selection};
 
 /// How many rows are swept or filed under one hold of the lock, which appends wait for.
 const SWEEP: usize = 4096;
@@ -23,6 +23,8 @@ pub struct MemoryIndex(RwLock<Rows>);
 struct Rows {
     /// In the order of the segment.
     rows: Vec<Row>,
+    /// When each [`SWEEP`] of them were sent.
+    sent: Vec<Period>,
     /// How many of them are in `topics`.
     filed: usize,
     topics: Map<TopicId, Run>,
@@ -84,7 +86,9 @@ impl Run {
 
 impl MemoryIndex {
     pub fn extend(&self, new: &[Row]) {
-        let Rows { rows, messages, .. } = &mut *self.0.write();
+        let Rows { rows, sent, messages, .. } = &mut *self.0.write();
+        sent.resize((rows.len() + new.len()).div_ceil(SWEEP), Period::default());
+        (rows.len()..).zip(new).for_each(|(at, row)| sent[at / SWEEP].add(row.sent_at()));
         rows.extend_from_slice(new);
         let mut unfiltered = new;
         if rows.len() > messages.capacity() {
@@ -130,8 +134,11 @@ impl MemoryIndex {
     pub fn sweep(&self, selection: &Selection, mut visit: impl FnMut(&Row)) {
         let len = self.0.read().rows.len();
         for start in (0..len).step_by(SWEEP) {
-            let rows = &self.0.read().rows[start..len.min(start + SWEEP)];
-            rows.iter().filter(|row| selection.contains(row)).for_each(&mut visit);
+            let Rows { rows, sent, .. } = &*self.0.read();
+            if sent[start / SWEEP].overlaps(selection.sent) {
+                let rows = rows[start..len.min(start + SWEEP)].iter();
+                rows.filter(|row| selection.contains(row)).for_each(&mut visit);
+            }
         }
     }
 
@@ -162,11 +169,8 @@ impl MemoryIndex {
         self.filed().topics.keys().copied().filter(|topic| topic.is_contents()).collect()
     }
 
-    pub fn topic_filter(&self) -> Filter {
-        let topics = &self.filed().topics;
-        let mut filter = Filter::with_capacity(topics.len());
-        filter.extend(topics.keys().map(|topic| topic.0));
-        filter
+    pub fn sent(&self) -> Vec<Stamp> {
+        self.0.read().rows.iter().map(Row::sent_at).collect()
     }
 
     pub fn message_filter(&self) -> Filter {

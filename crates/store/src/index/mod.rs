@@ -3,6 +3,7 @@
 mod file;
 mod filter;
 mod memory;
+mod stretch;
 
 pub use file::{Blocks, FileIndex, TALLY_SHIFT};
 pub use filter::Filter;

@@ -10,6 +10,7 @@ mod notes;
 mod planting;
 mod positions;
 mod random;
+mod refill;
 mod shedding;
 mod ties;
 
