@@ -24,6 +24,8 @@ Shared streams are never merged, since their listeners would need each other's m
 **Wrong guess.** That a stream should move to a shared one as soon as its backlog ends. For a lone reader that is one more read and saves nothing, so it starts one only at its first live message.
 
 **A fault of the first version.** When a shared read was incomplete, each who had waited started the next in turn: with two keepers down, 20 readers took up to 9.7 s against 2.2 s. Now nobody waits twice.
+That still left two reads in a row, of up to 8 s each, and the outside check saw answers after 10 to 16 s. One whose shared read was incomplete is now answered as that ends, with the cursor that it brought.
+Answering every resume after 9 s would have been simpler, but in a storm `subscribed` would then no longer mean that the backlog has begun.
 
 ## Measured
 

@@ -269,6 +269,13 @@ impl Session {
         let (replay, joined, sharers, pages) =
             match self.service.hub.resume(topic, &mut resuming.seeker, who) {
                 Found::Nothing => return None,
+                // Two reads in a row could outlast the time in which it is owed an answer.
+                Found::InVain if !*is_announced => {
+                    let cursor = resuming.seeker.cursor.clone();
+                    self.announce(number, &cursor);
+                    return None;
+                }
+                Found::InVain => return None,
                 Found::Soon => return Some((Stage::Expecting, 0)),
                 // Its own stream brings the same.
                 Found::Tail { joined: None, .. } if resuming.seeker.is_level => return None,

@@ -50,6 +50,8 @@ pub struct Core {
     pub keeps_revocations: bool,
     pub publishes: usize,
     pub pages: usize,
+    /// Backlogs that are asked for after so many `pages` get no answer.
+    pub last_answered_page: Option<usize>,
     /// These are stored just before the next backward read, by their times.
     pub meanwhile: Vec<(&'static base::Identity, &'static str, u64)>,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
@@ -148,7 +150,8 @@ impl Core {
                     Ok(backlog) => backlog,
                     Err(refusal) => return self.replies.push((call, Reply::Page(Err(refusal)))),
                 };
-                if self.black_hole == Some(topic.id()) {
+                let hangs = self.last_answered_page.is_some_and(|last| self.pages > last);
+                if hangs || self.black_hole == Some(topic.id()) {
                     return;
                 }
                 let first = if self.renews_cursors { later(topic.id()) } else { after.clone() };

@@ -159,6 +159,22 @@ async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_on
     assert_eq!(node.core().pages, 21);
 }
 
+/// Each read may take most of the time in which a request is answered.
+#[tokio::test]
+async fn one_whose_shared_read_is_incomplete_is_answered_before_its_own_read_ends() {
+    let node = Node::start();
+    let after = newest(&node, "a").await;
+    publish(&node, 0..1).await;
+    let mut socket = Socket::open(&node, "ledgerpost.v1.json").await;
+    assert_eq!(socket.next().await["type"], "hello");
+    node.core().is_thin = true;
+    node.core().pages = 0;
+    node.core().last_answered_page = Some(1);
+    let request = json!({"type": "subscribe", "tag": 1, "topic": "a", "after": after});
+    let answer = socket.ask(request).await;
+    assert_eq!(answer["type"], "subscribed", "{answer}");
+}
+
 /// A publish fails, a subscriber comes, and the retry is acknowledged.
 async fn hears_a_retry(is_shared: bool, resumes: bool) -> bool {
     let node = Node::start();

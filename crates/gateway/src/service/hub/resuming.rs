@@ -36,6 +36,8 @@ pub struct Seeker {
 pub enum Found {
     /// It must read for itself.
     Nothing,
+    /// The same, though it has waited for a whole read already.
+    InVain,
     /// Its backlog is being read, and its mailbox will be told when to ask again.
     Soon,
     Tail {
@@ -80,8 +82,11 @@ impl Hub {
             None => {
                 // Its own stream will soon be where that one is.
                 let is_near = |it: &Feed| seeker.is_level && it.can_be_joined();
-                seeker.waits_at.take_if(|it| !state.feeds.get(it).is_some_and(is_near));
-                Found::Nothing
+                let left = seeker.waits_at.take_if(|it| !state.feeds.get(it).is_some_and(is_near));
+                match left.and_then(|it| state.feeds.get(&it)) {
+                    Some(feed) if feed.tail.is_spoiled() => Found::InVain,
+                    _ => Found::Nothing,
+                }
             }
         };
         if let Some(number) = waited_at.filter(|_| waited_at != seeker.waits_at) {
