@@ -18,5 +18,5 @@ pub mod transport;
 
 pub use clock::Clock;
 pub use config::{Config, Impairment, Rate, Size, StoreConfig};
-pub use disk::{LOG_FOLDER, NETWORK_LABEL};
+pub use disk::{LOG_FOLDER, NETWORK_LABEL, mark_stopped};
 pub use launch::{Launch, Node, run};

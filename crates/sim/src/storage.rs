@@ -28,7 +28,7 @@ const STEPS_IN_APPEND: u64 = 4;
 pub struct Disk {
     pub log: MemoryDisk,
     pub saved: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// A clean stop left its marker, and no process has started since.
+    /// It has been [marked](crate::World::mark_stopped), and no process has started since.
     pub stopped: bool,
 }
 
@@ -137,8 +137,7 @@ impl Storage {
             self.commit_saves();
         }
         (self.saves, self.syncing) = (Vec::new(), 0);
-        self.disk.stopped |= how == Crash::Stop && self.noted;
-        self.noted &= how == Crash::Kill;
+        self.noted &= how != Crash::PowerCut;
         let kept = self.log.as_ref().filter(|_| how != Crash::PowerCut);
         self.last_arrival = kept.map_or(Stamp(0), |log| log.store.last_arrival());
         let Some(log) = self.log.take() else { return };

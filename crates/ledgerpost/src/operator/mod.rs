@@ -9,6 +9,7 @@ mod import;
 mod invite;
 mod join;
 mod leave;
+mod mark_stopped;
 mod peers;
 mod publish;
 mod revoke;
@@ -46,6 +47,8 @@ pub enum Command {
     Leave(leave::Args),
     /// Tells a dead store's fellows to stop waiting for it.
     GiveUp(give_up::Args),
+    /// Marks a stopped store's folder, so that it resumes after a reboot or a move.
+    MarkStopped(mark_stopped::Args),
     /// Brings in the messages on a stopped store's disk that the network lacks, at this store's cost.
     Import(import::Args),
     /// Adds, lists and revokes a node's users.
@@ -88,6 +91,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Revoke(args) => revoke::run(args).await,
         Command::Leave(args) => leave::run(args).await,
         Command::GiveUp(args) => give_up::run(args).await,
+        Command::MarkStopped(args) => mark_stopped::run(args),
         Command::Import(args) => import::run(args).await,
         Command::User(args) => user::run(args).await,
         Command::Status(args) => status::run(args).await,

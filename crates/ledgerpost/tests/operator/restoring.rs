@@ -64,3 +64,16 @@ fn an_import_brings_in_what_only_a_stopped_stores_folder_holds() {
     fs::write(network.path("kept/network"), "0".repeat(64)).unwrap();
     network.refused(&at(2, "import kept"), "another network");
 }
+
+#[test]
+fn only_a_store_that_is_not_running_is_marked_and_its_next_start_uses_the_marker_up() {
+    let mut network = Network::running();
+    network.refused(&at(0, "mark-stopped"), "stop it first");
+    network.running.remove(&0);
+    let marker = network.path("n0/data/stopped");
+    assert!(!marker.exists());
+    assert!(network.ok(&at(0, "mark-stopped")).starts_with("Marked") && marker.exists());
+    network.start(0);
+    network.await_ready(0);
+    assert!(!marker.exists());
+}

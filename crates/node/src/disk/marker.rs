@@ -1,16 +1,20 @@
 //! How a store knows that its folder is as its last process left it, and has not gone back.
 //!
 //! The process notes how far the folder has come after each sync, before anybody is told of it.
-//! The note is in shared memory, which outlives a crash and is in no backup. A clean stop moves it
-//! into the folder, where it also outlives a reboot, and leaves only enough to show up a restore. In
-//! memory it also has the arrival clock, and is locked while its process lives.
+//! The note is in shared memory, which outlives a crash or a stop and is in no backup. It also has
+//! the arrival clock, and is locked while its process lives.
+//!
+//! [`mark_stopped`] moves it into the folder as a *marker*, which outlives a reboot. A backup can
+//! copy that, so the life must then end: memory keeps only enough to show up a restore.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use base::{Stamp, codec, short_hash};
 use replica::Intact;
 use rustix::fs::{FsWord, statfs};
@@ -52,7 +56,18 @@ struct Note {
     clock: Option<(Stamp, Duration)>,
 }
 
-/// Moves the note into the folder when it is dropped, which must be after the last write.
+impl Note {
+    /// One that vouches for no folder.
+    fn spent(&self) -> Self {
+        Self { position: Position { messages: u64::MAX, ..self.position }, clock: None }
+    }
+
+    fn is_spent(&self) -> bool {
+        self.position.messages == u64::MAX
+    }
+}
+
+/// It must be dropped after the last write.
 pub struct Marker {
     in_folder: PathBuf,
     in_memory: Option<PathBuf>,
@@ -130,14 +145,35 @@ impl Marker {
 
 impl Drop for Marker {
     fn drop(&mut self) {
-        // It is not synced: one that is lost or cut short only costs the next start a catch-up.
-        let written = fs::write(&self.in_folder, codec::encode(&self.lock().0));
-        match written {
-            // The note in memory then vouches for no folder.
-            Ok(()) => self.note(|position| position.state.writer = !position.state.writer),
-            Err(error) => tracing::warn!(%error, "cannot mark the data folder as cleanly stopped"),
+        self.write(|_| ());
+        if let (note, None) = &*self.lock()
+            && let Err(error) = write_marker(&self.in_folder, note)
+        {
+            tracing::warn!(%error, "cannot mark the data folder as cleanly stopped");
         }
     }
+}
+
+/// Moves the note of a store that is not running into its folder. Returns whether that now has a marker.
+pub fn mark_stopped(data: &Path) -> Result<bool> {
+    let Ok(state) = fs::metadata(data.join(super::STATE_FILE)) else { return Ok(false) };
+    let (_lock, in_folder) = (super::lock(data)?, data.join(FILE));
+    let found = memory_path(data).and_then(|path| Some((read(&path, state.uid())?, path)));
+    let Some((note, in_memory)) = found.filter(|it| !it.0.is_spent() && !in_folder.exists()) else {
+        return Ok(in_folder.exists());
+    };
+    let mark = || {
+        File::options().write(true).open(in_memory)?.write_all(&codec::encode(&note.spent()))?;
+        write_marker(&in_folder, &note)?;
+        lchown(&in_folder, Some(state.uid()), Some(state.gid()))
+    };
+    mark().with_context(|| format!("cannot write {}", in_folder.display()))?;
+    Ok(true)
+}
+
+/// It is not synced: one that is lost or cut short only costs the next start a catch-up.
+fn write_marker(path: &Path, note: &Note) -> io::Result<()> {
+    File::create_new(path)?.write_all(&codec::encode(note))
 }
 
 /// `None` unless a note there is sure to end with the page cache.
@@ -155,13 +191,16 @@ fn create(path: &Path) -> Option<File> {
     file.try_lock().is_ok().then_some(file)
 }
 
-/// Reads a note and removes it, unless its process lives. Anybody can put a file in shared memory.
-fn take(path: &Path, owner: u32) -> Option<Note> {
+/// `None` while its process lives. Anybody can put a file in shared memory.
+fn read(path: &Path, owner: u32) -> Option<Note> {
     fs::symlink_metadata(path).ok().filter(|it| it.is_file() && it.uid() == owner)?;
     File::open(path).ok()?.try_lock().ok()?;
-    let bytes = fs::read(path).ok()?;
-    fs::remove_file(path).ok()?;
-    codec::decode_prefix(&bytes).ok().map(|(note, _)| note)
+    codec::decode_prefix(&fs::read(path).ok()?).ok().map(|(note, _)| note)
+}
+
+fn take(path: &Path, owner: u32) -> Option<Note> {
+    let note = read(path, owner);
+    fs::remove_file(path).ok().and(note)
 }
 
 #[cfg(test)]
@@ -179,7 +218,7 @@ mod tests {
         fs::write(data.join(super::super::STATE_FILE), "").unwrap();
         let others = [at(2, 5, 5, 5), at(1, 4, 5, 5), at(1, 5, 4, 5), at(1, 5, 5, 4)];
         let shared = memory_path(data).is_some();
-        for crash in [false, true] {
+        for (crash, marked) in [(false, false), (false, true), (true, false), (true, true)] {
             for found in others.into_iter().chain([left]) {
                 let (marker, _) = Marker::open(data, Position::default(), at(1, 0, 0, 0));
                 marker.note(|position| *position = left);
@@ -190,14 +229,19 @@ mod tests {
                 } else {
                     drop(marker);
                 }
+                let has_marker = if shared { marked } else { !crash };
+                for _ in 0..2 * usize::from(marked) {
+                    assert_eq!(mark_stopped(data).unwrap(), has_marker);
+                }
+                assert_eq!(data.join(FILE).exists(), has_marker);
                 let intact = |writer| Marker::open(data, found, at(writer, 0, 0, 0)).1;
                 match intact(3) {
                     Intact::Unknown if found.last_arrival < left.last_arrival => assert!(!shared),
                     Intact::Unknown => assert!(found != left || (crash && !shared)),
                     Intact::Refuted => assert!(found.last_arrival < left.last_arrival),
-                    Intact::ByMarker => assert!(found == left && !crash),
+                    Intact::ByMarker => assert!(found == left && has_marker),
                     Intact::ByMemory { clock } => {
-                        assert!(found == left && crash && clock > Some(Stamp(1 << 50)))
+                        assert!(found == left && !has_marker && clock > Some(Stamp(1 << 50)))
                     }
                 }
                 let is_old = shared && found.last_arrival < left.last_arrival;
@@ -213,9 +257,12 @@ mod tests {
         let (data, old, left) = (folder.path(), at(1, 5, 5, 5), at(2, 9, 9, 9));
         fs::write(data.join(super::super::STATE_FILE), "").unwrap();
         drop(Marker::open(data, Position::default(), old));
+        mark_stopped(data).unwrap();
         let backup = fs::read(data.join(FILE)).unwrap();
         drop(Marker::open(data, old, left));
+        mark_stopped(data).unwrap();
         fs::remove_file(data.join(FILE)).unwrap();
+        assert!(!mark_stopped(data).unwrap());
         assert_eq!(Marker::open(data, left, left).1, Intact::Unknown);
         fs::write(data.join(FILE), backup).unwrap();
         assert_eq!(Marker::open(data, old, at(3, 0, 5, 5)).1, Intact::Refuted);

@@ -21,6 +21,7 @@ use membership::Charter;
 use mesh::Input;
 use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreError};
 
+pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
 pub use self::state::Saved;
 use self::state::{Change, State, Version};

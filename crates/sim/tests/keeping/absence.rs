@@ -81,7 +81,7 @@ fn assert_that_the_others_restart(world: &mut World, stores: u32, end: fn(&mut W
 #[test]
 fn a_store_with_a_sick_disk_holds_up_no_restart() {
     for (fault, stores) in FAULTS.into_iter().flat_map(|fault| [(fault, 4), (fault, 5)]) {
-        for end in [World::power_cut, World::stop] {
+        for end in [World::power_cut, World::shut_down, World::stop] {
             assert_that_the_others_restart(
                 &mut with_sick_disk(stores, fault).0,
                 stores as u32,
@@ -201,7 +201,7 @@ fn a_store_with_a_sick_disk_can_be_given_up() {
 #[test]
 fn a_listed_store_that_runs_on_as_a_relay_holds_up_no_restart() {
     for stores in [4, 5] {
-        for end in [World::power_cut, World::stop] {
+        for end in [World::power_cut, World::shut_down, World::stop] {
             let mut world = World::running(Settings { stores, relays: 1, ..Settings::default() });
             world.stop(Node(0));
             world.setup_mut(Node(0)).store = None;

@@ -402,6 +402,7 @@ fn stopped_beside_a_dead_one(seed: u64, stores: usize) -> World {
 fn stores_that_were_stopped_cleanly_do_not_wait_for_a_dead_one_after_a_change_of_group() {
     assert_none(5, |seed| {
         let mut world = stopped_beside_a_dead_one(seed, 5);
+        (1..5).for_each(|store| world.mark_stopped(Node(store)));
         let newcomer = world.add(Role::Store);
         let directory = provision(&world, &world.stores());
         for store in (1..5).map(Node).chain([newcomer]) {
@@ -412,9 +413,7 @@ fn stores_that_were_stopped_cleanly_do_not_wait_for_a_dead_one_after_a_change_of
     });
 }
 
-/// Their folders may be old copies, which two fellows cannot rule out. See the next test.
 #[test]
-#[should_panic(expected = "5 of 5 seeds")]
 fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
     assert_none(5, |seed| {
         let mut world = stopped_beside_a_dead_one(seed, 4);
@@ -426,17 +425,18 @@ fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
 /// Three excuse the fourth, and restart. Two of them then go back to their stopped folders, and meet it.
 #[test]
 fn two_restored_stores_of_four_do_not_go_on_with_one_that_missed_their_restart() {
-    assert_none(10, |turn| {
-        let (seed, stops_again) = (turn / 2, turn % 2 == 1);
+    assert_none(20, |turn| {
+        let (seed, stops_again) = (turn % 10 / 2, turn % 2 == 1);
+        let stop = if turn < 10 { World::shut_down } else { World::stop };
         let mut world = filled(lossy(seed, 4));
-        world.stop(Node(0));
+        stop(&mut world, Node(0));
         world.run_for(30 * SECOND);
-        (1..4).for_each(|store| world.stop(Node(store)));
+        (1..4).for_each(|store| stop(&mut world, Node(store)));
         let backups = [1, 2].map(|store| (Node(store), world.disk(Node(store)).snapshot()));
         (1..4).for_each(|store| world.start(Node(store)));
         world.settle(30 * SECOND).unwrap();
         let (id, _) = world.publish(Node(1), &topic(0), b"m").unwrap();
-        (1..4).for_each(|store| world.stop(Node(store)));
+        (1..4).for_each(|store| stop(&mut world, Node(store)));
         world.start(Node(0));
         for (store, backup) in backups {
             world.swap_disk(store, backup);
@@ -444,12 +444,37 @@ fn two_restored_stores_of_four_do_not_go_on_with_one_that_missed_their_restart()
             // A second stop does not make the folder any newer.
             if stops_again {
                 world.run_for(SECOND);
-                world.stop(store);
+                stop(&mut world, store);
                 world.start(store);
             }
         }
         world.run_for(30 * SECOND);
         Some(has_hole(&mut world, &topic(0), &[id]))
+    });
+}
+
+/// Two stores are stopped, run on other machines, and are started on their old ones, which still
+/// have their notes. They meet only keepers that missed the move.
+#[test]
+fn two_stopped_stores_that_ran_elsewhere_serve_no_hole_from_their_old_machines() {
+    assert_none(9, |turn| {
+        let (seed, stores) = (turn / 3, 3 + turn as usize % 3);
+        let mut world = filled(lossy(seed, stores));
+        let all = world.stores();
+        let absent = (stores > 3).then_some(all[stores - 1]);
+        absent.into_iter().for_each(|store| world.stop(store));
+        world.run_for(30 * SECOND);
+        all[..2].iter().for_each(|&store| world.stop(store));
+        let moved = [0, 1].map(|store| world.add_twin(Node(store), true));
+        moved.into_iter().for_each(|store| world.start(store));
+        world.run_for(60 * SECOND);
+        let (id, _) = world.publish(Node(2), &topic(0), b"m").unwrap();
+        let running = Vec::from_iter(world.nodes().filter(|it| world.is_running(*it)));
+        running.into_iter().for_each(|node| world.kill(node));
+        all[..2].iter().copied().chain(absent).for_each(|store| world.start(store));
+        world.run_for(30 * SECOND);
+        let page = world.history(Node(0), &topic(0));
+        Some(page.is_ok_and(|page| page.iter().all(|it| it.key.id != id)))
     });
 }
 

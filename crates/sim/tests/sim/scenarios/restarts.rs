@@ -39,7 +39,7 @@ fn clean_restarts_beside_a_dead_store_are_served_again_within_10_s() {
     for (seed, (after_s, count)) in (0..8).zip([(15, 2), (0, 2), (0, 4), (8, 3)].repeat(2)) {
         let (mut world, mut sent, stores) = bereaved(seed, 5);
         world.run_for(after_s * SECOND);
-        stores[..count].iter().for_each(|&store| world.stop(store));
+        stores[..count].iter().for_each(|&store| world.shut_down(store));
         stores[..count].iter().for_each(|&store| world.start(store));
         world.settle(10 * SECOND).unwrap();
         publish_to_all(&mut world, &mut sent);
@@ -155,7 +155,7 @@ fn an_old_copy_of_a_stopped_store_does_not_count() {
         let relay = world.relays()[0];
         let (_, published) = world.publish(relay, &topic(0), b"first").unwrap();
         let [store, second, third] = [0, 1, 2].map(|at| world.node(published.copies[at]).unwrap());
-        world.stop(store);
+        world.shut_down(store);
         let copy = world.disk(store).snapshot();
         world.start(store);
         world.settle(10 * SECOND).unwrap();
