@@ -57,7 +57,7 @@ pub enum Intact {
     Unknown,
     /// A marker in the folder says so, and may be in a copy of the folder too.
     ByMarker,
-    /// This machine's memory says so, and that the process has ended. `clock` is its last
+    /// This machine's memory says so, and that the process has crashed or stopped. `clock` is its last
     /// [`Action::NoteClock`], with the time since.
     ByMemory { clock: Option<Stamp> },
     /// This machine's memory says that the log once had later arrivals, as it does after a restore.

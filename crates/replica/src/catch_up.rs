@@ -5,11 +5,12 @@ mod room;
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Map, NodeId, Refusal, Set};
+use base::{GROUP, Instant, Map, NodeId, Set};
 use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
-use self::room::{Aim, Room};
+use self::room::Aim;
+use crate::answering::{Readiness, Room, confirmers};
 use crate::api::{Access, Action};
 use crate::context::Context;
 use crate::generation::Generation;
@@ -118,7 +119,7 @@ impl CatchUp {
                 && cx.fellows.beat(id).is_some()
         };
         let confirms = |group: &Vec<NodeId>| {
-            let needed = COPIES.min(group.len() - 1);
+            let needed = confirmers(group.len());
             !group.contains(&cx.me) || group.iter().filter(heard).count() >= needed
         };
         // Our last life may have given marks that the fellows' clocks take a moment to pass.
@@ -162,15 +163,13 @@ impl CatchUp {
         self.merge.as_mut().map(|(merge, _)| merge)
     }
 
-    pub fn admits(&self, access: Access) -> Result<(), Refusal> {
-        match access {
-            Access::Read | Access::Incomplete if self.readable => Ok(()),
-            Access::Incomplete if self.room == Room::Cramped => Ok(()),
-            Access::Incomplete if self.room == Room::Lacking => Err(Refusal::Full),
-            Access::Write if self.writable => Ok(()),
-            Access::Write if self.trouble == Some(StoreError::Full) => Err(Refusal::Full),
-            _ if self.stranded => Err(Refusal::Stranded),
-            _ => Err(Refusal::CatchingUp),
+    pub fn readiness(&self) -> Readiness {
+        Readiness::CatchingUp {
+            is_readable: self.readable,
+            is_writable: self.writable,
+            is_full: self.trouble == Some(StoreError::Full),
+            room: self.room,
+            is_stranded: self.stranded,
         }
     }
 

@@ -10,6 +10,7 @@
 //! the rules and what they assume.
 
 mod absent;
+mod answering;
 mod api;
 mod arrivals;
 mod catch_up;
@@ -43,9 +44,9 @@ mod terms;
 mod vote;
 mod whole;
 
+pub use answering::majority;
 pub use api::{Access, Action, Arrival, Config, Holding, Intact, Occasion, Report, Setup};
 pub use delays::PROOF_LIFE;
 pub use note::Note;
-pub use quorum::majority;
 pub use replica::Replica;
 pub use terms::Terms;

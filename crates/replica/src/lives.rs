@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use base::{Identity, Map, NodeId, Signature, codec, short_hash};
+use base::{GROUP, Identity, Map, NodeId, Signature, codec, short_hash};
 use serde::{Deserialize, Serialize};
 
 const MAX_WAITED: usize = 6;
@@ -17,6 +17,9 @@ pub(crate) struct Term {
     pub life: u32,
     pub round: u32,
 }
+
+/// For each keeper of a group, by rank, the first round in which its writes count there.
+pub(crate) type Floors = [u32; GROUP];
 
 /// One start of a store. It is signed, so that fellows can pass it on and cannot make one up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

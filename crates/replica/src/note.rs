@@ -13,7 +13,7 @@ use crate::arrivals::{Named, Run, Shown, Word};
 use crate::clock::{Basis, Reading};
 use crate::forebears::Forebears;
 use crate::generation::Generation;
-use crate::lives::Known;
+use crate::lives::{Floors, Known};
 use crate::memory::{Epoch, Past};
 
 /// These limits keep a note under 300 KB.
@@ -107,6 +107,12 @@ pub(crate) struct Beat {
 }
 
 impl Beat {
+    /// The floor that its sender sets in `epoch` for the keeper at `rank`, of which it says that much is `known`.
+    pub fn floor_in(&self, epoch: &Epoch, rank: Option<usize>, known: Known) -> u32 {
+        let status = self.news.statuses.iter().find(|it| it.epoch == *epoch);
+        status.zip(rank).map_or(known.floor, |(status, rank)| status.floors[rank])
+    }
+
     /// Only what its sender says of itself and its spans. Its clock and its word on others go.
     pub fn for_handover(self) -> Self {
         let news = News { statuses: self.news.statuses, ..News::default() };
@@ -163,6 +169,8 @@ pub(crate) struct Status {
     pub errand: Option<u64>,
     /// It is a home, and has compared everything since all the others fenced this keeper.
     pub without: Option<Absence>,
+    /// See [`Fences`](crate::excuse::Fences).
+    pub floors: Floors,
 }
 
 /// One stay of one store in an epoch. It takes no more writes for earlier groups, so one merge will do.

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use base::{COPIES, Map, NodeId, Set};
 use membership::Heirs;
 
+use crate::answering::{Excuse, Group, Sources, majority};
 use crate::api::Access;
 use crate::context::Context;
 use crate::generation::Generation;
@@ -14,14 +15,6 @@ use crate::heirs;
 use crate::memory::{Disk, MAX_HISTORY, Memory, Past};
 use crate::merge::Merge;
 use crate::note::{Integrity, Standing};
-
-/// How many keepers of a group stand for it, in a read or a merge.
-///
-/// One of three, or two of four, would meet every write too. But the keeper that they meet it in may
-/// be a process whose key has started again elsewhere, and a majority has one that knows.
-pub fn majority(keepers: usize) -> usize {
-    keepers / 2 + 1
-}
 
 /// Whether we are known to lack what we may have acknowledged. An empty disk that no fellow has seen
 /// in use is only in doubt.
@@ -188,44 +181,36 @@ impl<'a> Quorum<'a> {
         let earlier = self.earlier_groups();
         let earlier = earlier.iter().map(|past| (&past.keepers, past.span, Some(past)));
         [current].into_iter().chain(earlier).find_map(|(group, span, past)| {
-            let (replaced, covered) = (past.is_some(), self.covers(group));
             let awaited = match past.filter(|past| self.does_without_the_left_behind(past)) {
                 Some(past) => self.absent(&past.remaining().collect::<Vec<_>>()),
                 None => self.absent(group),
             };
-            // Three fenced keepers leave too few to answer a read under the old view, and meet
-            // the three that any rival view has fenced. No silence, however long, stands for one.
-            let unsaved = group.iter().filter(|id| self.is_unsaved(id)).count();
-            let fenced = !replaced || group.len() - awaited.len() - unsaved >= COPIES;
-            // Neither a group of three nor any successor of it can write behind its keepers' backs,
-            // and with few newcomers every read has two of those keepers.
-            let newcomers = current.0.iter().filter(|id| !group.contains(id));
-            let frozen =
-                group.len() == COPIES && newcomers.count() + 2 <= majority(current.0.len());
-            // Of three copies we may have lost one, a liar may hide another, and the third may be
-            // on any other keeper.
-            let is_fetched = self.runners.iter().filter(|id| self.counts(id)).count() >= 2;
-            let has_lost = !replaced
-                && has_lost_data(self.cx, self.memory)
-                && !(is_fetched && covered && awaited.len() == 1);
-            let enough = covered && !has_lost && (fenced || (frozen && access == Access::Read));
-            // Once everyone has answered, there is nothing more to be had. A keeper that was cleared
-            // writes again only when three fellows have saved its return, so one of them would say.
+            let count =
+                |is: fn(&Self, &NodeId) -> bool| group.iter().filter(|id| is(self, id)).count();
             let Context { absent, lives, .. } = self.cx;
-            let everyone = match &awaited[..] {
-                // One that cannot save has given its messages, as an excused one did before it
-                // went. Three others must have saved our life and our view in its place.
-                [] if unsaved > 0 => {
-                    let answers = group.iter().filter(|id| self.integrity(id).is_some());
-                    unsaved == 1 && answers.count() > COPIES
-                }
-                [] => true,
-                [_] if unsaved > 0 => false,
-                [id] if has_lost && !self.is_cleared_by_two(id) => false,
-                [id] => group.len() > COPIES && absent.is_cleared(lives, id, [span, current.1]),
-                _ => false,
+            let is_cleared = |id| absent.is_cleared(lives, id, [span, current.1]);
+            let sources = Sources {
+                keepers: group.len(),
+                answered: count(|all, id| all.integrity(id).is_some()),
+                whole: count(Self::counts),
+                unsaved: count(Self::is_unsaved),
+                awaited: awaited.len(),
+                excuse: Excuse {
+                    is_known: awaited.first().is_some_and(is_cleared),
+                    is_seconded: awaited.first().is_some_and(|id| self.is_cleared_by_two(id)),
+                },
+                group: match past {
+                    None => Group::Current {
+                        has_lost_data: has_lost_data(self.cx, self.memory),
+                        runners: self.runners.iter().filter(|id| self.counts(id)).count(),
+                    },
+                    Some(_) => Group::Earlier {
+                        successors: current.0.len(),
+                        newcomers: current.0.iter().filter(|id| !group.contains(id)).count(),
+                    },
+                },
             };
-            (!enough && !everyone).then_some(awaited)
+            (!sources.suffice(access)).then_some(awaited)
         })
     }
 

@@ -57,7 +57,7 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
 fn unrecorded(cx: &Context, share: &Share) -> Option<String> {
     let keepers = &share.memory.keepers;
     let gone: Vec<_> = keepers.iter().filter(|id| cx.is_silent(id) && !cx.is_dead(id)).collect();
-    (is_stranded(cx, keepers) && !gone.is_empty()).then(|| {
+    (is_stranded(cx, &share.memory) && !gone.is_empty()).then(|| {
         format!(
             "refusing writes until one of the stores {gone:?} knows that this one is back; start \
              it or mend the link; if one will never run again, run `ledgerpost give-up`"

@@ -3,13 +3,14 @@
 use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::absent::Absence;
+use crate::answering::carries_on;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::errand::Errands;
-use crate::excuse;
+use crate::excuse::{self, Fences};
 use crate::generation::Generation;
 use crate::heirs;
-use crate::memory::{Disk, Epoch, Heritage, Memory, Stage};
+use crate::memory::{Disk, Epoch, Heritage, Memory};
 use crate::merge::Merge;
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
@@ -22,6 +23,7 @@ pub(crate) struct Share {
     /// Idle unless we are ready.
     pub relief: Relief,
     errands: Errands,
+    pub fences: Fences,
 }
 
 #[derive(Debug)]
@@ -86,7 +88,8 @@ pub(crate) fn follow(
 
 impl Share {
     pub fn new(memory: Memory, state: State) -> Self {
-        Self { memory, state, relief: Relief::default(), errands: Errands::default() }
+        let (relief, errands, fences) = Default::default();
+        Self { memory, state, relief, errands, fences }
     }
 
     pub fn is_in(&self, epoch: &Epoch) -> bool {
@@ -145,6 +148,7 @@ impl Share {
             brings: self.memory.brings,
             errand: if let State::CatchingUp(it) = &self.state { it.errand() } else { None },
             without: self.without(),
+            floors: self.fences.floors(cx, &self.memory),
         })
     }
 
@@ -199,8 +203,7 @@ impl Share {
 
     /// Takes up where a crash left off, if we were ready then.
     pub fn carry_on(&mut self, now: Instant) {
-        if self.is_kept() && (self.memory.stage, self.memory.disk) == (Stage::Settled, Disk::Sound)
-        {
+        if self.is_kept() && carries_on(&self.memory) {
             self.state = State::Ready(Repair::new(now));
         }
     }
@@ -231,7 +234,7 @@ impl Share {
 
     pub fn damaged(&mut self, cx: &Context) {
         (self.memory.disk, self.relief) = (Disk::Damaged, Relief::default());
-        self.errands = Errands::default();
+        (self.errands, self.fences) = Default::default();
         if self.is_kept() {
             self.state = State::CatchingUp(CatchUp::new(cx.now.instant, &self.memory));
         }
@@ -263,6 +266,7 @@ impl Share {
         if silent.is_some_and(|(id, _)| cx.lives.fence(id)) {
             cx.saves.request();
         }
+        self.fences.follow(cx, &self.memory, silent.map(|it| it.0));
         let fenced = silent.and_then(|(id, term)| Some((id, term?)));
         repair.advance(cx, &self.memory, fenced);
         self.relief.advance(cx, &mut self.memory, repair.role());

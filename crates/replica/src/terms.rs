@@ -5,12 +5,16 @@
 //! carries what its keeper knows of all five, and a quorum counts only if nobody in it is behind
 //! what another knows. These are the crash vectors of Michael, Ports, Sharma and Szekeres.
 
-use base::{COPIES, GROUP, NodeId};
+use base::{GROUP, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::answering;
 use crate::api::Access;
 use crate::context::Context;
+use crate::lives::Floors;
 use crate::lives::Term;
+use crate::memory::Memory;
+use crate::note::Beat;
 
 /// By rank in the group: the answering keeper's own term, and the least that it accepts of each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,13 +22,13 @@ pub struct Terms(pub(crate) [Term; GROUP]);
 
 impl Terms {
     /// A fence ends only writes, so a read's terms have no rounds.
-    pub(crate) fn of(cx: &Context, keepers: &[NodeId], access: Access) -> Self {
+    pub(crate) fn of(cx: &Context, keepers: &[NodeId], floors: Floors, access: Access) -> Self {
         let mut terms = Self::default();
-        for (term, id) in terms.0.iter_mut().zip(keepers) {
+        for ((term, id), floor) in terms.0.iter_mut().zip(keepers).zip(floors) {
             let known = if *id == cx.me { cx.lives.own() } else { cx.lives.of(id) };
             let round = match access {
                 Access::Write if *id == cx.me => recorded_round(cx, keepers),
-                Access::Write => known.floor,
+                Access::Write => floor,
                 Access::Read | Access::Incomplete => 0,
             };
             *term = Term { life: known.life.number, round };
@@ -56,9 +60,7 @@ impl Terms {
     }
 }
 
-/// Our latest round that so many fellows have saved that two lost disks cannot hide it. A group of
-/// three does without no keeper, so it need not be as sure. Nor need one whose operators have given a
-/// keeper up, which is one of the two.
+/// Our latest round that [enough](answering::savers) fellows have saved.
 pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
     let (life, mut rounds) = (cx.lives.own().life.number, [0; GROUP]);
     for (round, id) in rounds.iter_mut().zip(keepers) {
@@ -70,20 +72,24 @@ pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
 }
 
 fn savers(cx: &Context, keepers: &[NodeId]) -> usize {
-    let is_whole = keepers.len() > COPIES && !keepers.iter().any(|id| cx.is_dead(id));
-    if is_whole { COPIES } else { COPIES - 1 }
+    answering::savers(keepers.len(), keepers.iter().any(|id| cx.is_dead(id)))
 }
 
-/// Whether a fellow has fenced us, and too few of the `keepers` are left to save our return.
-pub(crate) fn is_stranded(cx: &Context, keepers: &[NodeId]) -> bool {
+/// Whether a fellow has fenced us in this span, and too few keepers are left to save our return.
+pub(crate) fn is_stranded(cx: &Context, Memory { epoch, keepers, .. }: &Memory) -> bool {
     let own = cx.lives.own();
     if own.round == cx.lives.sure_round {
         return false;
     }
     let recorded = recorded_round(cx, keepers);
-    let mut known = keepers.iter().filter_map(|id| Some(cx.fellows.beat(id)?.yours.0));
+    let rank = keepers.iter().position(|id| *id == cx.me);
+    let fences = |beat: &Beat| {
+        let ours = beat.yours.0;
+        ours.life == own.life && beat.floor_in(epoch, rank, ours) > recorded
+    };
     let left = keepers.iter().filter(|id| **id != cx.me && !cx.is_silent(id) && !cx.is_dead(id));
-    known.any(|it| it.life == own.life && it.floor > recorded) && left.count() < savers(cx, keepers)
+    keepers.iter().filter_map(|id| cx.fellows.beat(id)).any(fences)
+        && left.count() < savers(cx, keepers)
 }
 
 #[cfg(test)]

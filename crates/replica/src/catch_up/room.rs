@@ -6,20 +6,11 @@
 use base::{COPIES, NodeId};
 
 use super::CatchUp;
+use crate::answering::Room;
 use crate::api::{Access, Action};
 use crate::context::Context;
 use crate::memory::{Disk, Memory};
 use crate::quorum::Quorum;
-
-/// Whether our disk can take what we lack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Room {
-    Untried,
-    /// It cannot, but all of that is on today's keepers.
-    Cramped,
-    /// It cannot, and some of that may be only on stores that no reader asks.
-    Lacking,
-}
 
 /// Each is tried once the one before has found no room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use membership::View;
 use store::in_range;
 
 use super::Replica;
+use crate::answering::{self, Readiness};
 use crate::api::Access;
 use crate::clock::{Basis, COPY_MARGIN, HORIZON, MAX_LAG};
 use crate::share::{Share, State};
@@ -21,19 +22,15 @@ impl Replica {
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
         let share = share.ok_or(Refusal::StaleView)?;
-        match &share.state {
-            State::Ready(_)
-                if access == Access::Write && is_stranded(&self.cx, &share.memory.keepers) =>
-            {
-                Err(Refusal::Stranded)
-            }
-            State::Ready(_) if access != Access::Write && share.awaited().is_some() => {
-                Err(Refusal::CatchingUp)
-            }
-            State::Ready(_) => Ok(()),
-            State::CatchingUp(catch_up) => catch_up.admits(access),
-            State::Dormant | State::Former => Err(Refusal::StaleView),
-        }
+        let readiness = match &share.state {
+            State::Ready(_) => Readiness::Ready {
+                is_stranded: is_stranded(&self.cx, &share.memory),
+                is_holding: share.awaited().is_some(),
+            },
+            State::CatchingUp(catch_up) => catch_up.readiness(),
+            State::Dormant | State::Former => return Err(Refusal::StaleView),
+        };
+        answering::admits(readiness, access)
     }
 
     /// Since when `position` has been ready without a break.
@@ -63,7 +60,10 @@ impl Replica {
 
     /// What to send with a proof for `position`. Ask as the proof is released.
     pub fn terms(&self, access: Access, position: u64) -> Terms {
-        Terms::of(&self.cx, self.keepers_at(position), access)
+        let Some(Share { memory, fences, .. }) = self.share_at(position) else {
+            return Terms::default();
+        };
+        Terms::of(&self.cx, &memory.keepers, fences.floors(&self.cx, memory), access)
     }
 
     /// The keepers of `position` that are fenced, and whose messages three others hold: a bit for

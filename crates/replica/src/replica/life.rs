@@ -4,6 +4,7 @@ use base::{NodeId, Now, Stamp};
 use membership::Directory;
 
 use super::Replica;
+use crate::answering::{broken_by, carries_on, keeps_life};
 use crate::api::{Action, Intact, Setup};
 use crate::clock::Clock;
 use crate::context::Context;
@@ -26,10 +27,11 @@ impl Replica {
         let Setup { config, identity, condition, saved, intact, seed } = setup;
         let saved = saved.filter(|it| !Self::is_foreign(&identity.id(), it));
         let saved = saved.as_deref().and_then(|it| Saved::decode(it, directory));
-        let (same_life, carried) = match intact {
-            Intact::ByMemory { clock } if saved.is_some() => (true, clock),
-            _ => (false, None),
-        };
+        // A state that cannot be ours counts as a lost one.
+        let saved = saved.filter(|it| broken_by(it).is_none());
+        let same_life = saved.as_ref().is_some_and(|it| keeps_life(intact, it));
+        let carried = if let Intact::ByMemory { clock } = intact { clock } else { None };
+        let carried = carried.filter(|_| same_life);
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         recovery.outset.lossy |= intact == Intact::Refuted;
         let Saved { memories, seen, anchor, roll, generation, seals, heirs, watermark, .. } =
@@ -148,6 +150,9 @@ impl Replica {
                 stopped_at: self.stopped_at,
             },
         };
+        assert_eq!(broken_by(&saved), None);
+        let mut ready = self.shares.iter().filter(|share| share.is_ready());
+        assert!(ready.all(|share| carries_on(&share.memory)), "a ready keeper doubts its disk");
         port.actions.push_back(Action::Save(saved.encode()));
         saves.started += 1;
         saves.due = false;

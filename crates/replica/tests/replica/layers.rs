@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["formats", "note"],
     // What all spans have in common.
     &["api", "fellows"],
-    &["port"],
+    &["answering", "port"],
     &["context"],
     &["heirs", "recovery", "serve", "terms"],
     // The work in one span.
