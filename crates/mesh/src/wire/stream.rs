@@ -12,7 +12,7 @@ use crate::wire::cursor::Name;
 /// The most arrivals in one report.
 pub const MAX_ARRIVALS: usize = 1024;
 /// The most reports in one item.
-pub const MAX_REPORTS: usize = 12;
+pub const MAX_REPORTS: usize = 16;
 /// The most messages of one topic that a tip names.
 pub const MAX_PRINTS: usize = 32;
 

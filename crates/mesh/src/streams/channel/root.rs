@@ -31,8 +31,8 @@ const POLL_PAUSE: Duration = Duration::from_secs(1);
 const UNSETTLED: Duration = Duration::from_secs(3);
 /// A witness that has not answered a poll by then may be replaced. Both frames wait for company.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// Reports that wait for a message to ride on. More go down alone.
-const MAX_UNSENT: usize = 4;
+/// Reports that wait for a message to ride on: those of two polls. More go down alone.
+const MAX_UNSENT: usize = 8;
 /// The weight of a witness's batches that wait for records that we have asked it for.
 const MAX_BLOCKED: usize = 1 << 20;
 /// How long a message waits for its [straggler](base::Record::straggler), which nobody has signed.

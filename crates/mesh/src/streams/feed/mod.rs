@@ -24,9 +24,9 @@ use crate::wire::frame::{Batch, Item, MAX_ARRIVALS, Print, Report};
 const BATCH_RECORDS: usize = 64;
 const BATCH_BYTES: usize = 64 << 10;
 /// A topic with many subscribers and more than a message a second is sent in batches this far apart.
-/// Each message would otherwise cost every one of them a packet and a signature. It is just
-/// longer than a link waits for company, so that those waits do not come on top.
-const LINGER: Duration = Duration::from_millis(170);
+/// Each message would otherwise cost every one of them a signature to check. A longer wait saves
+/// packets too, but leaves no time to repair a loss: see `journal/what-a-delivery-costs.md`.
+const LINGER: Duration = Duration::from_millis(80);
 const BRISK: Duration = Duration::from_secs(1);
 /// A poll's answer leaves out what arrived so lately that the root may still be storing it.
 const SETTLING: Duration = Duration::from_secs(1);
