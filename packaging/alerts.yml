@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready. `ledgerpost status` gives the reason."
 
+      - alert: LedgerpostUnreachable
+        expr: ledgerpost_address_reachable == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Neighbours' calls do not reach {{ $labels.instance }} at its address. `ledgerpost doctor` gives the remedy."
+
       - alert: LedgerpostPublishesRefused
         expr: >-
           rate(ledgerpost_publishes_refused_total[5m])

@@ -22,6 +22,8 @@ pub struct Status {
     pub not_ready: Option<String>,
     /// Trouble that leaves it ready.
     pub warning: Option<String>,
+    #[serde(default)]
+    pub address: AddressStatus,
     pub member: bool,
     pub cell: u32,
     pub cells: u32,
@@ -42,6 +44,21 @@ pub struct Status {
     /// Whatever else the node reports.
     #[serde(flatten)]
     pub other: Map<String, Value>,
+}
+
+/// Where a node is, and whether others can reach it there.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AddressStatus {
+    /// The main one first.
+    pub given_out: Vec<std::net::SocketAddr>,
+    /// Where its packets come from, as neighbours see it.
+    pub seen: Option<std::net::IpAddr>,
+    /// Whether their calls back arrive. `None` until a test can tell, and for a node that only dials.
+    pub reachable: Option<bool>,
+    /// If they do not, where, and the remedy.
+    pub trouble: Option<String>,
+    /// The tests that have ended since the node started.
+    pub tests: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +157,11 @@ impl Endpoint {
     /// The node's budgets, and what each operator has used of them.
     pub async fn operators(&self) -> Result<Value, Error> {
         self.get("/v1/operators").await
+    }
+
+    /// Has neighbours call the node back now. [`Status::address`] shows the outcome.
+    pub async fn test_address(&self) -> Result<(), Error> {
+        self.call(Method::POST, "/v1/address/test", Vec::new()).await.map(drop)
     }
 
     /// Makes a store leave the directory. [`Status::store`] shows the handoff.

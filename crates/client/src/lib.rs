@@ -26,7 +26,8 @@ mod updates;
 pub mod wire;
 
 pub use admin::{
-    Account, Accounts, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Status, USERS_RESTORED, User,
+    Account, Accounts, AddressStatus, Amounts, Checkpoint, Peer, REVOCATIONS_OWED, Status,
+    USERS_RESTORED, User,
 };
 pub use client::Client;
 pub use endpoint::Endpoint;

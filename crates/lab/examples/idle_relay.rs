@@ -44,7 +44,7 @@ impl Network {
         Config {
             home: self.dir.join(address.port().to_string()),
             listen: address,
-            address: Some(address),
+            address: vec![address.into()],
             impairment: Some(impairment),
             ..Config::default()
         }
@@ -131,7 +131,7 @@ async fn main() -> Result<()> {
     for line in cell.others().chain(cell.others()) {
         let key = keys.find(|key| line.distance(key.id().prefix()) == 0).expect("keys never end");
         let (member, own) = (network.admit(key), network.address());
-        let mut config = Config { bootstrap: vec![address], ..network.config(own) };
+        let mut config = Config { bootstrap: vec![address.into()], ..network.config(own) };
         config.impairment.get_or_insert_default().blocked = Some(blocked.clone());
         neighbours.push(network.start(config, member, &directory)?);
     }
@@ -160,7 +160,7 @@ fn spawn(
 ) -> Result<Process> {
     let mut config = Config {
         credential: Some("credential.json".into()),
-        bootstrap: vec![bootstrap],
+        bootstrap: vec![bootstrap.into()],
         impairment: None,
         ..network.config(address)
     };

@@ -1,5 +1,7 @@
 //! The operator's commands as a user runs them, on real processes and with no launcher.
 
+#[path = "operator/addresses.rs"]
+mod addresses;
 #[path = "operator/founding.rs"]
 mod founding;
 #[path = "operator/restoring.rs"]
@@ -335,6 +337,7 @@ fn doctor_passes_a_sound_node_and_names_each_fault() {
 #[test]
 fn the_example_alerts_name_real_metrics() {
     let network = Network::running();
+    network.await_output(&at(0, "status"), |it| it.contains("calls arrive"));
     let mut stream = TcpStream::connect(network.address(0)).unwrap();
     let token = network.read("n0/admin.token");
     write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim())

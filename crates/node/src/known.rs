@@ -66,6 +66,11 @@ pub fn exists(config: &Config, network: NetworkId) -> bool {
         || config.home.join(FILE).exists()
 }
 
+/// The directory as the node last noted it, if it has.
+pub fn stores(config: &Config, network: NetworkId) -> Option<Directory> {
+    read(&config.home.join(FILE), network).map(|(directory, _)| directory)
+}
+
 /// Where a founding belongs, and where it is if `data` has been changed since `join`.
 fn foundings(config: &Config) -> [PathBuf; 2] {
     [&config.data, &Config::default().data].map(|data| config.resolve(data).join(FOUNDING))
@@ -80,7 +85,7 @@ pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Sc
         begin(config, network, &first)?;
         remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
-    let (known, _): (Directory, _) = read(&file, network).unwrap_or_default();
+    let known = stores(config, network).unwrap_or_default();
     let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
     Ok((directory, Scribe::start(file, founding, network, known.version())?))
 }

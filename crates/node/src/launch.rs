@@ -16,6 +16,7 @@ use signal_hook::iterator::Signals;
 use crate::bell::Bell;
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::names::Names;
 use crate::shell::{self, Api, Shell};
 use crate::transport::{Options, Traffic, Transport};
 use crate::{Config, Impairment, files, handicap, known, reload};
@@ -119,7 +120,7 @@ impl Launch {
             listen: config.listen,
             uplink: config.uplink,
             impairment,
-            reachable: config.address.is_some(),
+            reachable: !config.address.is_empty() || config.store.is_some(),
             clock,
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
@@ -132,12 +133,14 @@ impl Launch {
 
         let known = keep_state.then(|| known::open(&config, charter.network()));
         let (known, scribe) = known.transpose()?.unzip();
+        let names = Names::start(&config, address)?;
+        let addresses = names.addresses();
         let setup = Setup {
             identity,
             charter,
             credential,
-            address: config.address,
-            bootstrap: config.bootstrap,
+            address: addresses.own.first().copied(),
+            bootstrap: addresses.bootstrap,
             directory: directory.and(&known.unwrap_or_default()),
             cells: config.cells,
             ledger: config.ledger,
@@ -148,7 +151,7 @@ impl Launch {
         let (member, stores) = (setup.credential.is_some(), setup.store.is_some());
         let core = Core::new(setup, clock.read());
         scribe.iter().for_each(|scribe| scribe.note(core.directory().clone()));
-        let mut machine = wrap(core);
+        let mut machine = names.inform(wrap(core));
         if !request_time.is_zero() {
             machine = handicap::slow_cpu(machine, request_time);
         }

@@ -11,12 +11,13 @@ mod handicap;
 pub mod known;
 mod launch;
 mod load;
+mod names;
 mod reload;
 mod replies;
 mod shell;
 pub mod transport;
 
 pub use clock::Clock;
-pub use config::{Config, Impairment, Rate, Size, StoreConfig};
+pub use config::{Address, Config, Impairment, Rate, Size, StoreConfig};
 pub use disk::{LOG_FOLDER, NETWORK_LABEL, mark_stopped};
 pub use launch::{Launch, Node, run};

@@ -51,6 +51,11 @@ pub async fn leave(admin: Admin) -> Result<(StatusCode, Json<Value>)> {
     Ok((StatusCode::ACCEPTED, Json(json!({ "leaving": true }))))
 }
 
+pub async fn test_address(admin: Admin) -> Result<StatusCode> {
+    admin.service()?.test_address();
+    Ok(StatusCode::NO_CONTENT)
+}
+
 pub async fn give_up(admin: Admin, uri: Uri) -> Result<StatusCode> {
     admin.service()?.give_up(extract::path_name(&uri)?.parse().map_err(invalid)?).await?;
     Ok(StatusCode::NO_CONTENT)

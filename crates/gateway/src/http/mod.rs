@@ -60,6 +60,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/v1/peers/{id}", get(admin::peer))
         .route("/v1/operators", get(admin::operators))
         .route("/v1/activity", get(admin::activity))
+        .route("/v1/address/test", post(admin::test_address))
         .route("/v1/leave", post(admin::leave))
         .route("/v1/stores/{id}", delete(admin::give_up))
         .route("/v1/imports", post(admin::import))

@@ -304,6 +304,10 @@ impl Service {
         Ok(())
     }
 
+    pub fn test_address(&self) {
+        self.switch.submit([(Call { session: 0, number: 0 }, Command::TestAddress)]);
+    }
+
     pub async fn give_up(&self, store: NodeId) -> Result<(), Refusal> {
         match self.ask(Command::GiveUp(store)).await? {
             Reply::GivenUp(true) => Ok(()),

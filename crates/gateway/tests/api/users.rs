@@ -31,6 +31,7 @@ async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
         (Method::PUT, "/v1/users/ada/quota"),
         (Method::POST, "/v1/users-confirmation"),
         (Method::POST, "/v1/leave"),
+        (Method::POST, "/v1/address/test"),
         (Method::DELETE, "/v1/stores/00"),
         (Method::POST, "/v1/revocations"),
         (Method::GET, "/v1/peers"),

@@ -75,8 +75,8 @@ pub(super) fn create(
             credential: Some("credential.json".into()),
             directory: briefed.then(|| Path::new("..").join(DIRECTORY)),
             listen: (site.listen, port).into(),
-            address: Some(address(index)),
-            bootstrap: bootstrap.map(address).collect(),
+            address: vec![address(index).into()],
+            bootstrap: bootstrap.map(|n| address(n).into()).collect(),
             store: roles.contains(&Role::Store).then(<_>::default),
             irc: irc.map(|listen| gateway::IrcConfig { listen, ..<_>::default() }),
             impairment: site

@@ -47,7 +47,7 @@ fn host_sybils(config: Config) -> Result<()> {
     let front = config.api.listen;
     let (listen, any_port) =
         ((config.listen.ip(), 0).into(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-    let mut config = Config { credential: None, listen, address: None, irc: None, ..config };
+    let mut config = Config { credential: None, listen, address: Vec::new(), irc: None, ..config };
     (config.api.listen, config.api.threads) = (any_port, NonZero::<usize>::MIN);
     let template = Launch { keep_state: false, ..Launch::load(config)? };
 

@@ -98,8 +98,7 @@ mod tests {
     use super::*;
 
     fn apply(text: &str, stores: bool) -> Result<Config> {
-        let address = Some(([127, 0, 0, 1], 9).into());
-        let config = Config { address, store: stores.then(<_>::default), ..Config::default() };
+        let config = Config { store: stores.then(<_>::default), ..Config::default() };
         Setting::apply(&[text.parse().unwrap()], config)
     }
 

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use base::NetworkId;
 use durable::Birth;
+use node::Address;
 use node::files::read_json;
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +22,12 @@ pub const FILE: &str = "first-node.json";
 struct Ticket {
     network: NetworkId,
     /// Where the first node may be.
-    addresses: Vec<String>,
+    addresses: Vec<Address>,
     /// Of its own file, since a copy may outlast its use.
     birth: Birth,
 }
 
-pub fn write(path: &Path, network: NetworkId, addresses: Vec<String>) -> Result<()> {
+pub fn write(path: &Path, network: NetworkId, addresses: Vec<Address>) -> Result<()> {
     let fill = |file: &mut File| {
         let birth = Birth::of(&file.metadata()?);
         Ok(serde_json::to_writer_pretty(file, &Ticket { network, addresses, birth })?)
@@ -40,6 +41,11 @@ pub struct Found {
     is_original: bool,
 }
 
+/// Whether `folder` has a ticket of `network` that is yet to be used.
+pub fn is_unused(folder: &Path, network: NetworkId) -> bool {
+    read_json::<Ticket>(&folder.join(FILE)).is_ok_and(|it| it.network == network)
+}
+
 /// The ticket in `folder`, if there is one for a node of `network` at `own`. One that has
 /// `nobody_else` to join through may be anywhere.
 pub fn find(
@@ -50,7 +56,7 @@ pub fn find(
 ) -> Option<Found> {
     let path = folder.join(FILE);
     let ticket = read_json::<Ticket>(&path).ok()?;
-    let is_own = |name: &String| address::resolve(name).is_ok_and(|it| it == own);
+    let is_own = |name: &Address| address::resolve(name).is_ok_and(|it| it == own);
     let fits = ticket.network == network && (nobody_else || ticket.addresses.iter().any(is_own));
     fits.then(|| Found { is_original: ticket.birth.is_at(&path), path })
 }

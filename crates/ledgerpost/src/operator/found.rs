@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use base::Identity;
 use membership::{Charter, Invitation, Topics};
+use node::Address;
 use node::files::{random, write_json};
 
-use super::address;
 use super::first_node;
 use super::invitation_file::{InvitationFile, ensure_absent};
 use super::print::{safe, say};
@@ -18,8 +18,8 @@ pub struct Args {
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: String,
     /// Where the network's first node will be reached, over UDP. May be repeated.
-    #[arg(long, required = true, value_name = "HOST:PORT", value_parser = address::parse)]
-    bootstrap: Vec<String>,
+    #[arg(long, required = true, value_name = "HOST:PORT")]
+    bootstrap: Vec<Address>,
     /// How many founders. A topic's copies go under different founders where they can.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     founders: u8,
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
     say!("  {}: public; all that a stranger needs to run a relay", charter_path.display())?;
     for (key, path) in keys.into_iter().zip(&paths) {
         let mut invitation = Invitation::founder(charter.clone(), key)?;
-        invitation.bootstrap.clone_from(&args.bootstrap);
+        invitation.bootstrap = args.bootstrap.iter().map(Address::to_string).collect();
         InvitationFile::create(path, invitation)?;
         say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
     }

@@ -10,6 +10,9 @@ use membership::{Chain, Invitation};
 use node::files::{read_json, write_json};
 use serde::{Deserialize, Serialize};
 
+/// An invitation learns of nodes to join through, up to this many, and passes them on.
+pub const MAX_BOOTSTRAP: usize = 8;
+
 const FORMAT: u32 = 1;
 
 #[derive(Serialize, Deserialize)]

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use base::Identity;
-use membership::Allowance;
+use membership::{Allowance, Invitation};
+use node::{Address, Config, known};
 
-use super::address;
-use super::invitation_file::{InvitationFile, ensure_absent};
+use super::invitation_file::{InvitationFile, MAX_BOOTSTRAP, ensure_absent};
 use super::print::say;
+use super::target::config_path;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,9 +25,12 @@ pub struct Args {
     /// How many operators it covers, itself included. Above 1, it can invite others.
     #[arg(long, value_name = "N", default_value_t = 1)]
     operators: u32,
-    /// A node to join through. May be repeated [default: those in your invitation]
-    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
-    bootstrap: Vec<String>,
+    /// A node to join through. May be repeated [default: those in your invitation, and stores that your node knows]
+    #[arg(long, value_name = "HOST:PORT")]
+    bootstrap: Vec<Address>,
+    /// Your node's config [env: LEDGERPOST_CONFIG] [default: node.toml, then the package's]
+    #[arg(long, value_name = "FILE", conflicts_with = "bootstrap")]
+    config: Option<PathBuf>,
     /// The file to write [default: NAME.json]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -39,14 +43,22 @@ fn name(text: &str) -> Result<String> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { name, from, nodes, operators, bootstrap, out } = args;
+    let Args { name, from, nodes, operators, bootstrap, config, out } = args;
+    let node = match config {
+        Some(path) => Some(Config::load(&path)?),
+        // An invitation needs no node.
+        None => config_path(None).and_then(|path| Config::load(&path)).ok(),
+    };
     let out = out.unwrap_or_else(|| format!("{name}.json").into());
     ensure_absent(&out)?;
     ensure!(durable::folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
     let (invitation, left) = InvitationFile::update(&from, |own| {
         ensure!(!own.invitees.contains_key(&name), "you invited {name} before; choose a new name");
-        let bootstrap = if bootstrap.is_empty() { &own.invitation.bootstrap } else { &bootstrap };
-        let (bootstrap, key) = (bootstrap.clone(), Identity::from_seed(node::files::random()));
+        let bootstrap = match &bootstrap[..] {
+            [] => ways_in(&own.invitation, node.as_ref()),
+            given => given.iter().map(Address::to_string).collect(),
+        };
+        let key = Identity::from_seed(node::files::random());
         let invitation = own.invitation.invite(key, Allowance { operators, nodes }, bootstrap);
         let left = own.invitation.remaining();
         let invitation = invitation.with_context(|| describe(left))?;
@@ -56,7 +68,24 @@ pub fn run(args: Args) -> Result<()> {
     InvitationFile::create(&out, invitation)?;
     say!("Wrote {} for {name}; {}.", out.display(), describe(left))?;
     say!("It holds a private key: send it privately, then delete your copy. Its holder runs:")?;
-    Ok(say!("  ledgerpost join {} --address HOST:PORT --store 100GB", out.display())?)
+    Ok(say!("  ledgerpost join {} --store 100GB", out.display())?)
+}
+
+/// The inviter's own addresses, and stores of different operators, so that an invitation outlasts any
+/// one of them. Its own take half the room at most, or later invitees would all inherit the same.
+fn ways_in(own: &Invitation, node: Option<&Config>) -> Vec<String> {
+    let directory =
+        node.and_then(|it| known::stores(it, own.charter.network())).unwrap_or_default();
+    let mut stores: Vec<_> = directory.stores().collect();
+    fastrand::shuffle(&mut stores);
+    let by_operator: base::Map<_, _> =
+        stores.iter().map(|it| (it.operator_seat(), it.address)).collect();
+    let (older, newer) =
+        own.bootstrap.split_at(own.bootstrap.len().saturating_sub(MAX_BOOTSTRAP / 2));
+    let listed = by_operator.values().map(ToString::to_string);
+    let all: base::Set<_> =
+        newer.iter().cloned().chain(listed).chain(older.iter().cloned()).collect();
+    all.into_iter().take(MAX_BOOTSTRAP).collect()
 }
 
 fn describe(Allowance { operators, nodes }: Allowance) -> String {

@@ -7,17 +7,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base::{Identity, NodeId};
 use membership::{Charter, Credential, Directory};
 use node::files::{random, read_json, write_json, write_key, write_private};
-use node::{Config, Rate, Size, StoreConfig, known};
+use node::{Address, Config, Rate, Size, StoreConfig, known};
 
 use super::first_node::{self, Found};
-use super::invitation_file::{InvitationFile, ensure_absent, give_to};
+use super::invitation_file::{InvitationFile, MAX_BOOTSTRAP, ensure_absent, give_to};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
 use super::{address, template};
 
 const CREDENTIAL: &str = "credential.json";
-/// An invitation learns of its operator's nodes, up to this many, and passes them on.
-const MAX_BOOTSTRAP: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,13 +29,14 @@ pub struct Args {
     /// The config to write. Keys and data go beside it.
     #[arg(long, value_name = "FILE", env = "LEDGERPOST_CONFIG", default_value = "node.toml")]
     config: PathBuf,
-    /// Where others reach this node, over UDP. Leave it out behind NAT.
-    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
-    address: Option<String>,
+    /// Where others reach this node, over UDP. May be repeated. Without it a store asks its
+    /// neighbours, and a relay makes outgoing links only.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Vec<Address>,
     /// Stores messages, in this much disk, such as 100GB.
     // Off by default. It sets `[store]`. `node::Config::store` says what that gains and when to
     // turn it on. See journal/allowances.md.
-    #[arg(long, value_name = "SIZE", requires = "address")]
+    #[arg(long, value_name = "SIZE")]
     #[arg(value_parser = |text: &str| Size::try_from(text.to_owned()))]
     store: Option<Size>,
     /// The most to send to other nodes, such as 20Mbit/s.
@@ -57,9 +56,9 @@ pub struct Args {
     #[arg(long, value_name = "UNITS")]
     gift: Option<u64>,
     /// A node to join through. May be repeated [default: those in the invitation]
-    #[arg(long, value_name = "HOST:PORT", value_parser = address::parse)]
-    bootstrap: Vec<String>,
-    /// The UDP address to bind [default: the port of --address, or any]
+    #[arg(long, value_name = "HOST:PORT")]
+    bootstrap: Vec<Address>,
+    /// The UDP address to bind [default: the port of --address, or else 7701 for a store]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Where the HTTP API listens.
@@ -81,7 +80,15 @@ pub fn run(args: Args) -> Result<()> {
     let (charter, addresses): (Charter, _) = match (&args.invitation, &args.charter) {
         (Some(path), _) => {
             let invitation = InvitationFile::read(path)?.invitation;
-            (invitation.charter, invitation.bootstrap)
+            let is_founders = invitation.charter.founders.contains(&invitation.operator());
+            let must_begin = is_founders
+                && first_node::is_unused(durable::folder_of(path), invitation.charter.network());
+            ensure!(
+                !(must_begin && args.store.is_some() && args.address.is_empty()),
+                "the network's first node has nobody to ask where it is; give --address"
+            );
+            let known = invitation.bootstrap.iter().filter_map(|it| it.parse().ok()).collect();
+            (invitation.charter, known)
         }
         (None, Some(path)) => (read_json(path).context("expected a charter")?, Vec::new()),
         (None, None) => unreachable!("the parser requires one of them"),
@@ -115,8 +122,12 @@ pub fn run(args: Args) -> Result<()> {
         say!("It is the network's first node: the others wait until it runs.")?;
         say!("Start it from this very folder: a copy of it begins nothing.")?;
     }
-    match config.address {
+    match config.address.first() {
         Some(address) => say!("Others must be able to reach it at {address}, over UDP.")?,
+        None if config.store.is_some() => say!(
+            "It will ask its neighbours for its address. Open UDP port {} to it, and forward that port in any router.",
+            config.listen.port()
+        )?,
         None => say!("It has no address, so it makes outgoing links only.")?,
     }
     if args.config == Path::new(SERVICE_CONFIG) {
@@ -126,33 +137,45 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    fn to_config(&self, known: &[String]) -> Result<Config> {
-        let address = self.address.as_deref().map(address::resolve).transpose()?;
-        let mut bootstrap = Vec::new();
+    fn to_config(&self, known: &[Address]) -> Result<Config> {
+        let own: Vec<_> = self.address.iter().map(address::resolve).collect::<Result<_>>()?;
+        let (mut bootstrap, mut found) = (Vec::new(), Vec::new());
         for name in known {
-            match address::resolve(name) {
-                Ok(found) => bootstrap.push(found),
+            let result = address::resolve(name);
+            // A name that is unknown for now is kept, since the node looks it up again.
+            if !result.as_ref().is_ok_and(|it| own.contains(it)) {
+                bootstrap.push(name.clone());
+            }
+            match result {
+                Ok(address) => found.push(address),
                 Err(error) => eprintln!("warning: {}", safe(&format!("{error:#}"))),
             }
         }
-        let first = *bootstrap.first().context("no node to join through; give --bootstrap")?;
-        if let Some((text, own)) = self.address.as_ref().zip(address) {
-            address::check_own(text, own, first)?;
-            let alike = |it: &SocketAddr| {
-                it.ip().to_canonical().is_ipv4() == own.ip().to_canonical().is_ipv4()
-            };
+        let first = *found.first().context("no node to join through; give --bootstrap")?;
+        let is_ipv4 = |it: &SocketAddr| it.ip().to_canonical().is_ipv4();
+        if let Some((text, &main)) = self.address.first().zip(own.first()) {
+            address::check_own(text, main, first)?;
             ensure!(
-                self.store.is_none() || bootstrap.iter().any(alike),
-                "of IPv4 and IPv6, {own} uses one and the network's {first} the other, so its stores could not reach this one; give another --address, or leave out --store"
+                self.store.is_none()
+                    || own.iter().any(|it| found.iter().any(|other| is_ipv4(it) == is_ipv4(other))),
+                "of IPv4 and IPv6, {main} uses one and the network's {first} the other, so its stores could not reach this one; give another --address, or leave out --store"
             );
         }
-        bootstrap.retain(|&other| Some(other) != address);
-        let usual = address::local_for(address.unwrap_or(first), address.map_or(0, |it| it.port()));
+        let usual = match own.first() {
+            _ if own.iter().any(is_ipv4) && !own.iter().all(is_ipv4) => {
+                ([0u16; 8], own[0].port()).into()
+            }
+            Some(&main) => address::local_for(main, main.port()),
+            None if self.store.is_some() => {
+                address::local_for(first, Config::default().listen.port())
+            }
+            None => address::local_for(first, 0),
+        };
         let mut config = Config {
             home: durable::folder_of(&self.config).into(),
             credential: self.invitation.is_some().then(|| CREDENTIAL.into()),
             listen: self.listen.unwrap_or(usual),
-            address,
+            address: self.address.clone(),
             bootstrap,
             uplink: self.uplink,
             store: self.store.map(|max_bytes| StoreConfig { max_bytes, ..<_>::default() }),
@@ -170,7 +193,8 @@ impl Args {
     }
 
     fn ticket(&self, config: &Config, charter: &Charter) -> Option<Found> {
-        let (invitation, own) = self.invitation.as_ref().zip(config.address)?;
+        let (invitation, own) =
+            (self.invitation.as_ref()?, address::resolve(config.address.first()?).ok()?);
         let find = |it| first_node::find(it, charter.network(), own, config.bootstrap.is_empty());
         find(durable::folder_of(invitation)).or_else(|| find(Path::new(".")))
     }
@@ -178,7 +202,11 @@ impl Args {
     fn admit(&self, path: &Path, node: &NodeId) -> Result<Credential> {
         InvitationFile::update(path, |InvitationFile { invitation, .. }| {
             let known = &mut invitation.bootstrap;
-            let new = self.address.clone().filter(|address| !known.contains(address));
+            let new = self
+                .address
+                .first()
+                .map(Address::to_string)
+                .filter(|address| !known.contains(address));
             known.extend(new);
             known.drain(..known.len().saturating_sub(MAX_BOOTSTRAP));
             let credential = match self.index {

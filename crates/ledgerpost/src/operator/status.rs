@@ -126,6 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
         ("version", versions(&status).unwrap_or_else(|| "before 0.3.0".into())),
         ("network", format!("{stores} stores; this node is in cell {cell} of {cells}")),
         ("links", format!("{links}, of which {inbound_links} inbound")),
+        ("address", address(&status)),
         ("subscriptions", subscriptions.to_string()),
     ];
     let (sent, received) = (bytes(count("wire_bytes_sent")), bytes(count("wire_bytes_received")));
@@ -158,4 +159,15 @@ pub async fn run(args: Args) -> Result<()> {
     let (node, totals) =
         (node.into_iter().chain(refused.into_iter().flatten()), totals.into_iter().chain(budget));
     print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))
+}
+
+fn address(status: &Status) -> String {
+    let client::AddressStatus { given_out, reachable, .. } = &status.address;
+    let all = given_out.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    match reachable {
+        _ if all.is_empty() => "none".into(),
+        Some(true) => format!("{all}; neighbours' calls arrive"),
+        Some(false) => format!("{all}; neighbours' calls do not arrive"),
+        None => format!("{all}; not tested yet"),
+    }
 }

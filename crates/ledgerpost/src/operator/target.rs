@@ -1,13 +1,14 @@
 //! Finds the node that a command is for.
 
 use std::env;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use client::{Client, Endpoint};
 use lab::cluster::Manifest;
 use node::Config;
+
+use super::address::on_this_machine;
 
 /// The config that the Debian package's service runs.
 pub const SERVICE_CONFIG: &str = "/var/lib/ledgerpost/node.toml";
@@ -74,11 +75,7 @@ impl Target {
             let index = cluster.find(self.node.as_deref().unwrap_or("n0"))?;
             return Ok(cluster.nodes.swap_remove(index).config);
         }
-        // One that cannot be looked at is taken, so that the error says why.
-        let usual = || USUAL_CONFIGS.iter().find(|it| Path::new(it).try_exists().unwrap_or(true));
-        let named = self.config.clone().or_else(|| Some(variable("LEDGERPOST_CONFIG")?.into()));
-        let path = named.or_else(|| Some(usual()?.into()));
-        path.context("there is no node.toml here; name a node with --config, --api or --dir")
+        config_path(self.config.clone())
     }
 
     /// The node with this config, whatever the environment names.
@@ -86,10 +83,22 @@ impl Target {
         Self { config: Some(config.to_owned()), ..self }
     }
 
+    pub fn names_api(&self) -> bool {
+        self.api.is_some()
+    }
+
     /// Whether a flag names an API but no config.
     pub fn is_remote(&self) -> bool {
         self.api.is_some() && self.config.is_none()
     }
+}
+
+pub fn config_path(given: Option<PathBuf>) -> Result<PathBuf> {
+    // One that cannot be looked at is taken, so that the error says why.
+    let usual = || USUAL_CONFIGS.iter().find(|it| Path::new(it).try_exists().unwrap_or(true));
+    let named = given.or_else(|| Some(variable("LEDGERPOST_CONFIG")?.into()));
+    let path = named.or_else(|| Some(usual()?.into()));
+    path.context("there is no node.toml here; name a node with --config, --api or --dir")
 }
 
 fn variable(name: &str) -> Option<String> {
@@ -103,17 +112,12 @@ fn read_token(path: &Path) -> Result<String> {
 }
 
 fn local_url(config: &Config) -> Result<String> {
-    let mut address = config.api.listen;
+    let address = on_this_machine(config.api.listen);
     let port = address.port();
     ensure!(port != 0, "api.listen has no fixed port; add --api with the one in the node's log");
     ensure!(
         config.api.tls.is_none(),
         "this API uses TLS; add --api https://NAME:{port}, with the name in its certificate"
     );
-    match address {
-        _ if !address.ip().is_unspecified() => {}
-        SocketAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
-        SocketAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
-    }
     Ok(format!("http://{address}"))
 }

@@ -27,9 +27,10 @@ data = {data}
 
 # The UDP address to bind. Port 0 takes any.
 listen = {listen}
-# Where others reach it. Leave it out behind NAT: the node then makes outgoing links only.
+# Where others reach it: a name or an IP address, or a list of up to four. Left out, a store asks its
+# neighbours and follows any change, and a relay makes outgoing links only.
 {address}
-# Nodes to join through. One that answers is enough.
+# Nodes to join through, by name or IP address. One that answers is enough.
 bootstrap = {bootstrap}
 # The most that it sends to other nodes. Left out, there is no limit.
 {uplink}
@@ -45,7 +46,7 @@ monthly_traffic = {monthly_traffic}
 # How long work may go without a signed checkpoint.
 # checkpoint_interval = {checkpoint_interval}
 
-# With this table the node stores messages, for which it needs `credential` and `address`.
+# With this table the node stores messages, for which it needs `credential` and an open UDP port.
 # Run `ledgerpost leave` before you remove it.
 {store}[store]
 # The disk that it gives. When that is full it refuses new messages, and keeps the old.
@@ -80,7 +81,10 @@ token_file = {token_file}
         credential = optional("credential", config.credential.as_ref(), "credential.json"),
         data = value(&config.data),
         listen = value(config.listen),
-        address = optional("address", config.address, "203.0.113.7:7701"),
+        address = match &config.address[..] {
+            [] | [_] => optional("address", config.address.first(), "chat.example:7701"),
+            all => format!("address = {}", value(all)),
+        },
         bootstrap = value(&config.bootstrap),
         uplink = optional("uplink", config.uplink, "20Mbit/s"),
         gift = {
@@ -124,7 +128,7 @@ mod tests {
     fn the_file_says_what_it_was_made_from() {
         let mut store = Config {
             credential: Some("mine.json".into()),
-            address: Some(([127, 0, 0, 1], 9).into()),
+            address: ["localhost:9", "[::1]:9"].map(|it| it.parse().unwrap()).into(),
             bootstrap: vec!["[::1]:7".parse().unwrap()],
             uplink: Some(Rate(2_500_000)),
             store: Some(StoreConfig { max_bytes: Size(5_000_000_000), ..<_>::default() }),

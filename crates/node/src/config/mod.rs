@@ -1,5 +1,6 @@
 //! A node's TOML file. `docs/configuration.md` describes every key.
 
+mod address;
 mod units;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,11 +12,14 @@ use base::NodeId;
 use serde::{Deserialize, Serialize};
 use toml::de::DeTable;
 
+pub use self::address::Address;
 pub use self::units::{Rate, Size};
 use crate::files;
 
 /// The longest delay that an impairment may add.
 const MAX_DELAY: Duration = Duration::from_secs(10);
+/// Each takes a thread.
+const MAX_NAMES: usize = 16;
 /// The least that keeps a node's links alive.
 const MIN_UPLINK: Rate = Rate(10_000);
 
@@ -41,10 +45,11 @@ pub struct Config {
     pub data: PathBuf,
     /// The UDP address to bind.
     pub listen: SocketAddr,
-    /// Where others reach this node. `None` behind NAT: outgoing links only.
-    pub address: Option<SocketAddr>,
+    /// Where others reach this node. With none a store finds out, and any other node only dials.
+    #[serde(with = "address::one_or_more")]
+    pub address: Vec<Address>,
     /// Addresses to join through.
-    pub bootstrap: Vec<SocketAddr>,
+    pub bootstrap: Vec<Address>,
     /// Forces the number of cells in the grid.
     // Off by default. It gives a small network the relays and hops of a large one; no other gain
     // was measured. It is off because the count that follows from the stores needs the fewest
@@ -58,7 +63,7 @@ pub struct Config {
     pub ledger: ledger::Config,
     /// `None` for a node that only relays.
     // Off by default. It earns the operator an allowance in proportion to its stores; what one more
-    // store gains was not measured. It is off because it needs an invitation, a public address and
+    // store gains was not measured. It is off because it needs an invitation, an open UDP port and
     // a disk that stays. Turn it on if you have those. See journal/allowances.md.
     pub store: Option<StoreConfig>,
     pub api: gateway::Config,
@@ -86,7 +91,7 @@ impl Default for Config {
             directory: None,
             data: "data".into(),
             listen: (Ipv4Addr::UNSPECIFIED, 7701).into(),
-            address: None,
+            address: Vec::new(),
             bootstrap: Vec::new(),
             cells: None,
             uplink: None,
@@ -234,14 +239,15 @@ impl Config {
     /// An error starts with the key whose value cannot work.
     pub fn validate(&self) -> Result<(), String> {
         let require = |holds: bool, problem: &str| holds.then_some(()).ok_or(problem.to_owned());
-        let dialable = |at: &SocketAddr| at.port() != 0 && !at.ip().is_unspecified();
-        require(self.address.iter().all(dialable), "address must be one that others can dial")?;
-        require(self.bootstrap.iter().all(dialable), "bootstrap must list addresses with ports")?;
+        require(self.address.len() <= membership::MAX_ADDRESSES, "address may list up to four")?;
+        let names = self.bootstrap.iter().filter(|it| it.literal().is_none()).count();
+        require(names <= MAX_NAMES, "bootstrap may list up to 16 names")?;
         require(self.cells.is_none_or(u32::is_power_of_two), "cells must be a power of two")?;
         let enough = self.uplink.is_none_or(|rate| rate.0 >= MIN_UPLINK.0);
         require(enough, "uplink must be at least 10kB/s")?;
         if let Some(store) = &self.store {
-            require(self.address.is_some(), "store needs `address`, where others can reach it")?;
+            let can_be_found = !self.address.is_empty() || self.listen.port() != 0;
+            require(can_be_found, "listen needs a fixed port, for a store without `address`")?;
             require(!store.retention.is_zero(), "store.retention must be above zero")?;
             require(!store.repair_after.is_zero(), "store.repair_after must be above zero")?;
             let later = store.vote_out_after >= store.repair_after;
@@ -283,7 +289,10 @@ mod tests {
             ("\nlisen = '0.0.0.0:1'", 2, "`listen`"),
             ("\n\nuplink = '5'", 3, "20Mbit/s"),
             ("\ncells = 3", 2, "power of two"),
-            ("\n[store]", 2, "`address`"),
+            ("\nlisten = '0.0.0.0:0'\n[store]", 2, "`address`"),
+            ("\naddress = 'chat.example'", 2, "HOST:PORT"),
+            ("\naddress = ['a:1', 'a:2', 'a:3', 'a:4', 'a:5']", 2, "up to four"),
+            ("\nbootstrap = ['0.0.0.0:1']", 2, "HOST:PORT"),
             ("[store]\nretention = 30", 2, "duration"),
             ("[store]\n\nmax_bytes = 'lots'", 3, "50MB"),
             ("[ledger]\n\n\ncheckpoint_interval = '0s'", 4, "above zero"),
@@ -307,7 +316,7 @@ mod tests {
     fn a_saved_file_loads_with_paths_from_its_folder() {
         let home = tempfile::tempdir().unwrap();
         let config = Config {
-            address: Some(([127, 0, 0, 1], 9).into()),
+            address: vec!["localhost:9".parse().unwrap()],
             store: Some(StoreConfig { max_bytes: Size(50_000_001), ..<_>::default() }),
             impairment: Some(Impairment { rtt: Duration::from_millis(40), ..<_>::default() }),
             ..Config::default()
@@ -315,6 +324,7 @@ mod tests {
         config.save(&home.path().join("node.toml")).unwrap();
         let loaded = Config::load(&home.path().join("node.toml")).unwrap();
         assert_eq!((&loaded.store, &loaded.impairment), (&config.store, &config.impairment));
+        assert_eq!(loaded.address, config.address);
         assert_eq!(loaded.resolve(&loaded.data), home.path().join("data"));
         std::fs::write(home.path().join("node.toml"), "\n").unwrap();
         assert!(Config::load(&home.path().join("node.toml")).is_err());

@@ -31,8 +31,8 @@ fn provision(folder: &Path) -> Vec<Config> {
             home,
             credential: Some("credential.json".into()),
             listen: address,
-            address: Some(address),
-            bootstrap: addresses[..index.min(1)].to_vec(),
+            address: vec![address.into()],
+            bootstrap: addresses[..index.min(1)].iter().map(|&it| it.into()).collect(),
             store: Some(StoreConfig::default()),
             ..Config::default()
         };

@@ -99,10 +99,10 @@ async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Tar
         }
         Err(error) => return report.add("identity", Err(error)),
     };
-    let status = running::status(report, target, id).await;
+    let status = running::status(report, config, target, id).await;
     if let Some(status) = &status {
         report.add("clock", Ok(running::clock(status)));
         report.add("users", Ok(running::users(status)));
     }
-    reach::check(report, config, network, status.as_ref());
+    reach::check(report, config, (id, network), status.as_ref());
 }

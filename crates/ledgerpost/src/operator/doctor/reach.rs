@@ -7,21 +7,32 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NetworkId, NodeId};
-use client::Status;
-use node::Config;
+use client::{AddressStatus, Status};
 use node::transport::{Event, KERNEL_BUFFER, Options, Transport};
+use node::{Address, Config};
 use rustix::net::sockopt;
 
 use super::{Finding, Report, Verdict};
-use crate::operator::address::local_for;
+use crate::operator::address::{local_for, on_this_machine};
 use crate::operator::print::bytes;
 
 /// Who answered at each address, and how long the handshake took.
 type Answers = HashMap<SocketAddr, Option<(NodeId, Duration)>>;
 
-pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: Option<&Status>) {
-    let own = config.address.filter(|_| status.is_some());
-    let addresses: Vec<_> = config.bootstrap.iter().copied().chain(own).collect();
+pub fn check(
+    report: &mut Report,
+    config: &Config,
+    (id, network): (NodeId, NetworkId),
+    status: Option<&Status>,
+) {
+    let look_up = |name| (name, Address::look_up(name).unwrap_or_default());
+    let named: Vec<_> = config.bootstrap.iter().map(look_up).collect();
+    let bound = UdpSocket::bind(config.listen).map(drop);
+    let own = match status {
+        Some(status) => status.address.given_out.first().copied(),
+        None => bound.is_err().then(|| on_this_machine(config.listen)),
+    };
+    let addresses: Vec<_> = named.iter().flat_map(|it| &it.1).copied().chain(own).collect();
     let answers = match dial(config.listen, network, &addresses) {
         Ok(answers) => answers,
         Err(error) => return report.add("bootstrap", Err(error)),
@@ -36,26 +47,31 @@ pub fn check(report: &mut Report, config: &Config, network: NetworkId, status: O
             Verdict::Fail,
             "none, and this node has not met the network; add a running node, or if it is the first, see its log".into(),
         ),
-        false => bootstrap(&config.bootstrap, &answers, linked),
+        false => bootstrap(&named, &answers, linked),
     };
     report.add("bootstrap", Ok(finding));
-    let finding = match (status, config.address) {
-        (None, _) => can_listen(config.listen),
-        (Some(status), Some(address)) => own_address(address, &answers, status),
-        (Some(_), None) => Ok((Verdict::Ok, "none, so outgoing links only".into())),
+    let answered = own.and_then(|it| answers[&it]).map(|(id, _)| id);
+    let listen = config.listen;
+    let finding = match status {
+        Some(status) => own_address(config, answered, status),
+        None if answered == Some(id) => Ok((Verdict::Ok, format!("the node runs at UDP {listen}"))),
+        None => (bound.map(|()| (Verdict::Ok, format!("UDP {listen} is free"))))
+            .with_context(|| format!("cannot bind UDP {listen}; change `listen`")),
     };
     report.add("address", finding);
 }
 
-fn bootstrap(addresses: &[SocketAddr], answers: &Answers, linked: bool) -> Finding {
-    let describe = |address: &SocketAddr| match answers[address] {
-        Some((_, took)) => format!("{address} answers in {took:.0?}"),
-        None => format!("{address} is silent"),
+fn bootstrap(named: &[(&Address, Vec<SocketAddr>)], answers: &Answers, linked: bool) -> Finding {
+    let answer = |found: &[SocketAddr]| found.iter().find_map(|it| answers[it]);
+    let describe = |(name, found): &(&Address, Vec<_>)| match answer(found) {
+        Some((_, took)) => format!("{name} answers in {took:.0?}"),
+        None if found.is_empty() => format!("{name} cannot be looked up"),
+        None => format!("{name} is silent"),
     };
-    let seen = addresses.iter().map(describe).collect::<Vec<_>>().join(", ");
-    if addresses.is_empty() {
+    let seen = named.iter().map(describe).collect::<Vec<_>>().join(", ");
+    if named.is_empty() {
         (Verdict::Ok, "none, as suits a network's first node".into())
-    } else if addresses.iter().any(|address| answers[address].is_some()) {
+    } else if named.iter().any(|(_, found)| answer(found).is_some()) {
         (Verdict::Ok, seen)
     } else if linked {
         (Verdict::Warn, format!("{seen}; add a live node, in case this one loses its data"))
@@ -85,23 +101,35 @@ fn judge_buffers(granted: usize) -> Finding {
     (Verdict::Warn, format!("{seen}, so bursts lose packets; run `{remedy}`, and restart the node"))
 }
 
-fn can_listen(listen: SocketAddr) -> Result<Finding> {
-    UdpSocket::bind(listen)
-        .with_context(|| format!("cannot bind UDP {listen}; change `listen`"))?;
-    Ok((Verdict::Ok, format!("UDP {listen} is free")))
-}
-
-/// Only a neighbour's dial shows that the way in is open. Our own may stay inside the firewall, or
-/// fail at a router that does not turn packets back.
-fn own_address(address: SocketAddr, answers: &Answers, status: &Status) -> Result<Finding> {
-    let answered = answers[&address].map(|(id, _)| id.0);
-    ensure!(answered.is_none_or(|id| id == status.id.0), "another node answers at {address}");
-    Ok(match (status.inbound_links, answered) {
-        (0, None) => bail!("{address} is silent; open or forward that UDP port, or fix `address`"),
-        (0, Some(_)) => {
-            (Verdict::Warn, format!("{address} answers from here, but no neighbour has dialed it"))
+/// Only a neighbour's call shows that the way in is open. Our own dial may stay inside the firewall, or
+/// fail at a router that does not turn packets back. It only shows who `answered` there.
+fn own_address(config: &Config, answered: Option<NodeId>, status: &Status) -> Result<Finding> {
+    let AddressStatus { given_out, reachable, trouble, .. } = &status.address;
+    if let Some(address) = given_out.first() {
+        ensure!(answered.is_none_or(|id| id.0 == status.id.0), "another node answers at {address}");
+    }
+    Ok(match (given_out.first(), trouble) {
+        (_, Some(trouble)) => bail!("{trouble}"),
+        (Some(address), _) if *reachable == Some(true) => {
+            (Verdict::Ok, format!("{address} is open: neighbours' calls arrive there"))
         }
-        (count, _) => (Verdict::Ok, format!("{address} is reachable; inbound links: {count}")),
+        (Some(address), _) if status.inbound_links > 0 => {
+            (Verdict::Ok, format!("neighbours have dialed {address}, though too few could test it"))
+        }
+        (Some(address), _) if answered.is_some() => (
+            Verdict::Warn,
+            format!("{address} answers from here, but too few neighbours could test it"),
+        ),
+        (Some(address), _) => {
+            bail!("{address} is silent; open or forward that UDP port, or fix `address`")
+        }
+        (None, _) if !config.address.is_empty() => {
+            bail!("{} cannot be looked up; see the node's log", config.address[0])
+        }
+        (None, _) if config.store.is_some() => {
+            (Verdict::Warn, "none yet, since too few neighbours could test one".into())
+        }
+        (None, _) => (Verdict::Ok, "none, so outgoing links only".into()),
     })
 }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use base::NodeId;
-use client::{Error, Status};
+use client::{Endpoint, Error, Status};
+use node::Config;
 
 use super::{Finding, Report, Verdict};
 use crate::operator::peers::limited;
@@ -13,9 +14,22 @@ use crate::operator::target::Target;
 
 /// Past this, messages from different nodes are visibly out of order.
 const NOTICEABLE_SKEW: Duration = Duration::from_secs(2);
+/// A test of the node's addresses has ended by then, if it has neighbours.
+const TEST_TIME: Duration = Duration::from_secs(6);
 
 /// Reports on the node with `id`, and returns its status if it runs.
-pub async fn status(report: &mut Report, target: &Target, id: NodeId) -> Option<Status> {
+pub async fn status(
+    report: &mut Report,
+    config: &Config,
+    target: &Target,
+    id: NodeId,
+) -> Option<Status> {
+    if config.api.tls.is_some() && !target.names_api() {
+        let port = config.api.listen.port();
+        let remedy = format!("add --api https://NAME:{port}, with the name in its certificate");
+        report.add("node", Ok((Verdict::Warn, format!("not asked, since it uses TLS; {remedy}"))));
+        return None;
+    }
     let status = match ask(target, id).await {
         Ok(status) => status,
         Err(error) if matches!(error.downcast_ref(), Some(Error::Connection(_))) => {
@@ -33,9 +47,28 @@ pub async fn status(report: &mut Report, target: &Target, id: NodeId) -> Option<
 }
 
 async fn ask(target: &Target, id: NodeId) -> Result<Status> {
-    let status = target.endpoint()?.status().await?;
+    let endpoint = target.endpoint()?;
+    let status = endpoint.status().await?;
     ensure!(status.id.0 == id.0, "another node answers at this API; change api.listen");
+    let has_address = status.store.is_some() || !status.address.given_out.is_empty();
+    if has_address && status.member && status.links > 0 {
+        let fresh = tokio::time::timeout(TEST_TIME, after_test(&endpoint)).await;
+        return fresh.unwrap_or(Ok(status));
+    }
     Ok(status)
+}
+
+/// The status once neighbours have called the node back, since a port may just have been opened or closed.
+async fn after_test(endpoint: &Endpoint) -> Result<Status> {
+    endpoint.test_address().await?;
+    let before = endpoint.status().await?.address.tests;
+    loop {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let status = endpoint.status().await?;
+        if status.address.tests > before {
+            return Ok(status);
+        }
+    }
 }
 
 fn health(status: &Status) -> Result<Finding> {
