@@ -161,6 +161,9 @@ impl Health<'_> {
                 {
                     "of IPv4 and IPv6, the network's stores use the other, so this one is not listed; give it such an address, or run it as a relay"
                 }
+                _ if self.keeper.is_some_and(|it| it.replica().is_proposing()) => {
+                    "this store lists itself once it and its future fellows have copied what they need"
+                }
                 _ => "this store is not in the directory",
             }
         } else {

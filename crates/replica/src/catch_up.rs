@@ -42,6 +42,8 @@ pub(crate) struct CatchUp {
     /// What that merge or the next is after, and a memo for each such aim.
     aim: Aim,
     memos: [Memo; 3],
+    /// What a [rehearsal](crate::rehearsal) left.
+    rehearsed: Option<Box<Memo>>,
     next_merge: Instant,
     /// When a merge last went well.
     progress_at: Instant,
@@ -87,6 +89,7 @@ impl CatchUp {
             merge: None,
             aim: Aim::All,
             memos: Default::default(),
+            rehearsed: None,
             next_merge: now,
             progress_at: now,
             trouble: None,
@@ -100,6 +103,20 @@ impl CatchUp {
             generation: memory.entered,
             next_raise: now,
         }
+    }
+
+    /// Has it compare only what has changed since a rehearsal, unless it has begun to compare.
+    pub fn go_on_from(&mut self, memo: &Memo) -> bool {
+        let is_taken = self.merge.is_none() && self.rehearsed.is_none();
+        if is_taken {
+            (self.memos[Aim::All as usize], self.rehearsed) =
+                (memo.clone(), Some(memo.clone().into()));
+        }
+        is_taken
+    }
+
+    pub fn rehearsed(&self) -> Option<Memo> {
+        self.rehearsed.as_deref().cloned()
     }
 
     pub fn errand(&self) -> Option<u64> {
@@ -313,6 +330,7 @@ impl CatchUp {
             let merge = self.quorum(cx, memory).empanel(merge.with_expired());
             let mut merge = match self.aim {
                 Aim::All if has_lost_data(cx, memory) => merge.after_loss(),
+                Aim::All if self.rehearsed.is_some() => merge.incremental(),
                 Aim::All => merge,
                 Aim::Acknowledged => merge.for_acknowledged(self.groups(memory)),
                 Aim::WholeReads => merge.for_whole_reads(),

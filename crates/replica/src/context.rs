@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub health: Health,
     /// The bytes that the log could still take.
     pub room: u64,
+    /// Those that it holds, rounded up to a power of two.
+    pub bytes: u64,
     /// The stores that we need links to may be different now.
     pub wants_changed: bool,
     /// A merge makes us ready only if it starts at this time or later.

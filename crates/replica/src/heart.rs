@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::fellows::Fellow;
 use crate::lives::Known;
 use crate::note::{Beat, Body, Health, MAX_RELIEVED, MAX_STATUSES, News};
+use crate::plans::Plans;
 use crate::quorum::has_lost_data;
 use crate::share::Share;
 
@@ -40,7 +41,13 @@ impl Heart {
         self.arrival = self.arrival.max(arrival);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, shares: &[Share], clock: &Clock, witness: bool) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        (shares, plans): (&[Share], &Plans),
+        clock: &Clock,
+        witness: bool,
+    ) {
         // Our word would help to excuse a keeper that may hold the last honest copy of what we lost.
         let is_needed = |id: &NodeId| {
             let mut lost = shares.iter().filter(|it| it.is_kept() && has_lost_data(cx, &it.memory));
@@ -49,6 +56,7 @@ impl Heart {
         let silent = cx.fellows.wanted().filter(|id| cx.is_silent(id) && !is_needed(id));
         // One that has left has only its messages to give.
         let has_left = cx.health == Health::Retiring && !shares.iter().any(Share::is_kept);
+        let rehearsals: Vec<_> = plans.words(cx.now.instant).collect();
         let news = News {
             witness,
             health: if self.failed && !has_left { Health::Failed } else { cx.health },
@@ -57,6 +65,9 @@ impl Heart {
             given_up: cx.absent.given_up().to_vec(),
             given_up_here: cx.absent.here.clone(),
             relieved: shares.iter().flat_map(|it| it.relieved(cx)).take(MAX_RELIEVED).collect(),
+            plans: plans.own().cloned().collect(),
+            bytes: if rehearsals.is_empty() { 0 } else { cx.bytes },
+            rehearsals,
         };
         // That somebody has stopped waiting for our word is no news to anyone.
         if self.news.relieved != news.relieved {
@@ -70,7 +81,8 @@ impl Heart {
         for at in 0..cx.fellows.table.len() {
             let (&peer, fellow) = cx.fellows.table.get_index(at).expect("none is removed");
             let idle = fellow.told_at.is_some_and(|at| now - at >= period);
-            let awaited = || shares.iter().any(|share| share.awaits(&peer));
+            let awaited =
+                || shares.iter().any(|share| share.awaits(&peer)) || plans.awaits(cx, &peer);
             let asks = idle && (is_out_of_date(now, fellow, clock) || awaited());
             let due = asks
                 || fellow.told_at.is_none()

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use base::{NodeId, Record, Span, Stamp};
-use membership::Heirs;
+use membership::{Change, Credential, Heirs};
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry, Outline, Position, Stored};
 
@@ -24,6 +24,7 @@ pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
 pub(crate) const MAX_STATUSES: usize = 2048;
 pub(crate) const MAX_RELIEVED: usize = 512;
+pub(crate) const MAX_PLANS: usize = 8;
 pub(crate) const MAX_LIVES: usize = 256;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
 
@@ -37,6 +38,13 @@ pub struct Note(pub(crate) Body);
 impl Note {
     pub fn is_beat(&self) -> bool {
         matches!(self.0, Body::Beat(_))
+    }
+
+    /// Strikes out any plan to join under a credential that its sender does not `hold`.
+    pub fn screen(&mut self, holds: impl Fn(&Credential) -> bool) {
+        if let Body::Beat(beat) = &mut self.0 {
+            beat.news.plans.retain(|it| it.credential().is_none_or(&holds));
+        }
     }
 
     /// Whether it may wait behind other traffic.
@@ -115,7 +123,8 @@ impl Beat {
 
     /// Only what its sender says of itself and its spans. Its clock and its word on others go.
     pub fn for_handover(self) -> Self {
-        let news = News { statuses: self.news.statuses, ..News::default() };
+        let News { statuses, plans, rehearsals, .. } = self.news;
+        let news = News { statuses, plans, rehearsals, ..News::default() };
         let (clock, horizon) = (Reading { basis: Basis::Wall, time: Stamp(0) }, Stamp(0));
         Self { clock, horizon, earlier: None, lost: Vec::new(), news, ..self }
     }
@@ -134,6 +143,12 @@ pub(crate) struct News {
     pub given_up_here: Vec<NodeId>,
     /// The keepers of earlier groups that it has merged from, and the errands that it has run.
     pub relieved: Vec<(Epoch, NodeId, Stay)>,
+    /// The changes of the ring that it is about to make. See [`plans`](crate::plans).
+    pub plans: Vec<Change>,
+    /// The future groups that it has a part in, each with whether it is level.
+    pub rehearsals: Vec<(Epoch, bool)>,
+    /// While there are any: about how much its log holds.
+    pub bytes: u64,
 }
 
 impl News {

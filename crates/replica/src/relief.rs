@@ -35,6 +35,8 @@ pub(crate) struct Relief {
     /// The parties that have had a pass begun again for them, since one was last finished.
     latecomers: Set<Party>,
     memo: Memo,
+    /// That is a rehearsal's, so a former keeper that was a moment late has only seconds to compare.
+    is_rehearsed: bool,
     due: Option<Instant>,
     /// The claimants that could last not pay for all that they brought, or were revoked and did not finish.
     unpaid: Map<NodeId, Squeeze>,
@@ -52,10 +54,19 @@ struct Pass {
 
 impl Relief {
     /// After a catch-up that has `merged` from these stores.
-    pub fn after(merged: impl Iterator<Item = (NodeId, Stay)>, memory: &mut Memory) -> Self {
+    pub fn after(
+        merged: impl Iterator<Item = (NodeId, Stay)>,
+        rehearsed: Option<Memo>,
+        memory: &mut Memory,
+    ) -> Self {
         let merged: Map<_, _> = merged.collect();
         memory.ahead.retain(|id| !merged.contains_key(id));
-        Self { merged, ..Self::default() }
+        Self {
+            merged,
+            is_rehearsed: rehearsed.is_some(),
+            memo: rehearsed.unwrap_or_default(),
+            ..Self::default()
+        }
     }
 
     pub fn merge(&mut self) -> Option<&mut Merge> {
@@ -135,6 +146,9 @@ impl Relief {
         let mut merge = merge_from(cx, memory, &[&ids[..], &unready].concat())
             .for_relief(memory.keepers.len(), |id| ids.contains(id))
             .beside(&unready);
+        if self.is_rehearsed {
+            merge = merge.incremental();
+        }
         match for_revoked {
             true => merge = merge.for_revoked(cx.now.wall),
             false => self.showings.ask(cx, memory, &ids),

@@ -80,6 +80,12 @@ impl Outages {
         self.clock = clock;
     }
 
+    /// It has begun to keep a span that it has been copying, as no keeper, `since` that arrival.
+    pub fn was_away(&mut self, now: Instant, since: Stamp) {
+        Doubt { sent: Stamp(0)..Stamp::MAX, since: since - SPREAD }.add_to(&mut self.missed);
+        self.ended = now;
+    }
+
     pub fn last_heard(&self) -> Instant {
         self.heard.0
     }

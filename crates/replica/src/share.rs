@@ -11,7 +11,7 @@ use crate::excuse::{self, Fences};
 use crate::generation::Generation;
 use crate::heirs;
 use crate::memory::{Disk, Epoch, Heritage, Memory};
-use crate::merge::Merge;
+use crate::merge::{Memo, Merge};
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
 use crate::repair::Repair;
@@ -84,6 +84,19 @@ pub(crate) fn follow(
         shares.push(Share::new(memory, state));
     }
     shares
+}
+
+/// What `keeper`, which may be this store, says of `epoch`.
+pub(crate) fn role_in(
+    cx: &Context,
+    shares: &[Share],
+    keeper: &NodeId,
+    epoch: &Epoch,
+) -> Option<Role> {
+    match *keeper == cx.me {
+        true => shares.iter().find(|share| share.is_in(epoch))?.role(cx),
+        false => cx.fellows.role(keeper, epoch),
+    }
 }
 
 impl Share {
@@ -201,6 +214,12 @@ impl Share {
         }
     }
 
+    /// Offers what a [rehearsal](crate::rehearsal) has left. Returns whether it was taken.
+    pub fn go_on_from(&mut self, memo: &Memo) -> bool {
+        let State::CatchingUp(catch_up) = &mut self.state else { return false };
+        catch_up.go_on_from(memo)
+    }
+
     /// Takes up where a crash left off, if we were ready then.
     pub fn carry_on(&mut self, now: Instant) {
         if self.is_kept() && carries_on(&self.memory) {
@@ -258,7 +277,7 @@ impl Share {
             }
             catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
-            self.relief = Relief::after(catch_up.merged(), &mut self.memory);
+            self.relief = Relief::after(catch_up.merged(), catch_up.rehearsed(), &mut self.memory);
             self.state = State::Ready(Repair::new(cx.now.instant));
         }
         let State::Ready(repair) = &mut self.state else { return false };

@@ -7,17 +7,18 @@
 use std::time::Duration;
 
 use base::{COPIES, NodeId};
-use membership::{Group, Store};
+use membership::{Change, Group, Store};
 
 use crate::api::Action;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Health, Role};
-use crate::share::Share;
+use crate::plans::Plans;
+use crate::share::{self, Share};
 
 const PERIOD: Duration = Duration::from_secs(60);
 
-pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
+pub(crate) fn cast(cx: &mut Context, shares: &[Share], plans: &mut Plans) {
     let now = cx.now.instant;
     let gone = cx.fellows.table.keys().filter(|id| cx.is_long_gone(id) || cx.is_dead(id));
     let gone: Vec<_> = gone.copied().collect();
@@ -29,9 +30,11 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share]) {
             |it: &Share| cx.is_dead(&id) && left(cx, &it.memory.keepers).count() < COPIES;
         let is_spared = shared().next().is_some()
             && shared().all(|share| share.is_safe_without(cx, &id) || is_short(share));
-        if ((is_spared && is_safe_to_vote(cx, shares, id)) || frees_serial(cx, &id))
-            && cx.fellows.table[&id].voted_at.is_none_or(|at| now - at >= PERIOD)
-        {
+        let age = cx.fellows.table[&id].voted_at.map_or(Duration::MAX, |at| now - at);
+        let is_due = is_spared
+            && is_safe_to_vote(cx, shares, id)
+            && (age < 2 * PERIOD || plans.propose(cx, shares, &Change::vote_out(id)));
+        if (is_due || frees_serial(cx, &id)) && age >= PERIOD {
             cx.fellows.table[&id].voted_at = Some(now);
             cx.port.actions.push_back(Action::VoteOut(id));
         }
@@ -117,11 +120,7 @@ fn can_spare(cx: &Context, shares: &[Share], group: &Group, gone: &[NodeId]) -> 
 }
 
 fn role_in(cx: &Context, shares: &[Share], group: &Group, keeper: &NodeId) -> Option<Role> {
-    let epoch = Epoch::of(group, &cx.directory);
-    match *keeper == cx.me {
-        true => shares.iter().find(|share| share.is_in(&epoch))?.role(cx),
-        false => cx.fellows.role(keeper, &epoch),
-    }
+    share::role_in(cx, shares, keeper, &Epoch::of(group, &cx.directory))
 }
 
 /// Those that have not been given up.

@@ -7,18 +7,25 @@ use base::{Instant, codec};
 use super::Gossip;
 use crate::addresses::Addresses;
 use crate::record::{Attribute, Body, Key, Listing};
-use crate::{Abilities, Credential, MAX_ADDRESSES, Record};
+use crate::{Abilities, Change, Credential, MAX_ADDRESSES, Record};
 
 impl Gossip {
     /// [Joins](Self::join) at the first of `addresses`, and lists the others beside it. A store that is
-    /// listed already moves there, which changes no group.
-    pub fn join_at(&mut self, now: Instant, credential: Credential, addresses: &[SocketAddr]) {
+    /// listed already moves there, which changes no group. Any other joins only once that `is_due`.
+    pub fn join_at(
+        &mut self,
+        now: Instant,
+        credential: Credential,
+        addresses: &[SocketAddr],
+        is_due: impl FnOnce(&Change) -> bool,
+    ) {
         let id = self.id();
         let Some(&main) = addresses.first().filter(|it| self.directory.suits(&id, **it)) else {
             return;
         };
         let listed = self.directory.live_store(&id).and(self.own_listing());
-        self.join(now, credential, listed.map_or(main, |it| it.address));
+        let join = self.plan_join(credential, listed.map_or(main, |it| it.address));
+        join.filter(is_due).into_iter().for_each(|it| self.make(now, it));
         let Some(&Listing { address, incarnation, .. }) = self.own_listing() else { return };
         let all = addresses.iter().copied().take(MAX_ADDRESSES).collect();
         let value =

@@ -63,7 +63,7 @@ fn a_store_that_moves_or_adds_addresses_changes_no_group() {
     let before = network.directory(4).clone();
     for ports in [&[0][..], &[77], &[77, 78], &[0, 78], &[0]] {
         let addresses: Vec<_> = ports.iter().copied().map(address).collect();
-        network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &addresses));
+        network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &addresses, |_| true));
         network.run(SPREAD);
         let after = network.directory(4);
         let store = after.live_store(&id).unwrap();
@@ -76,7 +76,7 @@ fn a_store_that_moves_or_adds_addresses_changes_no_group() {
 fn a_later_listing_overrides_the_addresses_of_an_earlier_one() {
     let mut network = row();
     let (id, credential) = (network.world.id(0), network.world.credentials[0].clone());
-    network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &[address(77)]));
+    network.act(0, |gossip, now| gossip.join_at(now, credential.clone(), &[address(77)], |_| true));
     network.act(0, |gossip, now| gossip.join(now, credential.clone(), address(78)));
     network.run(SPREAD);
     assert_eq!(network.directory(4).live_store(&id).unwrap().address, address(78));

@@ -131,7 +131,7 @@ impl Core {
             .zip(Some(self.overlay.whereabouts().listing()))
             .filter(|_| informed && !self.twin.stands_by());
         let disk = self.ledger.allowances().budgets(now).disk.map(|disk| disk.budget);
-        keeper.announce(now, &mut self.gossip, listing, disk);
+        keeper.announce(self.now, &mut self.gossip, listing, disk);
         if let Some(credential) = &self.credential
             && self.gossip.owes_farewell(now, credential)
             && keeper.replica().report().handed_over
@@ -189,16 +189,18 @@ impl Core {
     }
 
     pub(super) fn on_keeper_note(&mut self, id: LinkId, note: KeeperNote) {
-        let store =
-            self.links.get(id).and_then(|link| self.gossip.directory().ever_listed(&link.peer));
-        if let (Some(keeper), Some(store)) = (&mut self.keeper, store) {
-            keeper.handle_note(self.now, store.id, note);
+        let (Some(keeper), Some(link)) = (&mut self.keeper, self.links.get(id)) else { return };
+        // A store dates copies before it lists itself.
+        let is_open = link.member && matches!(note, KeeperNote::AskTime(_));
+        if is_open || self.gossip.directory().ever_listed(&link.peer).is_some() {
+            keeper.handle_note(self.now, link.peer, note);
         }
     }
 
     pub(super) fn on_replica_note(&mut self, id: LinkId, mut note: replica::Note) {
         let Self { keeper: Some(keeper), links, ledger, gossip, now, .. } = self else { return };
         let Some(link) = links.get(id) else { return };
+        note.screen(|it| link.member && link.pedigree.as_deref() == Some(&it.pedigree()));
         keeper.replica_mut().bill(&link.peer, &mut note, |disk| {
             let payer = Payer::Operator(ledger.lineage(link.account));
             let (allowances, usage) = (ledger.allowances_mut(), Usage { disk, ..Usage::default() });

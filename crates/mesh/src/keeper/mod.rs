@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base::{Identity, Instant, NodeId, Now, Record, Refusal, Span, Stamp, TopicId};
-use membership::{Credential, Directory, Gossip, View};
+use membership::{Change, Credential, Directory, Gossip, View};
 use replica::{Access, Replica};
 use store::{Answer, Append, Condition, DiskFault, Expired, Expiry, Query, StoreError, Synced};
 
@@ -383,13 +383,14 @@ impl Keeper {
     /// knows the directory, which may already list it.
     pub fn announce(
         &mut self,
-        now: Instant,
+        time: Now,
         gossip: &mut Gossip,
         listing: Option<(&Credential, &[SocketAddr])>,
         disk: Option<u64>,
     ) {
+        let now = time.instant;
         if self.is_leaving() {
-            if self.replica.report().drained {
+            if self.replica.report().drained && self.replica.propose(time, &Change::LEAVE) {
                 gossip.leave(now);
             }
         } else if let Some((credential, all @ &[address, ..])) =
@@ -403,7 +404,7 @@ impl Keeper {
             if gossip.directory().ever_listed(&gossip.id()).is_none() {
                 self.replica.found_unlisted();
             }
-            gossip.join_at(now, credential.clone(), all);
+            gossip.join_at(now, credential.clone(), all, |it| self.replica.propose(time, it));
             disk.inspect(|&disk| gossip.offer(now, disk));
             // More than takers can fill, so that they cause no copying.
             let is_filling = self.condition.bytes > self.condition.max_bytes / 5;
@@ -412,6 +413,7 @@ impl Keeper {
                 let report = self.replica.report();
                 report.not_ready.is_none() && report.missing.is_empty()
             });
+            let growth = growth.filter(|it| self.replica.propose(time, it));
             growth.into_iter().for_each(|it| gossip.make(now, it));
         }
     }

@@ -37,7 +37,6 @@ impl Memo {
 impl Merge {
     /// Compares only what has changed since the last such merge that was finished with the same
     /// [`Memo`], unless something has happened that could hide a difference. It costs a round trip.
-    #[allow(dead_code, reason = "a change of group is about to use it")]
     pub fn incremental(mut self) -> Self {
         self.queue.clear();
         self.push(Step::Appended);
@@ -46,7 +45,6 @@ impl Merge {
 
     /// Copies only what can be new to no reader: three sources list it, it is settled, and it arrived no
     /// earlier than `whole_until`. The next merge looks at the rest again.
-    #[allow(dead_code, reason = "a change of group is about to use it")]
     pub fn only_settled(self, whole_until: Stamp) -> Self {
         Self { settled_since: Some(whole_until), ..self }
     }

@@ -7,6 +7,7 @@ use super::Replica;
 use crate::api::Holding;
 use crate::merge::Merge;
 use crate::note::Role;
+use crate::plans::Plans;
 use crate::repair::is_acting_home;
 use crate::settling::ready_at;
 use crate::share::{Share, State};
@@ -52,7 +53,7 @@ impl Replica {
         matches!(state, Some(State::Ready(repair)) if repair.holds_all())
     }
 
-    /// The spans that we keep or have yet to hand over. Other stores answer for all the rest. It holds
+    /// The spans that we keep, are about to, or have yet to hand over. Other stores answer for all the rest. It holds
     /// until the next [`Action::Changed`](crate::Action::Changed).
     ///
     /// `None` while a save is unfinished: after a crash, our disk could still claim a span. `None` too
@@ -60,8 +61,13 @@ impl Replica {
     pub fn spans(&self) -> Option<Vec<Span>> {
         let is_saved = !self.cx.saves.due && self.cx.saves.has_finished(self.cx.saves.started);
         let is_known = |it: &Share| it.is_ready() || (it.is_kept() && self.recovery.witness);
-        (is_saved && self.shares.iter().any(is_known))
-            .then(|| self.shares.iter().map(|it| it.memory.epoch.span).collect())
+        (is_saved && self.shares.iter().any(is_known)).then(|| {
+            self.shares
+                .iter()
+                .map(|it| it.memory.epoch.span)
+                .chain(self.plans.spans(self.cx.me))
+                .collect()
+        })
     }
 
     /// Copies one message from a fellow that is short of copies, unless we hold it. That waits for
@@ -82,11 +88,14 @@ impl Replica {
     }
 }
 
-/// The merges that [`Replica::pick_up`] has begun.
-pub(super) fn pickups(shares: &mut [Share]) -> impl Iterator<Item = &mut Merge> {
+/// The merges that are no share's own: those of [`Replica::pick_up`], and of rehearsals.
+pub(super) fn side_merges<'a>(
+    shares: &'a mut [Share],
+    plans: &'a mut Plans,
+) -> impl Iterator<Item = &'a mut Merge> {
     let repairs = shares.iter_mut().filter_map(|share| match &mut share.state {
         State::Ready(repair) => Some(repair),
         _ => None,
     });
-    repairs.flat_map(|repair| repair.pickups.merges())
+    repairs.flat_map(|repair| repair.pickups.merges()).chain(plans.merges())
 }

@@ -11,7 +11,7 @@ mod whole;
 use std::time::Duration;
 
 use base::{COPIES, Instant, NodeId, Now, Stamp};
-use membership::{Directory, Heirs};
+use membership::{Change, Directory, Heirs};
 use store::{Answer, Came, Condition, Entry, StoreError};
 
 use crate::api::{Action, Arrival, Report};
@@ -23,6 +23,7 @@ use crate::generation::Generation;
 use crate::heart::Heart;
 use crate::heirs;
 use crate::note::{Health, Role};
+use crate::plans::Plans;
 use crate::recovery::Recovery;
 use crate::repair::is_small;
 use crate::report;
@@ -40,6 +41,7 @@ const UNABLE_FOR: Duration = Duration::from_secs(30);
 pub struct Replica {
     cx: Context,
     shares: Vec<Share>,
+    plans: Plans,
     server: Server,
     settling: Settling,
     heart: Heart,
@@ -78,6 +80,7 @@ impl Replica {
         let old = std::mem::take(&mut self.shares);
         let disk = self.recovery.disk(self.cx.caught_up);
         self.shares = share::follow(&mut self.cx, &previous, old, disk);
+        self.plans.on_directory(&mut self.cx, &mut self.shares);
         if outline(&self.shares) != before {
             self.cx.saves.request();
             self.cx.port.actions.push_back(Action::Changed);
@@ -86,6 +89,20 @@ impl Replica {
         self.cx.wants_changed = true;
         // A fellow may be waiting for us to learn of its epoch, in a span that is not ours.
         self.cx.fellows.tell_all();
+    }
+
+    /// Returns whether the keepers are ready for `change`, so that it should be made now. Until then, call at
+    /// each tick for as long as it is meant.
+    pub fn propose(&mut self, now: Now, change: &Change) -> bool {
+        self.cx.now = now;
+        let is_due = self.plans.propose(&mut self.cx, &self.shares, change);
+        self.advance();
+        is_due
+    }
+
+    /// Whether a change that we have proposed waits for keepers to copy.
+    pub fn is_proposing(&self) -> bool {
+        self.plans.own().next().is_some()
     }
 
     /// Call before the store lists itself in a directory that has never named it.
@@ -183,7 +200,9 @@ impl Replica {
         self.settling.link_down(&self.cx, &peer);
         if self.cx.knows(&peer) {
             self.server.link_down(&peer);
-            homes::pickups(&mut self.shares).for_each(|merge| merge.lose(&peer));
+            self.plans.on_news();
+            homes::side_merges(&mut self.shares, &mut self.plans)
+                .for_each(|merge| merge.lose(&peer));
             self.shares.iter_mut().for_each(|share| share.link_down(now.instant, &peer));
             self.advance();
         }
@@ -264,13 +283,15 @@ impl Replica {
             self.cx.saves.request();
         }
         self.settling.tick(&mut self.cx, &self.shares);
-        vote::cast(&mut self.cx, &self.shares);
+        self.plans.on_news();
+        vote::cast(&mut self.cx, &self.shares, &mut self.plans);
         vote::review_departure(&mut self.cx, &self.shares);
         self.advance();
     }
 
     pub fn report(&self) -> Report {
-        report::of(&self.cx, &self.shares)
+        let report = report::of(&self.cx, &self.shares);
+        Report { backlog: report.backlog.saturating_add(self.plans.backlog()), ..report }
     }
 
     /// The groups that we have handed over to, the latest last.
@@ -286,6 +307,7 @@ impl Replica {
 
     fn distrust_disk(&mut self) {
         self.server.losses += 1;
+        self.plans.forget_rehearsals();
         self.recovery.outset.lossy = true;
         self.cx.saves.doubts = self.cx.saves.request();
         self.shares.iter_mut().for_each(|share| share.damaged(&self.cx));
@@ -302,7 +324,9 @@ impl Replica {
         {
             return merge.on_local(id, result);
         }
-        if let Some(merge) = homes::pickups(&mut self.shares).find(|merge| merge.awaits(id)) {
+        if let Some(merge) =
+            homes::side_merges(&mut self.shares, &mut self.plans).find(|merge| merge.awaits(id))
+        {
             merge.on_local(id, result);
         }
     }
@@ -315,6 +339,7 @@ impl Replica {
         };
         let (cx, Condition { bytes, max_bytes, fault, .. }) = (&mut self.cx, self.condition);
         cx.room = if fault.is_some() { 0 } else { max_bytes.saturating_sub(bytes) };
+        cx.bytes = bytes.checked_next_power_of_two().unwrap_or(bytes);
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
         let clock = self.clock.read(cx.now.instant).time;
@@ -341,9 +366,12 @@ impl Replica {
                 self.recovery.complete(&self.condition);
             }
         }
+        self.plans.advance(cx, &self.shares);
         if std::mem::take(&mut cx.wants_changed) || changed {
             let mut wanted = cx.consulted.clone();
             self.shares.iter().for_each(|share| share.want(&mut wanted));
+            wanted
+                .extend(self.plans.partners(cx).filter(|id| cx.directory.live_store(id).is_some()));
             wanted.swap_remove(&cx.me);
             changed |= cx.fellows.want(cx.now.instant, &wanted);
         }
@@ -357,7 +385,7 @@ impl Replica {
         if self.shares.iter_mut().any(|share| share.is_ready() || share.merges().next().is_some()) {
             self.clock.start_using();
         }
-        self.heart.advance(cx, &self.shares, &self.clock, self.recovery.witness);
+        self.heart.advance(cx, (&self.shares, &self.plans), &self.clock, self.recovery.witness);
         if cx.saves.due || self.clock.needs_saving(cx.now) {
             self.save();
         }

@@ -13,7 +13,7 @@ use crate::heirs;
 use crate::lives::Known;
 use crate::memory::{Disk, Epoch, Memory};
 use crate::note::{
-    Beat, Body, Health, Integrity, MAX_LIVES, Note, Question, Reply, Role, Standing,
+    Beat, Body, Health, Integrity, MAX_LIVES, MAX_PLANS, Note, Question, Reply, Role, Standing,
 };
 use crate::port::weigh;
 use crate::share::{Share, State};
@@ -68,12 +68,16 @@ impl Replica {
         if self.cx.directory.ever_listed(&peer).is_none() {
             self.cx.port.actions.push_back(Action::Reconcile(peer));
             // A store that a successor has replaced on its serial still has spans to hand over.
-            if !self.cx.knows(&peer) && beat.news.statuses.iter().all(|it| it.role != Role::Former)
+            let may_join = |it| self.cx.directory.seat_for(&peer, it).is_some();
+            if !self.cx.knows(&peer)
+                && !beat.news.plans.iter().take(MAX_PLANS).any(may_join)
+                && beat.news.statuses.iter().all(|it| it.role != Role::Former)
             {
                 return;
             }
             beat = beat.for_handover();
         }
+        self.plans.on_news();
         if beat.news.health == Health::Failed {
             let Context { fellows, now, config, .. } = &mut self.cx;
             return fellows.on_failed(now.instant - config.repair_after, &peer, &beat);
@@ -157,7 +161,9 @@ impl Replica {
         let group = cx.directory.group(epoch.span.first);
         let mut share = self.shares.iter_mut().find(|share| share.is_in(&epoch));
         let current = share.is_some() || Epoch::of(group, &cx.directory) == epoch;
-        if !current || !group.keepers.contains(&peer) {
+        let rehearses =
+            !matches!(question, Question::Standing(..)) && self.plans.admits(&peer, &epoch);
+        if !(rehearses || (current && group.keepers.contains(&peer))) {
             cx.port.actions.push_back(Action::Reconcile(peer));
             self.server.reply(cx, asker, Reply::Stale);
         } else if self.server.is_busy_with(&peer) {
@@ -222,7 +228,8 @@ impl Replica {
         if reply == Reply::Stale {
             cx.port.actions.push_back(Action::Reconcile(peer));
         }
-        if let Some(merge) = super::homes::pickups(&mut self.shares).find(|merge| merge.awaits(id))
+        if let Some(merge) = super::homes::side_merges(&mut self.shares, &mut self.plans)
+            .find(|merge| merge.awaits(id))
         {
             return merge.on_reply(cx, &peer, id, losses, reply);
         }

@@ -20,7 +20,9 @@ const LAYERS: &[&[&str]] = &[
     &["quorum", "relief", "repair"],
     &["catch_up", "errand"],
     &["share"],
+    &["rehearsal"],
     // The work across spans.
+    &["plans"],
     &["heart", "report", "settling", "vote"],
     &["replica"],
 ];

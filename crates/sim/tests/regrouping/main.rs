@@ -8,6 +8,7 @@ mod heirs;
 mod leavers;
 mod outcasts;
 mod posers;
+mod rehearsals;
 mod revoked;
 mod upgrades;
 
