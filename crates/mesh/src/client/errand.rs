@@ -297,8 +297,12 @@ impl Errand {
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
         self.traces.on_proven();
         let (lacked, had) = (self.quorum.lacking(), self.quorum.copies(GROUP).count());
-        if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
+        let taken = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven);
+        // Its job counts every proof, and drops its late keepers once it has enough.
+        if self.quorum.lacking() >= lacked {
             self.quorum.stop_waiting();
+        }
+        if let Err(reason) = taken {
             self.on_failed(
                 cx,
                 bars,

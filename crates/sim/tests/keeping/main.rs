@@ -4,8 +4,10 @@ mod absence;
 mod arrival_clock;
 mod copies;
 mod dates;
+mod fences;
 mod full;
 mod laggards;
+mod late;
 mod settling;
 mod stops;
 
