@@ -13,4 +13,6 @@
 **Undone: two fellows among four, if a note in memory fitted too.** A tester of the fixes got holes from that. The note says only that no later process used that path on that machine.
 A and B can have run on elsewhere while D was excused, and D never hears of it. So three of four still wait for a dead store that was not excused before they stopped.
 
-**Tests.** `three_of_four_that_were_stopped_cleanly…`, which is expected to fail, `stores_that_were_stopped_cleanly…` and, for the hole, `two_restored_stores_of_four…`, in the simulator's `regrouping` tests.
+That ended when [a stop became a pause](a-stop-is-a-pause.md).
+
+**Tests.** `three_of_four_that_were_stopped_cleanly…`, `stores_that_were_stopped_cleanly…` and, for the hole, `two_restored_stores_of_four…`, in the simulator's `regrouping` tests.

@@ -1,0 +1,31 @@
+# A clean stop was worse than a crash
+
+**Problem.** Two of five stores die, and the other three serve. One of those is stopped and started, and everything is refused for good. `kill -9` would have cost a second.
+A stop left a marker in the folder, which a backup can copy. So three fellows had to confirm that no later life existed, and there were two.
+
+| option | verdict |
+|---|---|
+| two fellows confirm a marker | [Gave holes](clean-stops-beside-a-dead-store.md). |
+| leave both the marker and the note in memory, and keep the life if the note fits | On paper: a backup of that folder names a life that then goes on, so no fellow can refute it. |
+| leave the marker if all fellows are in reach, and else the note | On paper: they may die just before the stop, or during it. |
+| the node asks systemd whether the machine is going down | Detection, and of one supervisor only. |
+| **a stop leaves the note; `mark-stopped` turns it into the marker** | Chosen. The package runs that from a unit that stops only with the machine. |
+
+`mark-stopped` spoils the note before it writes the marker, so a failure between the two costs a catch-up and nothing else. A node with no tmpfs still writes the marker as it stops.
+
+**Cost.** A reboot without the command is now a power cut: 3 to 4 s and a comparison. The second unit has not run under systemd.
+
+## Wrong guess: that a stop can be exactly a crash
+
+Stores are stopped in order to be moved, and the note stays on the old machine. Let two be moved, run, and be started on their old machines again, which have not rebooted. Each is ready at once, in a life that has ended.
+
+| group | on paper, a whole read from those two and keepers that missed the move |
+|---|---|
+| three | The two are enough by themselves. |
+| four | They need the third, which missed the move only if it was excused before they stopped. Their own folders show that fence. |
+| five | They need two more, or one and an excuse. Their new lives were saved by all but the excused keeper, so one of those knows. |
+
+So a stop keeps the life in groups of five, and in those of four with no fence (`answering::keeps_life`). Elsewhere it counts as marked, as before. One of three that is stopped beside a dead one therefore still waits, where a crash would serve pages.
+Two stores that crash and are moved have the hole that [two twins](lives-and-fences.md#groups-of-three-and-four) have.
+
+**Tests.** `a_store_that_is_stopped_and_started_beside_two_dead_ones…`, `three_of_four_that_were_stopped_cleanly…`, `two_stopped_stores_that_ran_elsewhere…`, and `two_restored_stores_of_four…` with and without markers.
