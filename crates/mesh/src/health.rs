@@ -123,10 +123,13 @@ impl Health<'_> {
         let directory = self.directory;
         let keepers = directory.group(self.id.prefix()).keepers.len();
         let ready = || self.links.all().filter(|link| Link::is_ready(link));
+        let lacks_address = self.whereabouts.address().is_none();
         let reason = if !directory.is_founded() {
             "no other node can be reached that has met the network; check the bootstrap address, that its node is ready, and that UDP gets through. A network that has never run needs one node for which `join` said that it is the first. If this is that node, and the network has never had three stores, run `ledgerpost begin` and restart it"
         } else if self.links.is_isolated() {
             "no other node can be reached; check the bootstrap address, and that UDP gets through"
+        } else if let Some(trouble) = self.whereabouts.trouble().filter(|_| lacks_address) {
+            return Some(trouble);
         } else if keepers < COPIES {
             return Some(format!(
                 "the network needs stores of {COPIES} operators, and {keepers} are known"
@@ -150,10 +153,7 @@ impl Health<'_> {
                 _ if directory.is_barred(&self.id) => {
                     "this store has changed its listing so often that its fellows have barred it for an hour; make sure that its key runs only once"
                 }
-                _ if self.whereabouts.address().is_none() => {
-                    let waiting = "asking neighbours for this store's address";
-                    return Some(self.whereabouts.trouble().unwrap_or(waiting.into()));
-                }
+                _ if lacks_address => "asking neighbours for this store's address",
                 _ if self
                     .whereabouts
                     .address()
