@@ -7,6 +7,7 @@ use aws_lc_rs::signature::{self, Ed25519KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 
+use crate::signers::Signer;
 use crate::{NodeId, OperatorId, Signature};
 
 /// An Ed25519 key pair: a node's, or an operator's.
@@ -73,8 +74,14 @@ impl NodeId {
     }
 
     pub fn verify(&self, bytes: &[u8], signature: &Signature) -> bool {
+        if self.is_weak() {
+            return false;
+        }
         let key = signature::UnparsedPublicKey::new(&signature::ED25519, &self.0);
-        !self.is_weak() && key.verify(bytes, &signature.0).is_ok()
+        match Signer::if_frequent(self) {
+            Some(signer) => signer.verify(bytes, signature),
+            None => key.verify(bytes, &signature.0).is_ok(),
+        }
     }
 
     /// Whether it is a point of small order, for which anybody can sign.

@@ -12,6 +12,7 @@ mod ranked;
 mod record;
 mod refusal;
 mod ring;
+mod signers;
 mod size;
 mod stakes;
 mod straits;
