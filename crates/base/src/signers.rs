@@ -56,8 +56,13 @@ impl Signer {
     fn new(id: &NodeId) -> Option<Self> {
         let key = VerifyingKey::from_bytes(&id.0).ok()?;
         let (half, point) = (HalfWidthScalar::from(1u128 << 127), -key.to_edwards());
-        let shifted =
-            EdwardsPoint::vartime_triple_scalar_mul_basepoint(&half, &point, &half, &point, &Scalar::ZERO);
+        let shifted = EdwardsPoint::vartime_triple_scalar_mul_basepoint(
+            &half,
+            &point,
+            &half,
+            &point,
+            &Scalar::ZERO,
+        );
         Some(Self { key, shifted })
     }
 
@@ -70,12 +75,18 @@ impl Signer {
             return false;
         };
         let hash = Sha512::new().chain_update(commitment).chain_update(self.key.as_bytes());
-        let challenge = Scalar::from_bytes_mod_order_wide(&hash.chain_update(bytes).finalize().into());
+        let challenge =
+            Scalar::from_bytes_mod_order_wide(&hash.chain_update(bytes).finalize().into());
         let halves = challenge.as_bytes().as_chunks().0;
         let [low, high] = [0, 1].map(|at| HalfWidthScalar::from(u128::from_le_bytes(halves[at])));
         let point = -self.key.to_edwards();
-        let found =
-            EdwardsPoint::vartime_triple_scalar_mul_basepoint(&low, &point, &high, &self.shifted, &response);
+        let found = EdwardsPoint::vartime_triple_scalar_mul_basepoint(
+            &low,
+            &point,
+            &high,
+            &self.shifted,
+            &response,
+        );
         found.compress().0 == *commitment
     }
 }
@@ -114,7 +125,8 @@ mod tests {
         let mut passed = 0;
         for number in 0..512_usize {
             let [secret, nonce] = [7, number as u64 + 9].map(Scalar::from);
-            let twisted = |it, by: usize| (EdwardsPoint::mul_base(it) + EIGHT_TORSION[by % 8]).compress().0;
+            let twisted =
+                |it, by: usize| (EdwardsPoint::mul_base(it) + EIGHT_TORSION[by % 8]).compress().0;
             let (key, point) = (twisted(&secret, number), twisted(&nonce, number / 8));
             let hash = Sha512::digest([point, key].concat());
             let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Identity, Key, NodeId, Refusal, Span, Stamp, codec};
+use base::{COPIES, Identity, Key, NodeId, Refusal, Span, Stamp, TopicId, codec};
 use replica::Access;
 use store::{Answer, Direction, Entry, Query, Scan, Stored};
 
@@ -14,6 +14,14 @@ use crate::wire::cursor::Reach;
 use crate::wire::frame::{
     Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
 };
+use crate::wire::proof::SHORT_BODY;
+use crate::wire::reading::Known;
+
+/// A message that reached a home this lately may not have reached the one that sends the page, as
+/// when that was asked a lost packet earlier. See journal/a-page-in-one-round.md.
+const FRESH: Duration = Duration::from_millis(80);
+/// What a spare has taken, some home has missed. It gets its copy within about this time.
+const FRESH_ON_A_SPARE: Duration = Duration::from_secs(3);
 
 /// Where a keeper's log stands when a read comes.
 #[derive(Clone, Copy)]
@@ -54,6 +62,36 @@ pub struct Answering {
     hidden: Stamp,
     /// The topic's place, while the log has yet to be asked what has expired there.
     unnoted: Option<Span>,
+    /// While the log lists the page's keys, and some of their records are yet to be asked for.
+    supplement: Option<Supplement>,
+    /// Those records are what the log is asked for.
+    is_supplementing: bool,
+}
+
+/// The records that go with a list of keys, unless the reader has them. They spare it a second round.
+struct Supplement {
+    topic: TopicId,
+    /// Those that arrived from this time on,
+    since: Stamp,
+    /// while the answer is no longer than this.
+    max_body: usize,
+}
+
+impl Supplement {
+    fn of(me: NodeId, duty: &Duty, read: &Read, clock: Stamp) -> Option<Self> {
+        let Question::Scan { direction: Direction::Older, bare: false, limit, .. } = read.question
+        else {
+            return None;
+        };
+        let (since, max_body) = if read.only? == ShortId::from(&me) {
+            // Otherwise it is quicker to read them all at once.
+            (2 * read.have.len() > limit.into()).then_some((Stamp(0), usize::MAX))?
+        } else {
+            let is_home = usize::from(duty.leg.slot) < COPIES;
+            (clock - if is_home { FRESH } else { FRESH_ON_A_SPARE }, SHORT_BODY)
+        };
+        Some(Self { topic: read.topic, since, max_body })
+    }
 }
 
 /// The arrival that the reader has seen some keeper reach.
@@ -138,22 +176,58 @@ impl Answering {
                 .load
                 .map_or(Found::Page { records: Vec::new(), keys: Vec::new() }, Found::Load),
             more: false,
+            known: None,
         };
-        let query = query_for(me, read, until, at.foreign)?;
+        let supplement = Supplement::of(me, &duty, read, at.clock);
+        let query = match query_for(me, read, until, at.foreign)? {
+            Query::Page(scan) if supplement.is_some() => Query::Keys(scan),
+            query => query,
+        };
         let hidden = if let Question::Locate(_) = read.question { at.foreign } else { Stamp(0) };
         let have = read.have.clone();
         let place = Span { first: read.topic.prefix(), last: read.topic.prefix() };
         let unnoted =
             matches!(read.question, Question::Scan { with_note: true, .. }).then_some(place);
-        Ok((Self { duty, first_hand, fetch, have, finding, passed, hidden, unnoted }, query))
+        Ok((
+            Self {
+                duty,
+                first_hand,
+                fetch,
+                have,
+                finding,
+                passed,
+                hidden,
+                unnoted,
+                supplement,
+                is_supplementing: false,
+            },
+            query,
+        ))
     }
 
     /// Returns the next query, if it needs one. The note comes last, to cover all that the page lacks.
     pub fn take(&mut self, answer: Answer) -> Option<Query> {
+        let supplement = self.supplement.take().map(|it| (self.lacking(&it, &answer), it));
         if !matches!(self.finding.found, Found::Load(_)) {
             self.add(answer);
         }
+        if let Some((entries, it)) = supplement.filter(|it| !it.0.is_empty()) {
+            self.is_supplementing = true;
+            let max_bytes = it.max_body.saturating_sub(codec::encoded_len(&self.finding));
+            return Some(Query::Fetch { entries, max_bytes });
+        }
         self.unnoted.take().map(Query::Expired)
+    }
+
+    fn lacking(
+        &self,
+        &Supplement { topic, since, .. }: &Supplement,
+        answer: &Answer,
+    ) -> Vec<Entry> {
+        let Answer::Arrivals { arrivals, .. } = answer else { return Vec::new() };
+        let is_lacking =
+            |it: &&(Key, Stamp)| it.1 >= since && !self.have.contains(&Print::of(it.0));
+        arrivals.iter().filter(is_lacking).map(|&(key, _)| Entry { topic, key }).collect()
     }
 
     pub fn finish(&self, me: &Identity) -> Reading {
@@ -176,6 +250,13 @@ impl Answering {
                 (self.finding.found, self.finding.more) = (Found::Fetched(fetched), more);
                 return;
             }
+            Answer::Records { records: found, .. } if self.is_supplementing => {
+                if let Found::Page { records, keys } = &mut self.finding.found {
+                    records.extend(found.into_iter().map(|it| it.record));
+                    keys.retain(|key| records.iter().all(|it| it.key() != *key));
+                }
+                return;
+            }
             Answer::Records { records: found, more } => {
                 for Stored { record, arrived, .. } in found {
                     let sent = !self.have.contains(&Print::of(record.key()));
@@ -194,6 +275,7 @@ impl Answering {
                 unreachable!("only the replica asks for these")
             }
         };
+        self.finding.known = Known::take(&mut keys, &self.have);
         (self.finding.found, self.finding.late) = (Found::Page { records, keys }, late);
     }
 }

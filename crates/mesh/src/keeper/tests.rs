@@ -12,7 +12,7 @@ use crate::api::RETENTION;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Service};
 use crate::wire::bundle::{Bundle, Filling};
-use crate::wire::frame::{Attempt, Finding, Found, Question, Read, Work};
+use crate::wire::frame::{Attempt, Finding, Found, Print, Question, Read, Work};
 use crate::wire::proof::{SharedKey, Subject};
 
 const KEY: SharedKey = SharedKey([7; 32]);
@@ -185,7 +185,16 @@ impl Rig {
         self.drain();
     }
 
+    fn store_forty(&mut self) {
+        (0..4).for_each(|n| self.ask(self.bundle(10, Stamp(self.now.wall.0 + 1 + n)), KEY));
+        self.sync(40, None);
+    }
+
     fn read(&mut self) -> Finding {
+        self.read_with(None, &[])
+    }
+
+    fn read_with(&mut self, only: Option<NodeId>, have: &[Key]) -> Finding {
         let question = Question::Scan {
             from: Key::MAX,
             direction: Direction::Older,
@@ -200,8 +209,8 @@ impl Rig {
             topic: self.topic.id(),
             question,
             max_bytes: 1 << 16,
-            only: None,
-            have: Vec::new(),
+            only: only.as_ref().map(Into::into),
+            have: have.iter().copied().map(Print::of).collect(),
             rest: <_>::default(),
         };
         self.ask(Work::Read(Box::new(read)), KEY);
@@ -278,4 +287,48 @@ fn no_mark_passes_a_message_that_is_not_yet_on_disk_or_announced() {
     assert!(rig.stored.windows(2).all(|pair| pair[0].1 < pair[1].0));
     let Finding { position, found: Found::Page { records, .. }, .. } = rig.read() else { panic!() };
     assert!(position >= arrivals[2] && records.len() == 3);
+}
+
+/// The keys of a page's records, and those that it lists, in order.
+fn parts(finding: &Finding) -> [Vec<Key>; 2] {
+    let Found::Page { records, keys } = &finding.found else { panic!("no page") };
+    let mut parts = [records.iter().map(base::Record::key).collect(), keys.clone()];
+    parts.iter_mut().for_each(|keys| keys.sort_unstable());
+    parts
+}
+
+#[test]
+fn a_keeper_that_lists_keys_adds_the_records_that_have_only_just_come_while_they_fit() {
+    let mut rig = Rig::new();
+    rig.publish(2);
+    rig.sync(2, None);
+    let [old, _] = parts(&rig.read());
+    rig.run(Duration::from_secs(1));
+    rig.publish(1);
+    rig.sync(1, None);
+    let [all, _] = parts(&rig.read());
+    assert_eq!(parts(&rig.read_with(Some(ORIGIN), &[])), [&all[2..], &old]);
+    assert_eq!(parts(&rig.read_with(Some(ORIGIN), &all[2..])), [&[][..], &all]);
+
+    rig.store_forty();
+    let finding = rig.read_with(Some(ORIGIN), &[]);
+    assert!(codec::encoded_len(&finding) <= crate::wire::proof::SHORT_BODY);
+    let [sent, listed] = parts(&finding);
+    assert!(!sent.is_empty() && sent.len() + listed.len() == parts(&rig.read())[0].len());
+}
+
+#[test]
+fn a_keeper_sends_a_bit_for_each_message_that_the_reader_has() {
+    let mut rig = Rig::new();
+    rig.store_forty();
+    rig.run(Duration::from_secs(1));
+    let ([all, _], me) = (parts(&rig.read()), rig.keeper().id);
+    for count in [10, 38] {
+        let (have, rest) = all.split_at(count);
+        for (sender, expected) in [(me, [rest, &[]]), (ORIGIN, [&[], rest])] {
+            let finding = rig.read_with(Some(sender), have);
+            assert_eq!(parts(&finding), expected);
+            assert_eq!(finding.known.unwrap().keys(have.iter().copied()).unwrap(), have);
+        }
+    }
 }

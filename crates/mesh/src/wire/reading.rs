@@ -11,6 +11,7 @@ use store::{Direction, Expired};
 use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::{Marks, Place, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
+use crate::wire::proof::digest;
 
 /// The most messages that a read may say it has.
 pub const MAX_CACHED: usize = 64;
@@ -24,7 +25,7 @@ pub struct Read {
     pub question: Question,
     /// The most record bytes wanted from one keeper.
     pub max_bytes: u32,
-    /// If set, only this keeper sends records, and the others their keys.
+    /// If set, this keeper sends the records. The others list keys, and send only what it may well lack.
     pub only: Option<ShortId>,
     /// Messages whose keys will do.
     pub have: Vec<Print>,
@@ -129,6 +130,45 @@ pub struct Finding {
     pub found: Found,
     /// A limit cut `found` short.
     pub more: bool,
+    /// Further keys of the page.
+    #[serde(default)]
+    pub known: Option<Known>,
+}
+
+/// Stands for the keys of messages that the reader has, which would be most of a busy topic's answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Known {
+    /// A bit for each place in [`Read::have`].
+    places: u64,
+    /// Of the keys in their order. A print is short enough for an author to give two messages the same.
+    digest: [u8; 16],
+}
+
+const _: () = assert!(MAX_CACHED <= u64::BITS as usize);
+
+impl Known {
+    /// Takes those out of `keys` that the reader has, if that saves anything.
+    pub fn take(keys: &mut Vec<Key>, have: &[Print]) -> Option<Self> {
+        let place = |key: &Key| have.iter().position(|it| *it == Print::of(*key));
+        let (mut places, mut known, mut rest) = (0, Vec::new(), Vec::new());
+        for key in keys.iter() {
+            let list = place(key).inspect(|at| places |= 1 << at).map_or(&mut rest, |_| &mut known);
+            list.push(*key);
+        }
+        if known.len() < 2 {
+            return None;
+        }
+        *keys = rest;
+        known.sort_unstable();
+        Some(Self { places, digest: digest(known.into_iter()) })
+    }
+
+    /// The keys, from those whose prints the reader sent in their order. `None` if the keeper meant others.
+    pub fn keys(self, have: impl Iterator<Item = Key>) -> Option<Vec<Key>> {
+        let named = (0..u64::BITS).zip(have).filter(|(at, _)| self.places >> at & 1 == 1);
+        let keys: Vec<_> = named.map(|it| it.1).collect();
+        (digest(keys.iter().copied()) == self.digest).then_some(keys)
+    }
 }
 
 impl Finding {
@@ -159,6 +199,7 @@ impl Finding {
             late,
             found,
             more: false,
+            known: None,
         }
     }
 }
@@ -173,4 +214,27 @@ pub enum Found {
     /// Records with their arrivals.
     Fetched(Vec<(Record, Stamp)>),
     Load(Load),
+}
+
+#[cfg(test)]
+mod tests {
+    use base::MessageId;
+
+    use super::*;
+
+    #[test]
+    fn a_message_is_not_taken_for_a_cached_one_with_the_same_print() {
+        let [first, cached] = [1, 2].map(|it| Key { sent_at: Stamp(1), id: MessageId([it; 16]) });
+        let mut twin = cached;
+        twin.id.0[15] = 3;
+        let have = [first, cached];
+        for (mut page, restored) in [
+            (vec![cached, first], Some(have.to_vec())),
+            (vec![twin, first], None),
+            (vec![twin, cached, first], None),
+        ] {
+            let known = Known::take(&mut page, &have.map(Print::of)).unwrap();
+            assert_eq!((known.keys(have.into_iter()), page), (restored, Vec::new()));
+        }
+    }
 }

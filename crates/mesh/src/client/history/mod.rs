@@ -261,10 +261,13 @@ impl History {
         &mut self,
         at: &Outlook,
         mut paging: Box<Paging>,
-        findings: Vec<(NodeId, Finding)>,
+        mut findings: Vec<(NodeId, Finding)>,
         result: Result<(), Refusal>,
         given: Recall,
     ) {
+        if let Err(step) = paging.restore_known(&mut findings) {
+            return self.take_step(at, paging, step);
+        }
         if result.is_ok() && paging.meets_chapters(&findings) {
             paging.signs.note(&findings);
             return self.answer(paging.reader, Ok((paging.into_page(true), None)));

@@ -132,6 +132,21 @@ impl Paging {
         Bounds { topic, from: self.at.through, direction: self.direction, limit }
     }
 
+    /// Puts back the keys of cached messages, for which the keepers have sent only a bit each. If one
+    /// meant other messages, the round is read again without the cache.
+    pub(super) fn restore_known(&mut self, findings: &mut [(NodeId, Finding)]) -> Result<(), Step> {
+        if !self.thrifty || self.waiting.is_some() {
+            return Ok(());
+        }
+        for (_, Finding { known, found, .. }) in findings {
+            if let (Some(known), Found::Page { keys, .. }) = (known.take(), found) {
+                let restored = known.keys(self.cached.iter().map(|it| it.key));
+                keys.extend(restored.ok_or_else(|| self.scan_in_full())?);
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a message that one keeper alone has found may be real. A bare key is checked once its
     /// record is fetched, unless every keeper was to send records.
     pub(super) fn is_credible(&self, (_, record): &Entry) -> bool {
