@@ -147,6 +147,729 @@ paths:
         "401": { $ref: "#/components/responses/Error" }
         "503": { $ref: "#/components/responses/Retry" }
 
+  /v1/chat:
+    get:
+      operationId: chatWebSocket
+      summary: Make the calls under /v1/chat/, pipelined on one WebSocket. Their manual is rooms.md.
+      responses:
+        "101": { description: The WebSocket is open. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/me:
+    post:
+      operationId: chatMe
+      summary: Show the account, its rooms with their unread counts, and its invitations.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Me" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/rename:
+    post:
+      operationId: chatRename
+      summary: Set the account's name.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: { $ref: "#/components/schemas/Name" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/create:
+    post:
+      operationId: chatCreate
+      summary: Make a room.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: { $ref: "#/components/schemas/Name" }
+                kind: { enum: [private, public, announcements], default: private }
+                description: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Entered" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/join:
+    post:
+      operationId: chatJoin
+      summary: Join a room by a link.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [link]
+              properties:
+                link: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Entered" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/accept:
+    post:
+      operationId: chatAccept
+      summary: Accept an invitation, or a request for direct messages.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [invitation]
+              properties:
+                invitation: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Entered" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/decline:
+    post:
+      operationId: chatDecline
+      summary: Decline one. Its sender is not told.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [invitation]
+              properties:
+                invitation: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/direct:
+    post:
+      operationId: chatDirect
+      summary: Open direct messages with an account.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [who]
+              properties:
+                who: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Entered" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/leave:
+    post:
+      operationId: chatLeave
+      summary: Leave a room.
+      requestBody: { $ref: "#/components/requestBodies/Room" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/send:
+    post:
+      operationId: chatSend
+      summary: Send a message. After a 429 or 503 it may be stored; retry with the same key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, text]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                text: { type: string, description: "Up to 60,000 bytes." }
+                key: { type: string }
+                reply_to: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/RoomMessage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/typing:
+    post:
+      operationId: chatTyping
+      summary: Start the read that a private send would wait for.
+      requestBody: { $ref: "#/components/requestBodies/Room" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/edit:
+    post:
+      operationId: chatEdit
+      summary: Change the text of one's own message.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message, text]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+                text: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/RoomMessage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/react:
+    post:
+      operationId: chatReact
+      summary: React to a message.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message, emoji]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+                emoji: { $ref: "#/components/schemas/Emoji" }
+      responses:
+        "200": { $ref: "#/components/responses/RoomMessage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/unreact:
+    post:
+      operationId: chatUnreact
+      summary: Take a reaction back.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message, emoji]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+                emoji: { $ref: "#/components/schemas/Emoji" }
+      responses:
+        "200": { $ref: "#/components/responses/RoomMessage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/messages:
+    post:
+      operationId: chatMessages
+      summary: Read a page of a room. With none of before, after, around and unread, the latest.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { type: string, description: "A room, or a link to the message that the page is to be around." }
+                before: { $ref: "#/components/schemas/Count" }
+                after: { $ref: "#/components/schemas/Count" }
+                around: { $ref: "#/components/schemas/Named" }
+                unread: { type: boolean, description: "Start after the read mark." }
+                limit: { type: integer, minimum: 1, maximum: 500, default: 50 }
+                partial: { type: boolean, description: "Accept what the node has." }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RoomPage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/mark_read:
+    post:
+      operationId: chatMarkRead
+      summary: Move the read mark on, to a message or to the room's end.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Unread" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/search:
+    post:
+      operationId: chatSearch
+      summary: Find messages, newest first. It needs words, from or mentions.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                text: { type: string }
+                room: { $ref: "#/components/schemas/Named" }
+                from: { $ref: "#/components/schemas/Named" }
+                mentions: { type: boolean }
+                before: { $ref: "#/components/schemas/Count" }
+                limit: { type: integer, minimum: 1, maximum: 500, default: 50 }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Found" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/updates:
+    post:
+      operationId: chatUpdates
+      summary: Read all that is new in the account's rooms. With no cursor, get one.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                after: { $ref: "#/components/schemas/Count" }
+                wait: { type: boolean, description: "Wait up to 8 s for something new." }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RoomUpdates" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/members:
+    post:
+      operationId: chatMembers
+      summary: List up to 1,000 of a room's members, and of those who are banned.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                after: { $ref: "#/components/schemas/AccountId" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Members" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/describe:
+    post:
+      operationId: chatDescribe
+      summary: Change a room's name or description, or whether it hears uninvited nodes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                name: { $ref: "#/components/schemas/Name" }
+                description: { type: string }
+                open: { type: boolean }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/invite:
+    post:
+      operationId: chatInvite
+      summary: Invite an account, on any node.
+      requestBody: { $ref: "#/components/requestBodies/Person" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/link:
+    post:
+      operationId: chatLink
+      summary: Make a link by which people can join.
+      requestBody: { $ref: "#/components/requestBodies/Room" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [link]
+                properties:
+                  link: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/close_links:
+    post:
+      operationId: chatCloseLinks
+      summary: Close all links to a private room.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                undo: { type: boolean, description: "Also put out all whom they admitted." }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/set_role:
+    post:
+      operationId: chatSetRole
+      summary: Give a member another role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, who, role]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                who: { $ref: "#/components/schemas/Named" }
+                role: { $ref: "#/components/schemas/Role" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/remove:
+    post:
+      operationId: chatRemove
+      summary: Remove somebody.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, who]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                who: { $ref: "#/components/schemas/Named" }
+                ban: { type: boolean }
+                purge: { type: boolean, description: "Delete their messages." }
+                undo: { type: boolean, description: "Void all that they did as a moderator." }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/unban:
+    post:
+      operationId: chatUnban
+      summary: Lift a ban.
+      requestBody: { $ref: "#/components/requestBodies/Person" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/delete:
+    post:
+      operationId: chatDelete
+      summary: Delete a message.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/purge:
+    post:
+      operationId: chatPurge
+      summary: Delete all of a person's messages.
+      requestBody: { $ref: "#/components/requestBodies/Person" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/ignore:
+    post:
+      operationId: chatIgnore
+      summary: Hide a person from this account.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [who]
+              properties:
+                who: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/unignore:
+    post:
+      operationId: chatUnignore
+      summary: Show them again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [who]
+              properties:
+                who: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/devices:
+    post:
+      operationId: chatDevices
+      summary: List the user's devices.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [devices]
+                properties:
+                  devices: { type: array, items: { $ref: "#/components/schemas/Device" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/add_device:
+    post:
+      operationId: chatAddDevice
+      summary: Make a token for another device.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: { type: string }
+                read_only: { type: boolean }
+                rooms: { type: array, items: { $ref: "#/components/schemas/Named" } }
+                expires_in: { type: string, description: "Such as 12h or 7d." }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [token]
+                properties:
+                  token: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/revoke_device:
+    post:
+      operationId: chatRevokeDevice
+      summary: End a device's token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/export:
+    post:
+      operationId: chatExport
+      summary: Show the account's secret key and rooms.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [account]
+                properties:
+                  account: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/import:
+    post:
+      operationId: chatImport
+      summary: Take an exported account in place of one that is in no room.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [account]
+              properties:
+                account: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/sign_up_link:
+    post:
+      operationId: chatSignUpLink
+      summary: Make a code for signing up. Admin only.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                uses: { type: integer, minimum: 0, default: 1 }
+                expires_in: { type: string, description: "Such as 12h or 7d." }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [code, expires_at]
+                properties:
+                  code: { type: string }
+                  expires_at: { $ref: "#/components/schemas/Time" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/close_sign_ups:
+    post:
+      operationId: chatCloseSignUps
+      summary: End all such codes. Admin only.
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/sign_up:
+    post:
+      operationId: chatSignUp
+      summary: Make a user by such a code.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [code, name]
+              properties:
+                code: { type: string }
+                name: { $ref: "#/components/schemas/Name" }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [user, token]
+                properties:
+                  user: { type: string }
+                  token: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/recover:
+    post:
+      operationId: chatRecover
+      summary: Export the accounts that a revoked user had. Admin only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [user]
+              properties:
+                user: { type: string }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [accounts]
+                properties:
+                  accounts: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/health:
     get:
       operationId: health
@@ -370,7 +1093,50 @@ components:
       description: 1 to 255 bytes of UTF-8.
       schema: { type: string, minLength: 1, maxLength: 255 }
 
+  requestBodies:
+    Room:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [room]
+            properties:
+              room: { $ref: "#/components/schemas/Named" }
+    Person:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [room, who]
+            properties:
+              room: { $ref: "#/components/schemas/Named" }
+              who: { $ref: "#/components/schemas/Named" }
+
   responses:
+    Done:
+      description: It is done.
+      content:
+        application/json:
+          schema: { type: object, maxProperties: 0 }
+    Entered:
+      description: The account is in the room.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [room]
+            properties:
+              room: { $ref: "#/components/schemas/MessageId" }
+    RoomMessage:
+      description: Three stores hold it. This is the message as it now is.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/RoomMessage" }
     Error:
       description: Refused.
       content:
@@ -588,3 +1354,195 @@ components:
         signatures:
           type: object
           additionalProperties: { type: string, pattern: "^[0-9a-f]{128}$" }
+
+    AccountId: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Named: { type: string, description: "An id, its first eight or more digits, or a link to a message." }
+    Name: { type: string, minLength: 1, maxLength: 64 }
+    Emoji: { type: string, description: "One emoji, or a name such as heart." }
+    Role: { enum: [owner, moderator, member] }
+    RoomKind: { enum: [private, public, announcements, direct] }
+
+    Me:
+      type: object
+      additionalProperties: false
+      required: [account, name, rooms, invitations, ignored, device, is_admin, catching_up, cursor]
+      properties:
+        account: { $ref: "#/components/schemas/AccountId" }
+        name: { type: string }
+        rooms: { type: array, items: { $ref: "#/components/schemas/Room" } }
+        invitations: { type: array, items: { $ref: "#/components/schemas/Invitation" } }
+        ignored: { type: array, items: { $ref: "#/components/schemas/AccountId" } }
+        device: { oneOf: [{ $ref: "#/components/schemas/Device" }, { type: "null" }] }
+        is_admin: { type: boolean }
+        catching_up: { type: boolean, description: "Rooms may be missing for now." }
+        cursor: { $ref: "#/components/schemas/Count" }
+
+    Room:
+      type: object
+      additionalProperties: false
+      required: [id, kind, name, description, open, peer, role, banned, held_up, read, unread, mentions]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        kind: { $ref: "#/components/schemas/RoomKind" }
+        name: { type: string }
+        description: { type: string }
+        open: { type: boolean }
+        peer: { oneOf: [{ $ref: "#/components/schemas/AccountId" }, { type: "null" }] }
+        role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who was removed." }
+        banned: { type: boolean }
+        held_up: { type: [string, "null"] }
+        read: { type: integer, description: "The position up to which the room has been read." }
+        unread: { type: integer, minimum: 0, maximum: 9999 }
+        mentions: { type: integer, minimum: 0, maximum: 9999 }
+
+    Unread:
+      type: object
+      additionalProperties: false
+      required: [read, unread, mentions]
+      properties:
+        read: { type: integer, description: "The position up to which the room has been read." }
+        unread: { type: integer, minimum: 0, maximum: 9999 }
+        mentions: { type: integer, minimum: 0, maximum: 9999 }
+
+    RoomUnread:
+      type: object
+      additionalProperties: false
+      required: [room, read, unread, mentions]
+      properties:
+        room: { $ref: "#/components/schemas/MessageId" }
+        read: { type: integer, description: "The position up to which the room has been read." }
+        unread: { type: integer, minimum: 0, maximum: 9999 }
+        mentions: { type: integer, minimum: 0, maximum: 9999 }
+
+    Invitation:
+      type: object
+      additionalProperties: false
+      required: [id, from, from_name, kind, room_name]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        from: { $ref: "#/components/schemas/AccountId" }
+        from_name: { type: string }
+        kind: { $ref: "#/components/schemas/RoomKind" }
+        room_name: { type: string }
+
+    Device:
+      type: object
+      additionalProperties: false
+      required: [name, read_only, rooms, expires_at]
+      properties:
+        name: { type: string }
+        read_only: { type: boolean }
+        rooms: { oneOf: [{ type: array, items: { $ref: "#/components/schemas/MessageId" } }, { type: "null" }] }
+        expires_at: { oneOf: [{ $ref: "#/components/schemas/Time" }, { type: "null" }] }
+
+    RoomMessage:
+      type: object
+      additionalProperties: false
+      required: [id, room, account, name, origin, sent_at, position, late, text, edited, mentions_me, reply_to, reactions]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        room: { $ref: "#/components/schemas/MessageId" }
+        account: { $ref: "#/components/schemas/AccountId" }
+        name: { type: string }
+        origin: { $ref: "#/components/schemas/NodeId" }
+        sent_at: { $ref: "#/components/schemas/Time" }
+        position: { type: integer, description: "Its place among this node's messages." }
+        late: { type: boolean }
+        text: { type: [string, "null"], description: "Null for a kind of message that this node does not know." }
+        edited: { type: boolean }
+        mentions_me: { type: boolean }
+        reply_to: { oneOf: [{ $ref: "#/components/schemas/Quote" }, { type: "null" }] }
+        reactions: { type: array, items: { $ref: "#/components/schemas/Reaction" } }
+
+    Quote:
+      type: object
+      additionalProperties: false
+      required: [id, name, text]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        name: { type: [string, "null"], description: "Null if that message is not shown." }
+        text: { type: [string, "null"] }
+
+    Reaction:
+      type: object
+      additionalProperties: false
+      required: [emoji, count, mine, names]
+      properties:
+        emoji: { type: string }
+        count: { $ref: "#/components/schemas/Count" }
+        mine: { type: boolean }
+        names: { type: array, maxItems: 5, items: { type: string } }
+
+    Reacted:
+      type: object
+      additionalProperties: false
+      required: [room, message, account, name, emoji, "on", reactions]
+      properties:
+        room: { $ref: "#/components/schemas/MessageId" }
+        message: { $ref: "#/components/schemas/Quote" }
+        account: { $ref: "#/components/schemas/AccountId" }
+        name: { type: string }
+        emoji: { type: string }
+        "on": { type: boolean }
+        reactions: { type: array, items: { $ref: "#/components/schemas/Reaction" } }
+
+    Deleted:
+      type: object
+      additionalProperties: false
+      required: [room, id]
+      properties:
+        room: { $ref: "#/components/schemas/MessageId" }
+        id: { $ref: "#/components/schemas/MessageId" }
+
+    RoomPage:
+      type: object
+      additionalProperties: false
+      required: [messages, older, newer]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
+        older: { type: [integer, "null"], description: "To pass as before." }
+        newer: { type: [integer, "null"], description: "To pass as after." }
+
+    Found:
+      type: object
+      additionalProperties: false
+      required: [messages, older, complete]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
+        older: { type: [integer, "null"], description: "To pass as before." }
+        complete: { type: boolean }
+
+    RoomUpdates:
+      type: object
+      additionalProperties: false
+      required: [messages, edited, reactions, deleted, unread, rooms, me, rebuilt, cursor, more]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
+        edited: { type: array, items: { $ref: "#/components/schemas/RoomMessage" } }
+        reactions: { type: array, items: { $ref: "#/components/schemas/Reacted" } }
+        deleted: { type: array, items: { $ref: "#/components/schemas/Deleted" } }
+        unread: { type: array, items: { $ref: "#/components/schemas/RoomUnread" } }
+        rooms: { type: array, items: { $ref: "#/components/schemas/MessageId" } }
+        me: { type: boolean }
+        rebuilt: { type: boolean }
+        cursor: { $ref: "#/components/schemas/Count" }
+        more: { type: boolean }
+
+    Members:
+      type: object
+      additionalProperties: false
+      required: [members, links, next]
+      properties:
+        members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+        links: { $ref: "#/components/schemas/Count" }
+        next: { oneOf: [{ $ref: "#/components/schemas/AccountId" }, { type: "null" }] }
+
+    Member:
+      type: object
+      additionalProperties: false
+      required: [account, name, mention, role]
+      properties:
+        account: { $ref: "#/components/schemas/AccountId" }
+        name: { type: [string, "null"] }
+        mention: { type: [string, "null"] }
+        role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who is banned." }

@@ -1,69 +1,26 @@
 // An organiser and her community use rooms from the chat page, on two nodes.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import { Rooms, type Endpoint, type RoomKind } from "ledgerpost-web";
-import type { BrowserContextOptions, Page } from "playwright-core";
+import { test } from "node:test";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { composer, join, linkFor, reaches } from "./chat-page.ts";
-import { eventually, numbered, startCluster, type Node } from "./cluster.ts";
-
-const cluster = await startCluster();
-const { relay, store } = cluster;
-let users = 0;
-
-const dialog = (page: Page) => page.locator("dialog[open]");
-const press = (page: Page, name: string) =>
-  dialog(page).getByRole("button", { name, exact: true }).click();
-const input = (page: Page, label: string) => dialog(page).getByLabel(label, { exact: true });
-const closed = (page: Page) => page.locator("dialog").waitFor({ state: "detached" });
-const stored = (page: Page) =>
-  page.locator("main .message:not(.sending, .refused) .text").allTextContents();
-const shows = (page: Page, expected: string[]) =>
-  eventually(async () => assert.deepEqual(await stored(page), expected));
-
-async function choose(page: Page, name: string | RegExp) {
-  if (await page.locator(".menu[aria-expanded=false]").isVisible())
-    await page.locator(".menu").click();
-  await page.locator("nav").getByRole("button", { name }).click();
-}
-
-async function roomMenu(page: Page, name: string) {
-  await page.getByRole("button", { name: "Room", exact: true }).click();
-  await press(page, name);
-}
-
-async function say(page: Page, text: string) {
-  await composer(page).fill(text);
-  await composer(page).press("Enter");
-}
-
-async function connect(t: TestContext, endpoint: Endpoint) {
-  const rooms = await Rooms.connect(endpoint);
-  t.after(() => rooms.close());
-  return rooms;
-}
-
-async function person(t: TestContext, node: Node, name: string, options?: BrowserContextOptions) {
-  const user = await cluster.addUser(node, { name: `user${++users}` });
-  const api = await connect(t, user);
-  await api.call("rename", { name });
-  const page = await visit(t, linkFor(user), options);
-  await reaches(page, "Live");
-  return { page, api, id: (await api.call("me", {})).account };
-}
-
-/** Ada owns the room and Bob is in it, on another node. Both have it on the screen. */
-async function pair(t: TestContext, kind: RoomKind, options?: BrowserContextOptions) {
-  const [ada, bob] = [await person(t, relay, "Ada", options), await person(t, store, "Bob")];
-  const { room } = await ada.api.call("create", { name: "Garden", kind });
-  await bob.api.call("join", await ada.api.call("link", { room }));
-  for (const { page } of [ada, bob]) {
-    await choose(page, "Garden");
-    await page.getByRole("heading", { name: "Garden" }).waitFor();
-  }
-  return { ada, bob, room };
-}
+import { eventually, numbered } from "./cluster.ts";
+import {
+  choose,
+  closed,
+  cluster,
+  dialog,
+  input,
+  pair,
+  person,
+  press,
+  relay,
+  roomMenu,
+  say,
+  shows,
+  store,
+  stored,
+} from "./rooms-page.ts";
 
 test("an organiser on a phone makes a private room, invites, deletes and bans", async (t) => {
   const [{ page }, bob] = [await person(t, relay, "Ada", PHONE), await person(t, store, "ボブ")];
@@ -88,8 +45,9 @@ test("an organiser on a phone makes a private room, invites, deletes and bans", 
 
   await page
     .locator("article", { hasText: "her address" })
-    .getByRole("button", { name: "Delete" })
+    .getByRole("button", { name: "Actions" })
     .click();
+  await press(page, "Delete");
   await press(page, "Delete");
   await shows(bob.page, ["welcome", "more abuse"]);
   await page.getByRole("button", { name: "ボブ" }).click();
@@ -226,7 +184,8 @@ test("scrolling back loads a room's history, and a room that is not open is mark
   await join(ada.page, "lobby");
   for (const text of numbered(70))
     await eventually(() => bob.api.call("send", { room, text, key: text }));
-  await ada.page.locator("nav .mark", { hasText: "new" }).waitFor();
+  await ada.page.locator("nav").getByLabel("70 unread").waitFor();
+  await ada.api.call("mark_read", { room });
   await ada.page.reload();
   await choose(ada.page, "Garden");
   await shows(ada.page, numbered(50, 20));

@@ -135,6 +135,91 @@ fn the_packaged_proxy_logs_no_path() {
     assert_eq!(logs(locations).count(), 0);
 }
 
+/// Makes each call of accounts and rooms, as the admin of `node` and as a user who signs up there.
+async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
+    let upgrade =
+        [("connection", "upgrade"), ("upgrade", "websocket"), ("sec-websocket-version", "13")];
+    let socket = get(node, "/v1/chat").header("sec-websocket-key", "dGhlIHNhbXBsZSBub25jZQ==");
+    spec.check(101, upgrade.iter().fold(socket, |it, (name, value)| it.header(*name, *value)))
+        .await;
+    let mut call = async |(node, token): (&Member, &str), name: &str, fields: Value| {
+        let path = format!("/v1/chat/{name}");
+        let mut body = &spec.document["paths"][&path]["post"]["requestBody"];
+        body = body["$ref"].as_str().map_or(body, |to| spec.document.pointer(&to[1..]).unwrap());
+        let schema = body.pointer("/content/application~1json/schema").cloned();
+        let schema = schema.unwrap_or(json!({"maxProperties": 0}));
+        let schema = json!({"allOf": [schema], "components": spec.document["components"]});
+        assert!(jsonschema::is_valid(&schema, &fields), "{name} does not take {fields}");
+        spec.check(200, request(node, token, Method::POST, &path).body(fields.to_string())).await
+    };
+    let (ada, none) = ((node, &*node.token), || json!({}));
+    let code =
+        call(ada, "sign_up_link", json!({"uses": 1, "expires_in": "1h"})).await["code"].take();
+    let user = call((node, ""), "sign_up", json!({"code": code, "name": "Bob"})).await;
+    let bob = (node, user["token"].as_str().unwrap());
+    let me = call(bob, "me", none()).await;
+    let (who, room) = (&me["account"], call(ada, "create", json!({"name": "Garden"})).await);
+    let with = |mut fields: Value| {
+        fields["room"] = room["room"].clone();
+        fields
+    };
+    for answer in ["decline", "accept"] {
+        call(ada, "invite", with(json!({"who": who}))).await;
+        let invitation = loop {
+            let me = call(bob, "me", none()).await;
+            match me["invitations"].get(0) {
+                Some(invitation) => break invitation["id"].clone(),
+                None => {
+                    _ = call(bob, "updates", json!({"after": me["cursor"], "wait": true})).await
+                }
+            }
+        };
+        call(bob, answer, json!({"invitation": invitation})).await;
+    }
+    let message =
+        call(ada, "send", with(json!({"text": "hello @Bob", "key": "1"}))).await["id"].take();
+    let reply =
+        call(bob, "send", with(json!({"text": "hello", "reply_to": message}))).await["id"].take();
+    let (link, after) =
+        (call(ada, "link", with(none())).await, call(bob, "me", none()).await["cursor"].take());
+    let (person, heart) =
+        (with(json!({"who": who})), with(json!({"message": message, "emoji": "heart"})));
+    for (caller, name, fields) in [
+        (bob, "join", link),
+        (bob, "typing", with(none())),
+        (bob, "react", heart.clone()),
+        (ada, "edit", with(json!({"message": message, "text": "hello there"}))),
+        (bob, "messages", with(json!({"around": message, "limit": 9}))),
+        (bob, "search", json!({"text": "hello"})),
+        (bob, "mark_read", with(none())),
+        (ada, "delete", with(json!({"message": reply}))),
+        (bob, "updates", json!({"after": after})),
+        (bob, "unreact", heart),
+        (ada, "describe", with(json!({"description": "Plants", "open": false}))),
+        (ada, "close_links", with(none())),
+        (ada, "set_role", with(json!({"who": who, "role": "moderator"}))),
+        (ada, "purge", person.clone()),
+        (ada, "remove", with(json!({"who": who, "ban": true}))),
+        (ada, "members", with(none())),
+        (ada, "unban", person),
+        (bob, "leave", with(none())),
+        (ada, "ignore", json!({"who": who})),
+        (ada, "unignore", json!({"who": who})),
+        (ada, "direct", json!({"who": who})),
+        (ada, "me", none()),
+        (bob, "rename", json!({"name": "Robert"})),
+        (bob, "add_device", json!({"name": "phone", "read_only": true, "expires_in": "1h"})),
+        (bob, "devices", none()),
+        (bob, "revoke_device", json!({"name": "phone"})),
+        (ada, "close_sign_ups", none()),
+        (ada, "recover", json!({"user": "nobody"})),
+    ] {
+        call(caller, name, fields).await;
+    }
+    let export = call(bob, "export", none()).await;
+    call((other, &other.token), "import", export).await;
+}
+
 #[tokio::test]
 async fn every_documented_operation_answers_as_documented() {
     let (mut cluster, dir) = cluster().await;
@@ -173,6 +258,8 @@ async fn every_documented_operation_answers_as_documented() {
 
     let keeper = format!("/v1/peers/{}", receipt["copies"][0].as_str().unwrap());
     eventually(async || spec.check(200, get(node, &keeper)).await["checkpoint"].is_object()).await;
+    use_rooms(&mut spec, node, &cluster.nodes()[1]).await;
+
     let store = &cluster.nodes()[0];
     for path in
         ["/v1/health", "/v1/status", "/v1/peers", "/v1/operators", "/v1/activity", "/metrics"]

@@ -16,6 +16,9 @@ const EXPORT: &str = "account1.";
 /// Past this many, the oldest from the node that has sent most goes.
 const MAX_INVITATIONS: usize = 200;
 
+/// How far an account has read each room: a position in its node's timeline, which is close to a time.
+pub(crate) type Marks = BTreeMap<RoomId, u64>;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     #[serde(serialize_with = "write_key", deserialize_with = "read_key")]
@@ -25,6 +28,7 @@ pub struct Account {
     pub ignored: BTreeSet<AccountId>,
     /// With the answered ones, which would otherwise come back with the next read.
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
+    pub(crate) marks: Marks,
     pub(crate) versions: BTreeMap<Subject, Version>,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
@@ -54,12 +58,18 @@ pub struct Invited {
 
 impl Account {
     pub(crate) fn new(key: Identity, name: String) -> Self {
-        let (rooms, ignored, inbox, versions) = Default::default();
-        Self { key, name, rooms, ignored, inbox, versions, is_catching_up: false }
+        let (rooms, ignored, inbox, marks, versions) = Default::default();
+        Self { key, name, rooms, ignored, inbox, marks, versions, is_catching_up: false }
     }
 
     pub fn id(&self) -> AccountId {
         AccountId::of(&self.key)
+    }
+
+    /// How far it has read `room`. All from before it joined counts as read.
+    pub fn mark(&self, room: RoomId) -> u64 {
+        let joined = self.rooms.get(&room).map(|it| it.at.0);
+        joined.max(self.marks.get(&room).copied()).unwrap_or(0)
     }
 
     /// Whoever has this text is this person. Rooms' keys are not in it: their logs have a copy of each.

@@ -77,7 +77,7 @@ impl Account {
         match fact {
             Fact::Name(name) => self.name = name,
             Fact::Room(room, Some(joined)) => _ = self.rooms.insert(room, *joined),
-            Fact::Room(room, None) => _ = self.rooms.remove(&room),
+            Fact::Room(room, None) => _ = (self.rooms.remove(&room), self.marks.remove(&room)),
             Fact::Ignores(person, true) => _ = self.ignored.insert(person),
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
         }

@@ -19,6 +19,8 @@ pub enum Error<E> {
     NoInvitation,
     #[error("that room shows no such message")]
     NoMessage,
+    #[error("only its author can edit a message")]
+    NotAuthor,
     #[error("that link or invitation no longer admits anybody; ask a moderator for another")]
     Closed,
     #[error("that account is banned from the room")]

@@ -11,6 +11,7 @@
 //! | `roster` | who holds which role, and which changes count |
 //! | `keyring` | a private room's keys, and which one is safe to send under |
 //! | `room` | one room's records, and what they show |
+//! | [`text`] | the words of a message, whom it mentions, and emoji |
 //! | `account` | an account's rooms and invitations, and its export |
 //! | `backup` | the copy of those that the network keeps |
 //! | `driver` | tells a node what to publish, read, follow and save |
@@ -28,6 +29,7 @@ pub mod packet;
 pub mod record;
 mod room;
 mod roster;
+pub mod text;
 
 pub use account::{Account, Invited, Joined};
 pub use address::{Address, Kind, Link};

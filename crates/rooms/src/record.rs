@@ -198,7 +198,7 @@ impl Body for Change {
     }
 }
 
-/// A message. Its time is that of the publish that carries it.
+/// A message, an edit or a reaction. Its time is that of the publish that carries it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Post {
     pub salt: [u8; 8],
@@ -212,8 +212,57 @@ pub struct Post {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
     Text(String),
+    /// It mentions `author`, who wrote the message that it answers.
+    Reply {
+        to: RecordId,
+        author: AccountId,
+        text: String,
+    },
+    /// Of those by the message's own author, the highest version that is shown holds.
+    Edit {
+        message: RecordId,
+        version: u64,
+        text: String,
+    },
+    /// For each author and emoji, the highest version that is shown holds.
+    Reaction {
+        message: RecordId,
+        version: u64,
+        emoji: String,
+        is_on: bool,
+    },
     #[serde(other)]
     Unknown,
+}
+
+/// What an edit or a reaction is about. It is no message by itself.
+#[derive(Clone, Copy)]
+pub struct Amendment<'a> {
+    pub message: RecordId,
+    /// `None` for an edit.
+    pub emoji: Option<&'a str>,
+    pub version: u64,
+}
+
+impl Content {
+    pub fn text(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) | Self::Reply { text, .. } | Self::Edit { text, .. } => Some(text),
+            Self::Reaction { .. } | Self::Unknown => None,
+        }
+    }
+
+    pub fn amendment(&self) -> Option<Amendment<'_>> {
+        match *self {
+            Self::Edit { message, version, .. } => {
+                Some(Amendment { message, emoji: None, version })
+            }
+            Self::Reaction { message, version, ref emoji, .. } => {
+                Some(Amendment { message, emoji: Some(emoji), version })
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Body for Post {

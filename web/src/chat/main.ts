@@ -2,13 +2,15 @@
 
 import { hasCode, isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
+import type { Room } from "../client/rooms.ts";
+import { Dialog } from "../page/dialog.ts";
 import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
 import { HOME, isSignedIn } from "../page/session.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
 import { Account } from "../rooms/account.ts";
-import { roomList } from "../rooms/list.ts";
+import { roomList, unreadRooms } from "../rooms/list.ts";
 import { RoomPane } from "../rooms/pane.ts";
 import { showAddRoom } from "../rooms/settings.ts";
 import { signUp } from "../rooms/sign-up.ts";
@@ -20,6 +22,7 @@ import { Transcript } from "./transcript.ts";
 const PUBLIC =
   "A name that can be guessed is public: anyone on the network can read and write there. " +
   "For a private channel, share a long random name.";
+const TITLE = document.title;
 const INCOMPLETE = "This history may be incomplete. It fills in by itself.";
 
 let trouble: LedgerpostError | undefined;
@@ -29,7 +32,9 @@ let drawPending = true;
 let drafting: Channel | undefined;
 
 const linked = new URLSearchParams(location.hash.slice(1));
-const [signUpCode, roomLink] = [linked.get("signup"), linked.get("join")];
+const [signUpCode, roomLink, messageLink] = ["signup", "join", "message"].map((it) =>
+  linked.get(it),
+);
 if (signUpCode) await signUp(signUpCode);
 const hint = "Chat with the token that this node's operator gave you.";
 const [client, token] = await signIn(hint, async (endpoint) => {
@@ -111,6 +116,10 @@ addEventListener("beforeunload", (event) => {
 });
 draw();
 if (roomLink) showAddRoom(account, roomLink);
+if (messageLink) {
+  await account.ready;
+  if (!account.openLink(messageLink)) new Dialog("No such message", "It is in none of your rooms.");
+}
 
 function hasUnsent(): boolean {
   return account.hasUnsent || channels.all.some(({ unsent }) => unsent.length > 0);
@@ -124,26 +133,29 @@ function changed(): void {
 
 function draw(): void {
   drawPending = false;
-  const room = account.current;
+  const { current: room, timeline } = account;
   const pane = room ? roomPane.element : channelPane;
   if (!pane.isConnected) {
     page.lastChild?.replaceWith(pane);
     roomPane.hide();
     composer.focus();
   }
-  if (room) roomPane.show(room, menuButton(channels.all));
+  if (room && timeline) roomPane.show(room, timeline, menuButton(channels.all));
   else drawChannel();
   render(list, channels.all.map(entry));
   render(
     rooms,
     roomList(account, () => showMenu(false)),
   );
+  const urgent = (it: Room) => (it.kind === "direct" ? it.unread : it.mentions);
+  const forMe = unreadRooms(account).reduce((sum, it) => sum + urgent(it), 0);
+  document.title = forMe > 0 ? `(${brief(forMe)}) ${TITLE}` : TITLE;
 }
 
 /** It counts the unread messages of the channels that are `elsewhere`. */
 function menuButton(elsewhere: Channel[]): Element {
   const expanded = String(page.classList.contains("menu-open"));
-  const hasNews = account.news.size > 0 || !!account.me?.invitations.length;
+  const hasNews = unreadRooms(account).length > 0 || !!account.me?.invitations.length;
   const label = ["Channels", badge(elsewhere) || (hasNews && h("span", "mark", "new"))];
   return button(label, () => showMenu(expanded === "false"), {
     class: "menu",
@@ -282,7 +294,7 @@ function shortcut(event: KeyboardEvent): void {
     joiner.focus();
   } else if (event.key === "Escape" && !event.isComposing) {
     showMenu(false);
-    transcript.toNewest();
+    (account.current ? account : transcript).toNewest();
   } else {
     return;
   }

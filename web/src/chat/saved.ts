@@ -39,6 +39,8 @@ export interface Unsent {
   verdict?: { code: ErrorCode; message: string };
 }
 
+export type UnsentInRoom = Pick<Unsent, "key" | "text"> & { reply_to?: string };
+
 export class Saved {
   constructor(
     private readonly vault: Vault,
@@ -97,14 +99,14 @@ export class Saved {
   }
 
   /** This tab's messages to a room that are not acknowledged. */
-  unsentIn(room: string): Pick<Unsent, "key" | "text">[] {
+  unsentIn(room: string): UnsentInRoom[] {
     return JSON.parse(sessionStorage.getItem(this.vault.key(UNSENT + room)) ?? "[]") as Unsent[];
   }
 
-  setUnsentIn(room: string, unsent: Pick<Unsent, "key" | "text">[]): void {
+  setUnsentIn(room: string, unsent: UnsentInRoom[]): void {
     this.vault.setForTab(
       UNSENT + room,
-      unsent.length ? JSON.stringify(unsent, ["key", "text"]) : "",
+      unsent.length ? JSON.stringify(unsent, ["key", "text", "reply_to"]) : "",
     );
   }
 

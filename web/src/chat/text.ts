@@ -9,6 +9,12 @@ const SHOWN = 2000;
 /** The start of a run of characters that join the one before, and the rest, which no language needs. */
 const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e33\u0eb3]`;
 const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");
+/** A web address with no user's name in it. It may have brackets in pairs, and ends in no punctuation. */
+const PLAIN = String.raw`[^\s\p{C}<>"()、。，）」]`;
+const ADDRESS = new RegExp(
+  String.raw`\b(https?://(?![^\s/?#]*@)(?:${PLAIN}|\(${PLAIN}*\))+(?<![.,;:!?'*\]”’]))`,
+  "u",
+);
 
 /** The messages of which the reader has asked for all. */
 const opened = new WeakSet<object>();
@@ -30,7 +36,15 @@ export function textOf(text: string, message: object): Child {
 }
 
 function unpiled(text: string): Child {
-  return text.split(PILE).map((part, index) => (index % 3 === 2 ? cut(part) : part));
+  return text.split(PILE).map((part, index) => (index % 3 === 2 ? cut(part) : linked(part)));
+}
+
+/** A link's text is always its address, so it cannot pass for another. */
+function linked(text: string): Child {
+  return text.split(ADDRESS).map((part, index) => {
+    if (index % 2 === 0 || !URL.canParse(part)) return part;
+    return h("a", { href: part, target: "_blank", rel: "noopener noreferrer", dir: "ltr" }, part);
+  });
 }
 
 const cut = (text: string) => h("span", "cut", h("span", { hidden: true }, text));

@@ -6,7 +6,14 @@ import type { Endpoint } from "./types.ts";
 export type RoomKind = "private" | "public" | "announcements" | "direct";
 export type Role = "owner" | "moderator" | "member";
 
-export interface Room {
+export interface Unread {
+  /** The position up to which the room has been read. */
+  read: number;
+  unread: number;
+  mentions: number;
+}
+
+export interface Room extends Unread {
   id: string;
   kind: RoomKind;
   name: string;
@@ -27,8 +34,72 @@ export interface RoomMessage {
   name: string;
   origin: string;
   sent_at: string;
+  /** Its place among this node's messages. It never changes. */
+  position: number;
+  /** It stands below messages that were sent well after it. */
+  late: boolean;
   /** `null` for a kind of message that the node does not know. */
   text: string | null;
+  edited: boolean;
+  mentions_me: boolean;
+  reply_to: Quote | null;
+  reactions: Reaction[];
+}
+
+/** The start of a message. It has only its id if that message is not shown. */
+export interface Quote {
+  id: string;
+  name: string | null;
+  text: string | null;
+}
+
+export interface Reaction {
+  emoji: string;
+  count: number;
+  mine: boolean;
+  names: string[];
+}
+
+export interface Reacted {
+  room: string;
+  message: Quote;
+  account: string;
+  name: string;
+  emoji: string;
+  on: boolean;
+  reactions: Reaction[];
+}
+
+export interface RoomQuery {
+  room: string;
+  before?: number;
+  after?: number;
+  around?: string;
+  unread?: boolean;
+  limit?: number;
+  partial?: boolean;
+}
+
+export interface RoomPage {
+  messages: RoomMessage[];
+  older: number | null;
+  newer: number | null;
+}
+
+export interface Search {
+  text?: string;
+  room?: string;
+  from?: string;
+  mentions?: boolean;
+  before?: number;
+  limit?: number;
+}
+
+export interface Found {
+  /** The newest first. */
+  messages: RoomMessage[];
+  older: number | null;
+  complete: boolean;
 }
 
 export interface Invitation {
@@ -43,6 +114,8 @@ export interface Person {
   account: string;
   /** `null` until they have joined. */
   name: string | null;
+  /** What to type to mention a member who has joined. */
+  mention: string | null;
   /** `null` for one who is banned. */
   role: Role | null;
 }
@@ -62,14 +135,19 @@ export interface Me {
   ignored: string[];
   device: Device | null;
   is_admin: boolean;
+  catching_up: boolean;
   cursor: number;
 }
 
 export interface Updates {
   messages: RoomMessage[];
+  edited: RoomMessage[];
+  reactions: Reacted[];
   deleted: { room: string; id: string }[];
+  unread: In<Unread>[];
   rooms: string[];
   me: boolean;
+  rebuilt: boolean;
   cursor: number;
   more: boolean;
 }
@@ -88,12 +166,14 @@ export interface Calls {
   decline: [{ invitation: string }, None];
   direct: [{ who: string }, In];
   leave: [In, None];
-  send: [In<{ text: string; key?: string }>, RoomMessage];
+  send: [In<{ text: string; key?: string; reply_to?: string }>, RoomMessage];
+  edit: [In<{ message: string; text: string }>, RoomMessage];
+  react: [In<{ message: string; emoji: string }>, RoomMessage];
+  unreact: [In<{ message: string; emoji: string }>, RoomMessage];
   typing: [In, None];
-  messages: [
-    In<{ before?: string; limit?: number; partial?: boolean }>,
-    { messages: RoomMessage[]; older: string | null },
-  ];
+  messages: [RoomQuery, RoomPage];
+  mark_read: [In<{ message?: string }>, Unread];
+  search: [Search, Found];
   updates: [{ after?: number; wait?: boolean }, Updates];
   members: [In<{ after?: string }>, { members: Person[]; links: number; next: string | null }];
   describe: [In<{ name?: string; description?: string; open?: boolean }>, None];

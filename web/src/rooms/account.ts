@@ -5,18 +5,32 @@ import type { Saved } from "../chat/saved.ts";
 import type { Endpoint } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 import { Rooms, type Me, type Room, type Updates } from "../client/rooms.ts";
+import { Outbox } from "./outbox.ts";
+import { moderates } from "./people.ts";
 import { Timeline } from "./timeline.ts";
+
+const MESSAGE_LINK = /(?:^|[#&]message=)([0-9a-f]{32})\.([0-9a-f]{32})$/;
 
 export class Account {
   /** Unset until the node has answered. */
   me?: Me;
-  /** The room on the screen, unless a channel is. */
+  /** The room on the screen, unless a channel is, and its messages. */
   current?: Room;
+  timeline?: Timeline;
+  /** How far that room had been read when it was opened. */
+  newAfter = Infinity;
+  /** The message there that a link has led to, and the one that is being answered. */
+  linked?: string;
+  replyTo?: string;
+  isLinkDead = false;
+  /** The key of the row to scroll to, until that is done. */
+  wanted?: string;
   /** Why it may be out of date. */
   problem?: unknown;
-  /** The rooms that have had a message since they were last on the screen. */
-  readonly news = new Set<string>();
-  private readonly timelines = new Map<string, Timeline>();
+  onUpdates?: (updates: Updates) => void;
+  /** Settles once `me` is set. */
+  readonly ready: Promise<void>;
+  private readonly outboxes = new Map<string, Outbox>();
   private rooms?: Promise<Rooms>;
 
   constructor(
@@ -24,11 +38,11 @@ export class Account {
     readonly saved: Saved,
     readonly changed: () => void,
   ) {
-    void this.follow();
+    this.ready = new Promise((resolve) => void this.follow(resolve));
   }
 
   get hasUnsent(): boolean {
-    return [...this.timelines.values()].some(({ unsent }) => unsent.length > 0);
+    return [...this.outboxes.values()].some(({ unsent }) => unsent.some(({ id }) => !id));
   }
 
   readonly call: Rooms["call"] = async (type, fields) => {
@@ -43,16 +57,58 @@ export class Account {
     return (await this.rooms).call(type, fields);
   };
 
-  timeline(room: string): Timeline {
-    const timeline = this.timelines.get(room) ?? new Timeline(this, room);
-    this.timelines.set(room, timeline);
-    return timeline;
+  outbox(room: string): Outbox {
+    const outbox = this.outboxes.get(room) ?? new Outbox(this, room);
+    this.outboxes.set(room, outbox);
+    return outbox;
   }
 
-  /** Shows that room, or with no id the open channel. */
-  open(id = ""): void {
+  mayWrite(room: Room): boolean {
+    const hasRole = room.kind === "announcements" ? moderates(room) : !!room.role;
+    return hasRole && !this.me?.device?.read_only;
+  }
+
+  /** Shows that room at a message, or else at its first unread one. With no id, the open channel. */
+  open(id = "", message?: string): void {
     this.saved.openRoom = id;
-    this.current = this.me?.rooms.find((room) => room.id === id);
+    const room = (this.current = this.me?.rooms.find((room) => room.id === id));
+    const isOpen = !!room && this.timeline?.room === id;
+    if (!isOpen) [this.newAfter, this.replyTo] = [room?.unread ? room.read : Infinity, undefined];
+    if (!room) {
+      this.timeline = undefined;
+    } else if (message) {
+      const isLoaded = isOpen && this.timeline?.messages.some((it) => it.id === message);
+      if (!isLoaded) this.timeline = new Timeline(this, id, { around: message });
+      [this.wanted, this.linked, this.isLinkDead] = [message, message, false];
+    } else if (!isOpen) {
+      // A token that cannot move the mark would always start at the same place.
+      const hasNew = room.unread > 0 && !this.me?.device?.read_only;
+      this.timeline = new Timeline(this, id, hasNew ? { after: room.read } : {});
+      [this.wanted, this.linked, this.isLinkDead] = [hasNew ? "new" : undefined, undefined, false];
+    }
+    this.changed();
+  }
+
+  /** Returns whether it is a link to a message in one of the account's rooms. */
+  openLink(link: string): boolean {
+    const [, room, message] = MESSAGE_LINK.exec(link) ?? [];
+    const isOurs = !!this.me?.rooms.some(({ id }) => id === room);
+    if (isOurs) this.open(room, message);
+    return isOurs;
+  }
+
+  /** The room does not show the message that a link has led to. */
+  missLink(): void {
+    if (!this.timeline?.start.around) return;
+    this.reload();
+    this.isLinkDead = true;
+  }
+
+  toNewest(): void {
+    const { timeline } = this;
+    if (timeline?.newer === null && timeline.older !== undefined) timeline.isAtEnd = true;
+    else if (!timeline?.isAtEnd) this.reload();
+    [this.wanted, this.isLinkDead] = [undefined, false];
     this.changed();
   }
 
@@ -69,25 +125,34 @@ export class Account {
     this.me = me;
     const isIn = (id: string, it?: Me) => !!it?.rooms.find((room) => room.id === id)?.role;
     const ignoresOthers = before?.ignored.join() !== me.ignored.join();
-    for (const [id, timeline] of this.timelines) {
-      if (ignoresOthers || isIn(id, before) !== isIn(id, me)) timeline.reset();
-    }
-    for (const id of this.news) if (!isIn(id, me)) this.news.delete(id);
+    const open = this.saved.openRoom;
+    if (ignoresOthers || isIn(open, before) !== isIn(open, me)) this.reload();
     // Each may have messages to send from before a reload.
-    me.rooms.forEach(({ id }) => this.timeline(id));
-    this.open(this.saved.openRoom);
+    me.rooms.forEach(({ id }) => this.outbox(id));
+    this.open(open);
     return me;
   }
 
-  private async follow(): Promise<void> {
+  /** Loads the open room anew, from its newest message. */
+  private reload(): void {
+    this.timeline &&= new Timeline(this, this.timeline.room);
+    this.wanted = undefined;
+    this.changed();
+  }
+
+  private async follow(onReady: () => void): Promise<void> {
     let after: number | undefined;
     for (let failures = 0; this.problem === undefined || mayPass(this.problem);) {
       try {
         after ??= (await this.refresh()).cursor;
-        const updates = await this.call("updates", { after, wait: failures === 0 });
-        if (updates.me) await this.refresh();
-        this.take(updates);
-        [after, failures, this.problem] = [updates.cursor, 0, undefined];
+        onReady();
+        const updates: Updates = await this.call("updates", { after, wait: failures === 0 });
+        if (updates.me || updates.rebuilt) await this.refresh();
+        // The positions that the page has may be gone.
+        if (updates.rebuilt) this.reload();
+        else this.take(updates);
+        after = updates.rebuilt ? this.me?.cursor : updates.cursor;
+        [failures, this.problem] = [0, undefined];
       } catch (error) {
         this.problem = error;
         this.changed();
@@ -96,12 +161,20 @@ export class Account {
     }
   }
 
-  private take({ messages, deleted }: Updates): void {
-    for (const message of messages) {
-      this.timeline(message.room).arrive(message);
-      if (message.account !== this.me?.account) this.news.add(message.room);
+  private take(updates: Updates): void {
+    this.timeline?.take(updates);
+    for (const message of updates.messages) {
+      if (message.account === this.me?.account) this.outbox(message.room).onEcho(message);
     }
-    for (const { room, id } of deleted) this.timeline(room).remove(id);
+    for (const { room, ...counts } of updates.unread) {
+      Object.assign(this.me?.rooms.find(({ id }) => id === room) ?? {}, counts);
+    }
+    // What comes while the reader is elsewhere in the room, or in another tab, is new to them.
+    const isAway = document.hidden || !this.timeline?.isAtEnd;
+    if (isAway && this.current?.unread && this.newAfter === Infinity) {
+      this.newAfter = this.current.read;
+    }
+    this.onUpdates?.(updates);
     this.changed();
   }
 }

@@ -1,19 +1,22 @@
-// The open room: its header, its messages and its composer.
+// The open room: its header, its scrolling messages and its composer.
 
-import { avatar, clock, day, RUN_MS } from "../chat/rows.ts";
-import { textOf } from "../chat/text.ts";
-import { isTemporary } from "../client/error.ts";
-import type { Room, RoomMessage } from "../client/rooms.ts";
-import { Dialog } from "../page/dialog.ts";
-import { button, h, render, submitted, type Child } from "../page/dom.ts";
+import { hasCode } from "../client/error.ts";
+import type { Room } from "../client/rooms.ts";
+import { button, h, render } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import type { Account } from "./account.ts";
-import { accountId, moderates, showPerson } from "./people.ts";
+import { Composer } from "./composer.ts";
+import { unreadText } from "./list.ts";
+import { renderRows } from "./rows.ts";
 import { showRoom, titleOf } from "./settings.ts";
-import type { Timeline, Unsent } from "./timeline.ts";
+import type { Timeline } from "./timeline.ts";
 
-/** This close to either end counts as being there. */
-const NEAR_PX = 60;
+/** This close to the bottom counts as being there. */
+const BOTTOM_PX = 60;
+/** More messages are fetched this far before either end is reached. */
+const LOOK_AHEAD_PX = 300;
+
+const topOf = (element?: Element) => element?.getBoundingClientRect().top ?? 0;
 
 export class RoomPane {
   private readonly header = h("header", "bar");
@@ -21,174 +24,113 @@ export class RoomPane {
   private readonly start = h("div", "start muted");
   private readonly list = h("div", { role: "log", "aria-label": "Messages" });
   private readonly scroller = h("div", { class: "scroller", tabindex: 0 }, this.start, this.list);
-  private readonly composer = h("textarea", {
-    rows: 1,
-    dir: "auto",
-    "aria-label": "Message",
-    onkeydown: (event) => this.press(event),
-    oninput: () => this.type(),
+  private readonly jump = button("", () => this.account.toNewest(), {
+    class: "jump",
+    hidden: true,
   });
-  private readonly form = h(
-    "form",
-    { class: "composer", onsubmit: submitted(() => this.send()) },
-    this.composer,
-    h("button", "primary", "Send"),
-  );
-  readonly element = h(
-    "main",
-    {},
-    this.header,
-    this.notice,
-    h("div", "transcript", this.scroller),
-    this.form,
-  );
+  private readonly composer: Composer;
+  readonly element: Element;
   private timeline?: Timeline;
   /** Where the list was last seen or put. */
   private top = 0;
 
   constructor(private readonly account: Account) {
+    this.composer = new Composer(account);
+    const transcript = h("div", "transcript", this.scroller, this.jump);
+    this.element = h("main", "room", this.header, this.notice, transcript, this.composer.element);
     this.scroller.onscroll = account.changed;
     new ResizeObserver(account.changed).observe(this.scroller);
+    document.addEventListener("visibilitychange", account.changed);
+    // A link to a message may name any node, and this one has the room.
+    this.element.addEventListener("click", (event) => {
+      const link = (event.target as Element).closest("a");
+      if (link && account.openLink(link.href)) event.preventDefault();
+    });
   }
 
-  /** The next room starts at its newest message. */
   hide(): void {
-    if (this.timeline) this.timeline.isAtEnd = true;
     this.timeline = undefined;
+    this.composer.hide();
   }
 
   /** `menu` opens the list of rooms on a narrow screen. */
-  show(room: Room, menu: Element): void {
+  show(room: Room, timeline: Timeline, menu: Element): void {
     const { account, scroller } = this;
-    const timeline = account.timeline(room.id);
-    if (this.timeline !== timeline) {
-      this.hide();
-      this.timeline = timeline;
-      this.composer.value = account.saved.draftIn(room.id);
-      if (!document.querySelector("dialog[open]")) this.composer.focus();
-    } else if (scroller.scrollTop !== this.top) {
-      timeline.isAtEnd =
-        scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < NEAR_PX;
-    }
-    account.news.delete(room.id);
-    this.composer.placeholder = `Message ${titleOf(room)}`;
-    const mayWrite = room.kind === "announcements" ? moderates(room) : !!room.role;
-    this.form.hidden = !mayWrite || !!account.me?.device?.read_only;
+    const hasScrolled = this.timeline === timeline && scroller.scrollTop !== this.top;
+    if (hasScrolled && !account.wanted) timeline.isAtEnd = this.isAtEnd(timeline);
+    this.timeline = timeline;
+    this.composer.show(room);
     render(
       this.header,
       menu,
       h("h1", {}, h("bdi", "room-name", titleOf(room))),
       button("Room", () => showRoom(account, room), { "aria-haspopup": "dialog" }),
     );
-    const problem =
-      account.problem ?? timeline.problem ?? (room.held_up && new Error(room.held_up));
-    const notice = room.role
-      ? !!problem && `${sentence(problem)} This room may be out of date.`
-      : `You have been ${room.banned ? "banned" : "removed"} from this room.`;
+    const notice = this.noticeFor(room, timeline);
     render(this.notice, notice && h("p", "notice warn", notice));
     this.showMessages(room, timeline);
+    if (!room.role) return;
+    const unread = room.unread > 0 && `${unreadText(room.unread)} new`;
+    this.jump.hidden = timeline.isAtEnd || timeline.messages.length === 0;
+    render(this.jump, unread || "Newest", " ↓");
+    if (timeline.older === undefined || this.top < LOOK_AHEAD_PX) void timeline.load("older");
+    if (this.below < LOOK_AHEAD_PX) void timeline.load("newer");
+    if (unread) this.markRead(room, timeline);
+  }
+
+  private get below(): number {
+    return this.scroller.scrollHeight - this.scroller.scrollTop - this.scroller.clientHeight;
+  }
+
+  private isAtEnd(timeline: Timeline): boolean {
+    return timeline.newer === null && this.below < BOTTOM_PX;
+  }
+
+  private noticeFor(room: Room, timeline: Timeline): string | undefined {
+    if (!room.role) return `You have been ${room.banned ? "banned" : "removed"} from this room.`;
+    if (hasCode(timeline.problem, "not_found")) this.account.missLink();
+    if (this.account.isLinkDead) return "That message has been deleted, or has expired.";
+    const problem =
+      this.account.problem ?? timeline.problem ?? (room.held_up && new Error(room.held_up));
+    return problem ? `${sentence(problem)} This room may be out of date.` : undefined;
   }
 
   private showMessages(room: Room, timeline: Timeline): void {
-    const { scroller, list } = this;
-    const { messages, older, unsent } = timeline;
-    const top = (row?: Element) => row?.getBoundingClientRect().top ?? 0;
-    const anchor = [...list.querySelectorAll("article")].find((row) => top(row) >= top(scroller));
-    const before = top(anchor);
-    const start =
-      older !== null
-        ? "Loading…"
-        : messages.length
-          ? "There are no earlier messages."
-          : "No messages yet.";
-    render(this.start, room.role && start);
-    render(
-      list,
-      messages.map((message, index) => this.row(room, message, messages[index - 1])),
-      unsent.map((it) => unsentRow(timeline, it)),
+    const { account, scroller, list } = this;
+    const { messages, older } = timeline;
+    const inView = [...list.querySelectorAll("article")].filter(
+      (row) => topOf(row) >= topOf(scroller),
     );
-    if (timeline.isAtEnd) scroller.scrollTop = scroller.scrollHeight;
-    else if (anchor?.isConnected) scroller.scrollTop += top(anchor) - before;
+    // Any of them may be about to go.
+    const anchors = inView.slice(0, 10).map((row) => [row, topOf(row)] as const);
+    const start = messages.length ? "There are no earlier messages." : "No messages yet.";
+    render(this.start, room.role && (older === null ? start : "Loading…"));
+    renderRows(list, account, room, timeline);
+
+    const wanted =
+      account.wanted && list.querySelector(`[data-key="${CSS.escape(account.wanted)}"]`);
+    const [anchor, before = 0] = anchors.find(([row]) => row.isConnected) ?? [];
+    if (wanted) scroller.scrollTop += topOf(wanted) - topOf(scroller) - scroller.clientHeight / 4;
+    else if (timeline.isAtEnd) scroller.scrollTop = scroller.scrollHeight;
+    else if (anchor) scroller.scrollTop += topOf(anchor) - before;
     this.top = scroller.scrollTop;
-    if (room.role && (older === undefined || this.top < NEAR_PX)) void timeline.loadOlder();
+    if (wanted || (account.wanted && older !== undefined)) {
+      account.wanted = undefined;
+      timeline.isAtEnd = this.isAtEnd(timeline);
+    } else if (older !== undefined && this.below < 1) {
+      timeline.isAtEnd = this.isAtEnd(timeline);
+    }
   }
 
-  private row(room: Room, message: RoomMessage, last?: RoomMessage): Child {
-    const { account, id, name, text } = message;
-    const [time, lastTime] = [new Date(message.sent_at), new Date(last?.sent_at ?? 0)];
-    const isNewDay = time.toDateString() !== lastTime.toDateString();
-    const continues =
-      !isNewDay && last?.account === account && last.name === name && +time - +lastTime < RUN_MS;
-    const sender = button(h("bdi", "sender", name), () => showPerson(this.account, room, message), {
-      class: "person",
-    });
-    const mayDelete = moderates(room) || account === this.account.me?.account;
-    return [
-      isNewDay && h("h2", { class: "day", "data-key": time.toDateString() }, day.format(time)),
-      h(
-        "article",
-        { class: "message", "data-key": id },
-        !continues &&
-          h("header", {}, avatar(name, account), sender, accountId(account), clock(time)),
-        h(
-          "div",
-          {},
-          text === null
-            ? h("p", "text muted", "A kind of message that this node cannot show")
-            : textOf(text, message),
-          mayDelete &&
-            button("Delete", () => this.confirmDeletion(message), { class: "quiet delete" }),
-        ),
-      ),
-    ];
+  /** A message counts as read once it has been on the screen. */
+  private markRead(room: Room, timeline: Timeline): void {
+    const { account, scroller, list } = this;
+    const isSeen = !document.hidden && scroller.checkVisibility({ visibilityProperty: true });
+    if (!isSeen || account.me?.device?.read_only || timeline.older === undefined) return;
+    const edge = scroller.getBoundingClientRect().bottom;
+    const rows = [...list.querySelectorAll(".message:not(.sending, .refused)")];
+    const id = rows.findLast((row) => topOf(row) < edge)?.getAttribute("data-key");
+    const last = timeline.messages.findLast((message) => message.id === id);
+    if (last && last.position > room.read) void timeline.markRead(last.id);
   }
-
-  private confirmDeletion({ room, id, text }: RoomMessage): void {
-    const dialog = new Dialog("Delete this message for everybody?");
-    const action = () =>
-      this.account.call("delete", { room, message: id }).then(() => dialog.close());
-    dialog.show(textOf(text ?? "", dialog), dialog.form("Delete", action));
-  }
-
-  private type(): void {
-    if (!this.timeline) return;
-    this.account.saved.setDraftIn(this.timeline.room, this.composer.value);
-    if (this.composer.value && this.account.current?.kind === "private") this.timeline.type();
-  }
-
-  private press(event: KeyboardEvent): void {
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    this.send();
-  }
-
-  private send(): void {
-    if (!this.timeline) return;
-    if (this.composer.value.trim()) this.timeline.send(this.composer.value);
-    [this.composer.value, this.timeline.isAtEnd] = ["", true];
-    this.type();
-    this.composer.focus();
-  }
-}
-
-function unsentRow(timeline: Timeline, unsent: Unsent): Element {
-  const { problem, wasTried } = unsent;
-  const isOver = !!problem && !isTemporary(problem);
-  const verdict = !isOver ? "Retrying. " : wasTried ? "Unconfirmed. " : "Refused. ";
-  const state = problem
-    ? h(
-        "p",
-        `state explained ${isOver ? "bad" : "warn"}`,
-        h(
-          "span",
-          {},
-          h("strong", {}, verdict),
-          sentence(problem),
-          wasTried && " It may appear even if you discard it.",
-        ),
-        button("Discard", () => timeline.discard(unsent)),
-      )
-    : h("p", "state", "Sending…");
-  const attributes = { class: `message ${isOver ? "refused" : "sending"}`, "data-key": unsent.key };
-  return h("article", attributes, h("div", {}, textOf(unsent.text, unsent), state));
 }

@@ -54,7 +54,7 @@ export function showMembers(account: Account, room: Room): void {
 export function showPerson(
   account: Account,
   room: Room,
-  { account: who, name, role }: Omit<Person, "role"> & Partial<Person>,
+  { account: who, name, role }: Pick<Person, "account" | "name"> & Partial<Person>,
 ): void {
   const dialog = new Dialog(name ?? "Not joined");
   const { call, me } = account;

@@ -1,141 +1,132 @@
-// One room's messages in order, and ours that are not yet stored.
+// The stretch of the open room that the page has loaded, in the node's order.
 
 import { mayPass } from "../chat/history.ts";
-import { hasCode, isTemporary } from "../client/error.ts";
-import { Client } from "../client/index.ts";
 import { pause } from "../client/link.ts";
-import type { RoomMessage } from "../client/rooms.ts";
+import type { RoomQuery, RoomMessage, RoomPage, Updates } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
 
-/** Past this many, a room whose reader is at the newest message is loaded anew. */
-const MAX_KEPT = 1000;
-/** A private room's read lasts for 5 s, and the node repeats it after half of that. */
-const TYPING_MS = 1000;
+/** Past this many, the oldest go while the reader is at the newest. */
+const MAX_KEPT = 500;
+/** A read mark moves at most this often. */
+const MARK_MS = 1000;
 
-export interface Unsent {
-  key: string;
-  text: string;
-  /** Why it is being retried, or if that is not temporary, why it no longer is. */
-  problem?: unknown;
-  /** Whether a try may have stored it. */
-  wasTried?: boolean;
-}
-
-/** The node writes times and ids at a fixed width, so they sort as text. */
-const place = ({ sent_at, id }: RoomMessage) => sent_at + id;
+/** Its `revision` rises whenever it is changed in place. */
+export type Row = RoomMessage & { revision?: number };
 
 export class Timeline {
-  messages: RoomMessage[] = [];
-  /** Oldest first. */
-  unsent: Unsent[];
-  /** `null` at the start of history, and unset until a page has come. */
-  older?: string | null;
-  /** Why the last read failed. The messages are then those that the node happens to have. */
+  messages: Row[] = [];
+  /** Where the stretch goes on. `null` at the room's start, and unset until a whole page has come. */
+  older?: number | null;
+  /** `null` if it reaches the newest message. */
+  newer: number | null = null;
+  /** Why the last read failed. */
   problem?: unknown;
   /** Whether the reader is at the newest message. */
-  isAtEnd = true;
-  /** A page that was under way may still have these. */
-  private deleted = new Set<string>();
-  private isReading = false;
-  private isSending = false;
-  private typedAt = -Infinity;
+  isAtEnd: boolean;
+  /** What has come while a page is under way, which may be older than that. */
+  private meanwhile?: Updates[];
+  private isMarking = false;
 
+  /** `start` says where the first page lies, if it is not the latest. */
   constructor(
     private readonly account: Account,
     readonly room: string,
+    readonly start: Pick<RoomQuery, "after" | "around"> = {},
   ) {
-    this.unsent = account.saved.unsentIn(room).map((it) => ({ ...it, wasTried: true }));
-    void this.deliver();
+    this.isAtEnd = start.after === undefined && start.around === undefined;
   }
 
-  /** Forgets the stored messages, which are loaded again when the room is next drawn. */
-  reset(): void {
-    [this.messages, this.older, this.problem, this.deleted] = [[], undefined, undefined, new Set()];
+  take(updates: Updates): void {
+    this.meanwhile?.push(updates);
+    this.apply(updates);
   }
 
+  /** Adds a message that lies in the loaded stretch. */
   arrive(message: RoomMessage): void {
-    this.deleted.delete(message.id);
-    const [first] = this.messages;
-    // One from before the loaded pages comes with its own page.
-    if (!this.older || !first || place(first) < place(message)) this.add(message);
-    if (this.messages.length > MAX_KEPT && this.isAtEnd) this.reset();
+    const { room, position } = message;
+    const isWithin = position >= (this.older ?? 0) && position <= (this.newer ?? Infinity);
+    const hasPlace = this.older !== undefined || this.isAtEnd || this.messages.length > 0;
+    if (room === this.room && isWithin && hasPlace) this.add(message);
   }
 
-  remove(id: string): void {
-    this.deleted.add(id);
-    this.messages = this.messages.filter((message) => message.id !== id);
-  }
-
-  /** Loads the latest page or the one before those that are loaded, and tries until it has. */
-  async loadOlder(): Promise<void> {
-    if (this.isReading || this.older === null || this.problem) return;
-    this.isReading = true;
-    const [{ call, changed }, { room, older: before, deleted }] = [this.account, this];
-    const read = async (partial: boolean) => {
-      const page = await call("messages", { room, before: before ?? undefined, partial });
-      if (deleted !== this.deleted) return;
-      page.messages.forEach((message) => this.add(message));
-      if (!partial) this.older = page.older;
-    };
-    for (let failures = 0; ; failures++) {
-      this.problem = await read(false).catch((error: unknown) => error);
-      if (hasCode(this.problem, "unavailable")) await read(true).catch(() => undefined);
-      changed();
-      if (!mayPass(this.problem) || this.account.current?.id !== room) break;
+  /** Loads the first page or the next one on that side, and tries until it has. */
+  async load(side: "older" | "newer"): Promise<void> {
+    if (this.meanwhile || this[side] === null || this.problem) return;
+    for (let failures = 0; this.account.timeline === this; failures++) {
+      this.problem = await this.read(side).catch((error: unknown) => error);
+      this.meanwhile = undefined;
+      this.account.changed();
+      if (!mayPass(this.problem)) break;
       await pause(failures);
     }
-    if (mayPass(this.problem)) this.problem = undefined;
-    this.isReading = false;
   }
 
-  /** Lets the node start the read that a private send would wait for. */
-  type(): void {
-    if (performance.now() - this.typedAt < TYPING_MS) return;
-    this.typedAt = performance.now();
-    this.account.call("typing", { room: this.room }).catch(() => undefined);
+  /** Has all devices count the room as read up to `message`. */
+  async markRead(message: string): Promise<void> {
+    if (this.isMarking) return;
+    this.isMarking = true;
+    await this.account.call("mark_read", { room: this.room, message }).catch(() => undefined);
+    setTimeout(() => {
+      this.isMarking = false;
+      this.account.changed();
+    }, MARK_MS);
   }
 
-  send(text: string): void {
-    this.setUnsent([...this.unsent, { key: Client.freshKey(), text }]);
-    void this.deliver();
+  private async read(side: "older" | "newer"): Promise<void> {
+    const { older, newer } = this;
+    if (older === undefined) {
+      // What the node has comes at once, and it then asks the network for the rest.
+      await this.page({ ...this.start, partial: true }).catch(() => undefined);
+      this.account.changed();
+      await this.page(this.start, (page) => {
+        [this.messages, this.older] = [[], page.older];
+      });
+    } else if (side === "older") {
+      const query = { before: older ?? undefined, partial: true };
+      await this.page(query, (page) => (this.older = page.older));
+    } else {
+      await this.page({ after: newer ?? undefined, partial: true });
+    }
   }
 
-  discard(unsent: Unsent): void {
-    this.setUnsent(this.unsent.filter((other) => other !== unsent));
+  private async page(query: Omit<RoomQuery, "room">, first?: (page: RoomPage) => void) {
+    const meanwhile = (this.meanwhile = []);
+    const page = await this.account.call("messages", { room: this.room, ...query });
+    first?.(page);
+    if (query.before === undefined) this.newer = page.newer;
+    page.messages.forEach((message) => this.add(message));
+    meanwhile.forEach((updates) => this.apply(updates));
+  }
+
+  private apply({ messages, edited, reactions, deleted }: Updates): void {
+    messages.forEach((message) => this.arrive(message));
+    for (const message of [...messages, ...edited]) {
+      this.change(message.id, message);
+      this.requote(message.id, message.name, message.text);
+    }
+    for (const it of reactions) this.change(it.message.id, { reactions: it.reactions });
+    const gone = new Set(deleted.map(({ id }) => id));
+    this.messages = this.messages.filter(({ id }) => !gone.has(id));
+    gone.forEach((id) => this.requote(id, null, null));
+    if (this.isAtEnd && !this.meanwhile && this.messages.length > MAX_KEPT) {
+      this.messages = this.messages.slice(-MAX_KEPT);
+      if (this.older !== undefined) this.older = this.messages[0]?.position;
+    }
   }
 
   private add(message: RoomMessage): void {
-    if (this.deleted.has(message.id) || this.messages.some(({ id }) => id === message.id)) return;
-    const before = this.messages.findLastIndex((other) => place(other) < place(message));
-    this.messages.splice(before + 1, 0, message);
+    const before = this.messages.findLastIndex(({ position }) => position <= message.position);
+    if (this.messages[before]?.id !== message.id) this.messages.splice(before + 1, 0, message);
   }
 
-  private setUnsent(unsent: Unsent[]): void {
-    this.unsent = unsent;
-    this.account.saved.setUnsentIn(this.room, unsent);
-    this.account.changed();
+  private change(id: string, change: Partial<RoomMessage>): void {
+    const row = this.messages.findLast((row) => row.id === id);
+    if (row) Object.assign(row, change, { revision: (row.revision ?? 0) + 1 });
   }
 
-  /** Sends one message at a time, so that they keep their order. */
-  private async deliver(): Promise<void> {
-    if (this.isSending) return;
-    this.isSending = true;
-    for (let failures = 0; ;) {
-      const next = this.unsent.find(({ problem }) => !problem || isTemporary(problem));
-      if (!next) break;
-      try {
-        this.add(
-          await this.account.call("send", { room: this.room, text: next.text, key: next.key }),
-        );
-        this.discard(next);
-        failures = 0;
-      } catch (error) {
-        next.problem = error;
-        next.wasTried ||= isTemporary(error);
-        this.account.changed();
-        await pause(failures++);
-      }
-    }
-    this.isSending = false;
+  /** Brings the replies to a message up to date. */
+  private requote(id: string, name: string | null, text: string | null): void {
+    const replies = this.messages.filter(({ reply_to }) => reply_to?.id === id);
+    replies.forEach((reply) => this.change(reply.id, { reply_to: { id, name, text } }));
   }
 }

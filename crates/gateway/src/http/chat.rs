@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::Uri;
+use axum::http::{Method, Uri};
 use axum::response::Response;
 use client::Refusal;
 use client::wire::{CONNECTION, HEARTBEAT, Tag};
@@ -49,9 +49,7 @@ pub async fn sign_up(
 }
 
 async fn read_call(uri: &Uri, body: Body, most: usize) -> Result<Call> {
-    if uri.query().is_some() {
-        return Err(invalid("this call takes its fields in a JSON body, and no parameter").into());
-    }
+    extract::check_query(&Method::POST, uri)?;
     let body = extract::body(body, most).await?;
     let mut fields = if body.is_empty() {
         Fields::new()

@@ -17,7 +17,7 @@ use super::output::{Label, Output};
 use super::{Post, channels, names, numeric, post};
 use crate::service::chat::answer::{Me, Message, Updates};
 use crate::service::chat::{Call, Caller, handle, lines};
-use crate::service::invalid;
+use crate::service::{clock, invalid};
 
 pub const SERVICE: &str = "RoomServ";
 pub const PREFIX: char = '&';
@@ -111,7 +111,7 @@ impl Rooms {
             (_, None | Some(&"")) => return out.respond(label, |out| out.too_few_params(&verb)),
             ("REDACT", Some(id)) => Ok(Call::Delete { room, message: (*id).into() }),
             (_, Some(text)) if target.starts_with(PREFIX) => post::payload(text)
-                .map(|text| Call::Send { room, text, key: None })
+                .map(|text| Call::Send { room, text, key: None, reply_to: None })
                 .ok_or_else(|| invalid("the only CTCP is ACTION")),
             (_, Some(text)) => match shlex::split(text).map(Words::try_parse_from) {
                 Some(Ok(words)) => Ok(words.call),
@@ -168,7 +168,7 @@ impl Rooms {
                 }
                 self.own.insert(message.id);
                 if out.caps.has(Cap::EchoMessage) {
-                    out.post(&post_of(&message, &out.source(), &asked.target));
+                    out.post(&post_of(&message, &out.source(), &asked.target, &message.plain()));
                 }
             }
             (Ok(_), _) => {}
@@ -180,15 +180,26 @@ impl Rooms {
         me.into_iter().for_each(|me| self.follow_list(*me, out));
         for message in updates.messages.iter().filter(|it| !self.own.remove(&it.id)) {
             let Some(channel) = self.channels.get(&message.room) else { continue };
-            let source = match Some(message.account) == self.account {
-                true => out.source(),
-                // No user's name has a `|`, so no account passes for a user of this node.
-                false => {
-                    let nick = handle(&message.name, &message.account).replace('-', "|");
-                    format!("{nick}!account@{}", names::host(&message.account.0))
-                }
-            };
-            out.post(&post_of(message, &source, channel));
+            let source = source(self.account, message.account, &message.name, out);
+            // A client highlights only its own nick.
+            let call = if message.mentions_me { format!(" [{}]", out.nick) } else { String::new() };
+            out.post(&post_of(message, &source, channel, &(message.plain() + &call)));
+        }
+        // IRC cannot change a line, so each of these is one of its own. Its id ends in that of the message,
+        // and calls take it for that.
+        let edits =
+            updates.edited.iter().map(|it| (it.room, it.id, it.account, &it.name, it.plain()));
+        let reactions = updates.reactions.iter().filter(|it| it.on).map(|it| {
+            let text = format!("/me reacted {} to {}", it.emoji, it.message);
+            (it.room, it.message.id, it.account, &it.name, text)
+        });
+        for (index, (room, id, account, name, text)) in edits.chain(reactions).enumerate() {
+            let Some(channel) = self.channels.get(&room) else { continue };
+            let (source, id) = (
+                source(self.account, account, name, out),
+                format!("{}_{index}-{id}", updates.cursor),
+            );
+            out.post(&Post::of(&source, channel, text.as_bytes(), clock::wall_clock(), id));
         }
         for (room, channel) in &self.channels {
             let deleted = updates.deleted.iter().filter(|it| it.room == *room);
@@ -265,9 +276,17 @@ fn listen(caller: Caller, cursor: Option<u64>, rest: Duration) -> BoxFuture<'sta
     news.map(Event::News).boxed()
 }
 
-fn post_of(message: &Message, source: &str, channel: &str) -> Post {
+fn source(own: Option<AccountId>, account: AccountId, name: &str, out: &Output) -> String {
+    if own == Some(account) {
+        return out.source();
+    }
+    // No user's name has a `|`, so no account passes for a user of this node.
+    let nick = handle(name, &account).replace('-', "|");
+    format!("{nick}!account@{}", names::host(&account.0))
+}
+
+fn post_of(message: &Message, source: &str, channel: &str, text: &str) -> Post {
     let time = names::parse_time(&message.sent_at).unwrap_or_default();
-    let text = message.text.as_deref().unwrap_or(Message::UNKNOWN);
     Post::of(source, channel, text.as_bytes(), time, message.id.to_string())
 }
 

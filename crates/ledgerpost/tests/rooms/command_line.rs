@@ -43,6 +43,17 @@ async fn the_command_line_signs_up_chats_follows_and_moves_an_account() {
         async || tokio::time::timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
     let id = run(&ada, &["send", &room, "clear\x1b[2J"]).await;
     assert!(next().await.ends_with(r"clear\u{1b}[2J"));
+    run(&ada, &["edit", &room, &id[..8], "plant beans"]).await;
+    assert!(next().await.ends_with("(edited) plant beans"));
+    run(&bob, &["react", &room, &id, "seedling"]).await;
+    assert!(next().await.ends_with(&format!("reacted 🌱 to {id}")));
+    for words in [
+        &["search", "bean"][..],
+        &["messages", &room, "--unread"],
+        &["messages", &format!("{room}.{id}")],
+    ] {
+        assert!(run(&bob, words).await.ends_with("plant beans  [🌱 1]"), "{words:?}");
+    }
     run(&ada, &["delete", &room, &id]).await;
     assert!(next().await.ends_with(&format!("deleted {id}")));
 

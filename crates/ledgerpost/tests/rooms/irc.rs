@@ -95,3 +95,27 @@ async fn an_organiser_makes_and_moderates_a_room_from_irc_alone() {
     bob.ask(&format!("PRIVMSG RoomServ :leave {channel}"), " PART ").await;
     bob.ask("PRIVMSG RoomServ :help", "Invites an account").await;
 }
+
+#[tokio::test]
+async fn replies_edits_and_reactions_show_as_lines_and_can_be_made_from_irc() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut irc = Irc::log_in(&bob, "message-tags").await;
+    let channel = irc.after(" JOIN ").await;
+    let mine = bob.say(&room, "who has\nthe key?").await;
+    ada.sees(&room, &["who has\nthe key?"]).await;
+    let reply = ada.call("send", json!({ "room": room, "text": "I doo", "reply_to": mine })).await;
+    assert_eq!(irc.after(":(re ").await, "bob: “who has the key?”) I doo [bob]");
+    ada.call("edit", json!({ "room": room, "message": reply["id"], "text": "I do" })).await;
+    let edit = irc.after("@msgid=").await;
+    assert!(edit.ends_with(":(edited) (re bob: “who has the key?”) I do"), "{edit}");
+    ada.call("react", json!({ "room": room, "message": mine, "emoji": "+1" })).await;
+    irc.after("ACTION reacted 👍 to bob: “who has the key?”").await;
+
+    let edit = edit.split_once(' ').unwrap().0;
+    irc.ask(&format!("PRIVMSG RoomServ :react {channel} {edit} tada"), "reacted 🎉 to ada").await;
+    irc.ask("PRIVMSG RoomServ :search --mentions", "I do  [🎉 1]").await;
+    irc.ask("PRIVMSG RoomServ :me", "Garden  (1 unread, 1 for you)").await;
+    irc.ask(&format!("PRIVMSG RoomServ :mark-read {channel}"), ":Done.").await;
+    assert_eq!(bob.me().await["rooms"][0]["unread"], 0);
+}

@@ -1,6 +1,7 @@
 //! Accounts and rooms on real nodes, through each interface.
 
 mod command_line;
+mod daily;
 mod devices;
 mod faults;
 mod http;

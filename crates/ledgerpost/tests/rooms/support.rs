@@ -121,7 +121,7 @@ impl Person {
     /// Those of all pages, oldest first.
     pub async fn all_ids(&self, room: &str) -> Vec<String> {
         let (mut page, mut ids) = (json!({}), Vec::new());
-        while page.get("older").is_none_or(Value::is_string) {
+        while page.get("older").is_none_or(Value::is_number) {
             page = self.call("messages", json!({ "room": room, "before": page["older"] })).await;
             ids.splice(..0, each(&page["messages"], "id"));
         }

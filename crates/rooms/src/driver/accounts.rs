@@ -62,6 +62,7 @@ impl<E: Clone> Driver<E> {
         }
         self.inboxes.remove(&id).into_iter().for_each(|mut inbox| inbox.reset(&mut self.cx));
         self.backups.remove(&id).into_iter().for_each(|mut it| it.feed.reset(&mut self.cx));
+        self.cx.save(Slot::Marks(id), None);
         self.announce_change(id);
     }
 
@@ -80,6 +81,16 @@ impl<E: Clone> Driver<E> {
             _ => self.change(id, Fact::Ignores(whom, is_on)),
         }
         Ok(())
+    }
+
+    /// A mark only moves on. Returns whether it has.
+    pub fn mark_read(&mut self, id: AccountId, room: RoomId, position: u64) -> bool {
+        let account = self.accounts.get_mut(&id).filter(|it| it.rooms.contains_key(&room));
+        let Some(account) = account.filter(|it| position > it.mark(room)) else { return false };
+        account.marks.insert(room, position);
+        self.cx.save(Slot::Marks(id), Some(base::codec::encode(&account.marks)));
+        self.marked.insert(id);
+        true
     }
 
     /// Those to rooms that the account is not in.

@@ -7,7 +7,7 @@ use base::{NodeId, Stamp, Topic};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{About, Role};
+use crate::record::{About, Content, Role};
 use crate::{AccountId, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
 
 /// What an account asks that takes the network.
@@ -24,9 +24,9 @@ pub enum Request {
 
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// A retry with the same `key` and text, through the same node, is the same message.
+    /// A retry with the same `key` and content, through the same node, is the same message.
     Send {
-        text: String,
+        content: Content,
         key: Option<Vec<u8>>,
     },
     /// Starts the read that a private send would have to wait for.
@@ -161,6 +161,8 @@ pub enum Output<E> {
     Save(Saved),
     /// Keep this message, whether or not the driver [shows](super::Driver::shows) it. It may come again.
     Keep(RoomId, Box<Message>),
+    /// The node has now read all of the room's history. It is told once after each start.
+    HasRead(RoomId),
     /// Ask again which of these are shown.
     Review(RoomId, Scope),
     /// Give the kept messages to [`on_listed`](super::Driver::on_listed).

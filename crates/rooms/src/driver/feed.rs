@@ -52,6 +52,11 @@ impl<E: Clone> Feed<E> {
         self.whole.is_some()
     }
 
+    /// Whether its first read has yet to end or to fail.
+    pub fn is_catching_up(&self) -> bool {
+        self.whole.is_none() && self.failure.is_none()
+    }
+
     /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
     /// has failed since the request came fails the request.
     pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {

@@ -103,7 +103,9 @@ impl<E: Clone> Space<E> {
         task: Task,
     ) -> Result<(), Error<E>> {
         match &task {
-            Task::Act(Action::Send { text, .. }) if text.len() > MAX_TEXT => {
+            Task::Act(Action::Send { content, .. })
+                if content.text().is_some_and(|it| it.len() > MAX_TEXT) =>
+            {
                 return Err(Error::TooLong);
             }
             Task::Join(_) => self.room.recheck_keys(),

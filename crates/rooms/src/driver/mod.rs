@@ -35,6 +35,8 @@ use space::Space;
 /// would not do, since a quiet one can be late without a sign.
 pub const FRESH: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(500);
+/// Read marks are saved at once among the rows that may be lost, and this often with their accounts.
+const SAVE_MARKS: Duration = Duration::from_secs(60);
 
 type Accounts = BTreeMap<AccountId, Account>;
 
@@ -51,6 +53,9 @@ pub struct Driver<E> {
     /// The feeds whose cursors have moved since then.
     moved: BTreeSet<Source>,
     next_tick: Instant,
+    /// The accounts that have not been saved since their read marks moved, and when they will be.
+    marked: BTreeSet<AccountId>,
+    next_save: Instant,
 }
 
 /// What every part of the driver borrows.
@@ -67,6 +72,7 @@ struct Cx<E> {
 enum Slot {
     Room(RoomId, Part),
     Account(AccountId),
+    Marks(AccountId),
     Cursor(Source),
 }
 
@@ -108,8 +114,20 @@ impl<E: Clone> Driver<E> {
         let cx = Cx { network, now, rng: Rng::new(seed), outputs: Vec::new(), numbers: 0 };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
-        let mut driver =
-            Self { cx, accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick };
+        let (marked, next_save) = Default::default();
+        let mut driver = Self {
+            cx,
+            accounts,
+            inboxes,
+            backups,
+            spaces,
+            blocked,
+            touched,
+            moved,
+            next_tick,
+            marked,
+            next_save,
+        };
         let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
         let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?.into_iter();
         // Which topics a private room has follows from its records.
@@ -128,6 +146,16 @@ impl<E: Clone> Driver<E> {
             }
             Slot::Room(id, part) => self.spaces.get_mut(&id)?.room.load(part, &value)?,
             Slot::Account(_) => self.seat(crate::record::decode(&value)?),
+            Slot::Marks(id) => {
+                let marks: crate::account::Marks = crate::record::decode(&value)?;
+                let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
+                for (room, position) in marks {
+                    if position > account.mark(room) {
+                        account.marks.insert(room, position);
+                        self.marked.insert(id);
+                    }
+                }
+            }
             Slot::Cursor(source) => {
                 let cursor = String::from_utf8(value).ok();
                 self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
@@ -164,6 +192,16 @@ impl<E: Clone> Driver<E> {
             && !self.blocked.accounts.contains(&message.post.author)
             && !self.blocked.messages.contains(&message.post.id)
             && !self.blocked.nodes.contains(&message.origin)
+    }
+
+    /// Whether a read is under way that may bring messages from before those that have just come.
+    pub fn is_catching_up(&self, room: RoomId) -> bool {
+        self.spaces.get(&room).is_some_and(Space::is_catching_up)
+    }
+
+    /// Whether it has [read](Output::HasRead) the room since the start.
+    pub fn has_read(&self, room: RoomId) -> bool {
+        self.spaces.get(&room).is_some_and(|space| space.has_read)
     }
 
     /// The accounts for whom the topic of `ticket` is read.
@@ -274,6 +312,10 @@ impl<E: Clone> Driver<E> {
                 backup.drive(&mut self.cx, &self.accounts[id]);
             }
             self.touched.extend(self.spaces.keys());
+        }
+        if now.instant >= self.next_save {
+            self.next_save = now.instant + SAVE_MARKS;
+            mem::take(&mut self.marked).into_iter().for_each(|id| self.save_account(id));
         }
         while let Some(room) = self.touched.pop_first() {
             let Some(space) = self.spaces.get_mut(&room) else { continue };

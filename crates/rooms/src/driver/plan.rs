@@ -60,7 +60,7 @@ impl<'a, E> Draft<'a, E> {
     fn act(&mut self, action: &Action, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
         let me = self.account.id();
         match *action {
-            Action::Send { ref text, ref key } => return self.send(text, key.as_deref()),
+            Action::Send { ref content, ref key } => return self.send(content, key.as_deref()),
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
             Action::Typing | Action::CatchUp => {}
@@ -106,7 +106,7 @@ impl<'a, E> Draft<'a, E> {
         Ok(Some(Outcome::Done(Done::Ok)))
     }
 
-    fn send(&mut self, text: &str, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
+    fn send(&mut self, content: &Content, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
         let (room, me) = (self.room, self.person(self.account.id()));
         if me.role() < room.role_to_send() {
             return Err(Error::Role);
@@ -119,7 +119,7 @@ impl<'a, E> Draft<'a, E> {
         let keyed =
             |key| crypto::hash("ledgerpost 3 message salt", &(self.account.key.seed(), key));
         let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| keyed(key).prefix().to_be_bytes());
-        let (name, content) = (self.account.name.clone(), Content::Text(text.into()));
+        let (name, content) = (self.account.name.clone(), content.clone());
         let post = Post { salt, name, after: me.purges(), content };
         let post = Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post);
         let secret = room.keyring.current.as_ref();
@@ -161,10 +161,11 @@ impl<'a, E> Draft<'a, E> {
         let after = self.person(self.account.id()).expulsions();
         self.prepare();
         self.presence(true, &after, true);
+        let since = self.account.rooms.get(&self.room.id).filter(|_| self.account.is_in(self.room));
         Ok(Outcome::Joined(self.back_up(Some(Joined {
             address: self.room.address,
             name: about.name.clone(),
-            at: self.cx.now.wall,
+            at: since.map_or(self.cx.now.wall, |joined| joined.at),
             after,
         }))))
     }

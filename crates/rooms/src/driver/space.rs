@@ -35,6 +35,8 @@ pub(super) struct Space<E> {
     patience: f64,
     next_upkeep: Instant,
     expired: Stamp,
+    /// All its topics have been read since the start.
+    pub has_read: bool,
 }
 
 pub(super) struct MessageTopic<E> {
@@ -53,6 +55,7 @@ impl<E: Clone> Space<E> {
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
             expired: Stamp(0),
+            has_read: false,
             room,
         };
         space.add_topics(cx);
@@ -76,6 +79,11 @@ impl<E: Clone> Space<E> {
 
     pub fn hasten_upkeep(&mut self) {
         self.next_upkeep = Instant(0);
+    }
+
+    /// Whether a read is under way that may bring messages from before those that have just come.
+    pub fn is_catching_up(&self) -> bool {
+        self.topics.values().any(|it| it.open_until.is_some() && it.feed.is_catching_up())
     }
 
     pub fn is_deserted(&self) -> bool {
@@ -110,6 +118,10 @@ impl<E: Clone> Space<E> {
         // The log goes first, so that nothing which it has deleted is ever shown.
         if self.log.has_been_read() && !self.accounts.is_empty() {
             self.drive_topics(cx);
+            if !self.has_read && self.topics.values().all(|it| it.feed.has_been_read()) {
+                self.has_read = true;
+                cx.push(Output::HasRead(self.room.id));
+            }
         }
         for part in self.room.take_unsaved() {
             cx.save(Slot::Room(self.room.id, part), self.room.save(part));

@@ -1,6 +1,6 @@
 //! Accounts: their names, their export, ignoring and retries.
 
-use rooms::record::Role;
+use rooms::record::{Content, Role};
 use rooms::*;
 
 use crate::world::*;
@@ -52,6 +52,25 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
 }
 
 #[test]
+fn a_read_mark_outlasts_a_crash_at_once_and_a_lost_timeline_after_a_minute() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Public, &[ada]);
+    let mark = world.account(ada).mark(room) + 10;
+    let driver = &mut world.nodes[ada.node].driver;
+    assert!(driver.mark_read(ada.id, room, mark) && !driver.mark_read(ada.id, room, mark - 1));
+    world.restart(ada.node);
+    assert_eq!(world.account(ada).mark(room), mark);
+
+    world.run(SECOND);
+    world.nodes[ada.node].driver.mark_read(ada.id, room, mark + 1);
+    world.run(61 * SECOND);
+    let Node { disk, lasting, .. } = &mut world.nodes[ada.node];
+    disk.retain(|key, _| lasting.contains(key));
+    world.restart(ada.node);
+    assert_eq!(world.account(ada).mark(room), mark + 1);
+}
+
+#[test]
 fn an_export_that_is_cut_short_or_from_another_network_is_refused() {
     let (world, [ada]) = World::of(["Ada"]);
     let (text, mut other) = (world.account(ada).export(world.network()), world.network().clone());
@@ -90,7 +109,7 @@ fn requests_from_an_ignored_person_or_a_revoked_node_are_not_shown() {
 fn a_retry_with_the_same_key_is_one_message_across_a_restart_and_a_move() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);
-    let once = Action::Send { text: "once".into(), key: Some(b"1".into()) };
+    let once = Action::Send { content: Content::Text("once".into()), key: Some(b"1".into()) };
     let first = world.act(bob, room, once.clone());
     world.act(ada, room, remove(mal));
     world.restart(bob.node);

@@ -3,7 +3,7 @@
 //! A whole read has all that was acknowledged before it began, in any order. A stream misses nothing, but
 //! may be late. A publish that fails may be stored, even much later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Instant, Key, MessageId, Now, Stamp, Topic, TopicId};
@@ -31,6 +31,8 @@ pub struct Who {
 pub struct Node {
     pub driver: Driver<&'static str>,
     pub disk: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The keys of the rows that are kept with the accounts.
+    pub lasting: BTreeSet<Vec<u8>>,
     /// With whether each is shown, which changes only when the driver asks for a review.
     pub kept: BTreeMap<(RoomId, RecordId), (Message, bool)>,
     streams: BTreeMap<Ticket, (TopicId, usize)>,
@@ -97,10 +99,11 @@ impl World {
             retention: 720 * RETENTION,
         };
         let driver = Driver::open(network, Now::default(), self.seed(), []).unwrap();
-        let (disk, kept, streams, life, is_cut_off, lag, reads) = Default::default();
+        let (disk, lasting, kept, streams, life, is_cut_off, lag, reads) = Default::default();
         self.nodes.push(Node {
             driver,
             disk,
+            lasting,
             kept,
             streams,
             life,
@@ -351,7 +354,7 @@ impl World {
     }
 
     fn carry_out(&mut self, index: usize, output: Output<&'static str>) {
-        let Node { driver, disk, kept, streams, reads, .. } = &mut self.nodes[index];
+        let Node { driver, disk, lasting, kept, streams, reads, .. } = &mut self.nodes[index];
         match output {
             Output::Publish { ticket, topic, payload, .. } => {
                 assert!(payload.len() <= base::MAX_PAYLOAD);
@@ -373,7 +376,10 @@ impl World {
                 streams.insert(ticket, (topic.id(), after.parse().unwrap()));
             }
             Output::Unfollow(ticket) => _ = streams.remove(&ticket).expect("it was followed"),
-            Output::Save(Saved { key, value: Some(value), .. }) => _ = disk.insert(key, value),
+            Output::Save(Saved { key, value: Some(value), is_of_account }) => {
+                lasting.extend(is_of_account.then(|| key.clone()));
+                disk.insert(key, value);
+            }
             Output::Save(Saved { key, value: None, .. }) => _ = disk.remove(&key),
             Output::Keep(room, message) => {
                 let (is_shown, sent_at) = (driver.shows(room, &message), message.sent_at);
@@ -395,7 +401,7 @@ impl World {
             Output::Expire(room, before) => {
                 kept.retain(|key, it| key.0 != room || it.0.sent_at >= before)
             }
-            Output::RoomChanged(_) | Output::AccountChanged(_) => {}
+            Output::HasRead(_) | Output::RoomChanged(_) | Output::AccountChanged(_) => {}
             Output::Answer(call, answer) => {
                 assert!(self.answers.insert(call, (answer, self.now)).is_none(), "answered twice");
             }
@@ -454,7 +460,7 @@ pub fn text_of(message: &Message) -> &str {
 }
 
 pub fn send(text: &str) -> Action {
-    Action::Send { text: text.into(), key: None }
+    Action::Send { content: Content::Text(text.into()), key: None }
 }
 
 pub fn remove(who: Who) -> Action {

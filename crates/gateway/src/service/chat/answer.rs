@@ -1,7 +1,7 @@
 //! What calls answer, as `docs/rooms.md` describes it.
 
 use base::{NodeId, Stamp};
-use rooms::record::{Content, Role};
+use rooms::record::Role;
 use rooms::{AccountId, Kind, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub struct Room {
     pub banned: bool,
     /// Why the network brings nothing new for now. None of it will be lost.
     pub held_up: Option<String>,
+    #[serde(flatten)]
+    pub counts: Unread,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,26 +59,96 @@ pub struct Message {
     pub name: String,
     pub origin: NodeId,
     pub sent_at: String,
+    /// Its place among this node's messages. It never changes.
+    pub position: u64,
+    /// It stands below messages that were sent well after it.
+    pub late: bool,
     /// `None` for a kind of message that a later release has added.
     pub text: Option<String>,
+    pub edited: bool,
+    pub mentions_me: bool,
+    pub reply_to: Option<Quote>,
+    pub reactions: Vec<Reaction>,
+}
+
+/// The start of a message. It has only its id if that message is not shown.
+#[derive(Serialize, Deserialize)]
+pub struct Quote {
+    pub id: RecordId,
+    pub name: Option<String>,
+    pub text: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reaction {
+    pub emoji: String,
+    pub count: usize,
+    pub mine: bool,
+    /// Of a few who have reacted so.
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Unread {
+    /// The position up to which the room has been read.
+    pub read: u64,
+    /// Others' messages after that, and those of them that mention the account.
+    pub unread: u32,
+    pub mentions: u32,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     pub messages: Vec<Message>,
-    pub older: Option<String>,
+    pub older: Option<u64>,
+    pub newer: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    /// The newest first.
+    pub messages: Vec<Message>,
+    pub older: Option<u64>,
+    /// False while the node has yet to read one of the rooms, or is held up there.
+    pub complete: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Updates {
     pub messages: Vec<Message>,
+    pub edited: Vec<Message>,
+    pub reactions: Vec<Reacted>,
     pub deleted: Vec<Deleted>,
+    /// Of the rooms whose counts may be different.
+    pub unread: Vec<RoomUnread>,
     /// The rooms whose names or members may be different.
     pub rooms: Vec<RoomId>,
-    /// Whether `me` may answer otherwise now.
+    /// Whether the rest of `me` may be different.
     pub me: bool,
+    /// The node has lost what it showed at the cursor, so messages may repeat, with other positions.
+    pub rebuilt: bool,
     pub cursor: u64,
     pub more: bool,
+}
+
+/// Somebody's reaction has come, or has gone.
+#[derive(Serialize, Deserialize)]
+pub struct Reacted {
+    pub room: RoomId,
+    pub message: Quote,
+    pub account: AccountId,
+    pub name: String,
+    pub emoji: String,
+    pub on: bool,
+    /// All that the message has now.
+    pub reactions: Vec<Reaction>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RoomUnread {
+    pub room: RoomId,
+    #[serde(flatten)]
+    pub counts: Unread,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +170,8 @@ pub struct Person {
     pub account: AccountId,
     /// `None` until they have joined.
     pub name: Option<String>,
+    /// What to type to mention a member who has joined.
+    pub mention: Option<String>,
     /// `None` for one who is banned.
     pub role: Option<Role>,
 }
@@ -110,20 +184,10 @@ pub struct Device {
     pub expires_at: Option<String>,
 }
 
-impl Message {
-    pub(super) fn new(
-        room: RoomId,
-        rooms::Message { post, origin, sent_at }: rooms::Message,
-    ) -> Self {
-        let text = if let Content::Text(text) = post.body.content { Some(text) } else { None };
-        let (id, account, name) = (post.id, post.author, post.body.name);
-        Self { id, room, account, name, origin, sent_at: time(sent_at), text }
-    }
-}
-
 impl Updates {
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.deleted.is_empty() && !self.me
+        // Any post also brings its room's counts.
+        self.unread.is_empty() && !self.me
     }
 }
 
@@ -132,6 +196,13 @@ impl From<&users::Device> for Device {
         let users::Device { name, read_only, rooms, expires } = device.clone();
         Self { name, read_only, rooms, expires_at: expires.map(time) }
     }
+}
+
+/// The first `most` characters, on one line.
+pub(super) fn excerpt(text: &str, most: usize) -> String {
+    let mut chars = text.trim().chars().map(|it| if it.is_whitespace() { ' ' } else { it });
+    let start: String = chars.by_ref().take(most).collect();
+    start + if chars.next().is_some() { "…" } else { "" }
 }
 
 pub(super) fn time(at: Stamp) -> String {

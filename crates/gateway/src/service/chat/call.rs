@@ -46,24 +46,25 @@ pub enum Call {
         /// A retry with the same key and text is the same message.
         #[arg(long)]
         key: Option<String>,
+        /// The message that it answers.
+        #[arg(long, value_name = "MESSAGE")]
+        reply_to: Option<String>,
     },
     /// Readies a private room for a message that is being typed.
     #[command(hide = true)]
     Typing { room: String },
-    /// Shows a room's latest messages, oldest first.
-    Messages {
-        room: String,
-        /// The `older` of the page that follows.
-        #[arg(long)]
-        before: Option<String>,
-        /// 1 to 500 [default: 50]
-        #[arg(long)]
-        limit: Option<usize>,
-        /// Shows what the node has, without asking the network for the rest.
-        #[arg(long)]
-        #[serde(default)]
-        partial: bool,
-    },
+    /// Changes the text of a message of yours.
+    Edit { room: String, message: String, text: String },
+    /// Reacts to a message with an emoji, or with a name such as heart or +1.
+    React { room: String, message: String, emoji: String },
+    /// Takes a reaction back.
+    Unreact { room: String, message: String, emoji: String },
+    /// Shows a page of a room's messages, oldest first: the latest, unless you say where.
+    Messages(PageQuery),
+    /// Marks a room as read for all your devices, up to a message or to its end.
+    MarkRead { room: String, message: Option<String> },
+    /// Finds messages in your rooms, newest first.
+    Search(Search),
     /// Shows what is new in all your rooms since a cursor, or without one gives a cursor.
     Updates {
         #[arg(long)]
@@ -176,6 +177,56 @@ pub enum Call {
     Recover { user: String },
 }
 
+#[derive(Clone, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct PageQuery {
+    /// A room, or a link to the message that the page is to be around.
+    pub room: String,
+    /// The `older` of the page that follows.
+    #[arg(long)]
+    pub before: Option<u64>,
+    /// The `newer` of the page before.
+    #[arg(long)]
+    pub after: Option<u64>,
+    /// A message to have in the middle.
+    #[arg(long, value_name = "MESSAGE")]
+    pub around: Option<String>,
+    /// Starts at the first message that you have not read.
+    #[arg(long)]
+    #[serde(default)]
+    pub unread: bool,
+    /// 1 to 500 [default: 50]
+    #[arg(long)]
+    pub limit: Option<usize>,
+    /// Shows what the node has, without asking the network for the rest.
+    #[arg(long)]
+    #[serde(default)]
+    pub partial: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Search {
+    /// Words, or their starts, in any order. Those in double quotes must match as they stand.
+    pub text: Option<String>,
+    /// Only in this room.
+    #[arg(long)]
+    pub room: Option<String>,
+    /// Only by this account.
+    #[arg(long, value_name = "WHO")]
+    pub from: Option<String>,
+    /// Only those that mention you.
+    #[arg(long)]
+    #[serde(default)]
+    pub mentions: bool,
+    /// The `older` of the last answer.
+    #[arg(long)]
+    pub before: Option<u64>,
+    /// 1 to 500 [default: 50]
+    #[arg(long)]
+    pub limit: Option<usize>,
+}
+
 /// Reads a word as JSON would name it.
 fn word<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
     serde_json::from_value(text.into())
@@ -191,7 +242,7 @@ impl Call {
     pub(super) fn check(&self, device: &Device) -> Result<(), Refusal> {
         use Call::*;
         let is_allowed = match self {
-            Me {} | Messages { .. } | Updates { .. } | Members { .. } => true,
+            Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
             Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
                 !device.read_only && device.rooms.is_none() && device.expires.is_none()
@@ -211,6 +262,10 @@ impl Call {
             Leave { .. }
             | Send { .. }
             | Typing { .. }
+            | Edit { .. }
+            | React { .. }
+            | Unreact { .. }
+            | MarkRead { .. }
             | Describe { .. }
             | Invite { .. }
             | Link { .. }

@@ -21,7 +21,7 @@ impl Database {
                 durable::sync_name(path)?;
             }
             let connection = Connection::open(path)?;
-            connection.set_prepared_statement_cache_capacity(32);
+            connection.set_prepared_statement_cache_capacity(64);
             let format: u32 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
             ensure!(format <= FORMAT, "a later release has written it");
@@ -45,6 +45,11 @@ impl Database {
         Ok(self.0.prepare_cached(sql)?.execute(params)?)
     }
 
+    /// Returns the new row's id.
+    pub fn insert(&self, sql: &str, params: impl Params) -> Result<i64> {
+        self.write(sql, params).map(|_| self.0.last_insert_rowid())
+    }
+
     pub fn commit(&self) -> Result<()> {
         if self.0.is_autocommit() { Ok(()) } else { Ok(self.0.execute_batch("COMMIT")?) }
     }
@@ -62,6 +67,16 @@ impl Database {
             && visit(row)?
         {}
         Ok(())
+    }
+
+    /// The first row, if there is any.
+    pub fn one<T>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.0.prepare_cached(sql)?.query_and_then(params, read)?.next().transpose()
     }
 
     pub fn all<T>(

@@ -1,11 +1,11 @@
 //! What each call does in the engine.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Code, Refusal};
-use rooms::record::About;
-use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId, Scope};
+use rooms::record::{About, Content};
+use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId};
 use serde_json::{Value, json};
 
 use super::engine::Engine;
@@ -60,7 +60,7 @@ impl From<Error<Refusal>> for Failure {
         let code = match error {
             Network(refusal) => return refusal.into(),
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
-            NotMember | Closed | Banned | Role | Uninvited => Code::Forbidden,
+            NotMember | Closed | Banned | Role | NotAuthor | Uninvited => Code::Forbidden,
             AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
                 Code::Invalid
             }
@@ -104,20 +104,32 @@ impl Engine {
         let Pending { asker, call, room, reply } =
             self.pending.remove(&number).expect("it was asked");
         let result = done.map_err(Failure::from).and_then(|done| {
+            self.driver.account(asker.account).ok_or(Error::NoAccount)?;
             Ok(match (done, call, room) {
-                (_, Call::Messages { before, limit, .. }, Some(room)) => {
-                    json!(self.page(&asker, room, before.as_deref(), limit)?)
+                (_, Call::Messages(query), Some(room)) => {
+                    self.timeline.place(room)?;
+                    self.timed(&asker, |it| it.page(&asker, room, &query))?
                 }
-                (Done::Sent(id), _, Some(room)) => {
-                    let kept = self.timeline.list(room, Scope::Message(id))?.pop();
-                    kept.map_or(json!({ "id": id }), |it| json!(answer::Message::new(room, it)))
-                }
+                (Done::Sent(id), _, Some(room)) => json!(self.posted(&asker, room, id)?),
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
                 _ => json!({}),
             })
         });
         self.answer(reply, result)
+    }
+
+    /// Runs a read that can take long, if the account has time left for it.
+    fn timed<T: serde::Serialize>(
+        &mut self,
+        asker: &Asker,
+        read: impl FnOnce(&mut Self) -> Result<T, Failure>,
+    ) -> Result<Value, Failure> {
+        let start = Instant::now();
+        self.shares.check(asker.account, start)?;
+        let result = read(self);
+        self.shares.charge(asker.account, start, start.elapsed());
+        result.map(|it| json!(it))
     }
 
     fn answer(&mut self, reply: Reply, result: Result<Value, Failure>) -> anyhow::Result<()> {
@@ -210,17 +222,27 @@ impl Engine {
         let to = |room: &str, who: &str, action: &dyn Fn(AccountId) -> Action| {
             in_room(room, action(self.find_account(asker, who)?))
         };
+        // One who was removed must not learn which messages the node has had since.
+        let open =
+            |name: &str| Ok::<_, Failure>(self.driver.room(me, self.find_room(asker, name)?)?.id);
         let invitation =
             |name: &str| find("invitation", name, self.driver.invitations(me).map(|it| it.0.id));
         match call {
-            Call::Me {} => return answer(json!(self.me(asker))),
+            Call::Me {} => return answer(self.timed(asker, |it| Ok(it.me(asker)?))?),
             Call::Updates { after, .. } => return answer(json!(self.updates(asker, after)?)),
             Call::Members { room, after } => {
                 return answer(json!(self.members(asker, self.find_room(asker, &room)?, after)?));
             }
-            Call::Messages { room, before, limit, partial: true } => {
+            Call::Messages(query) if query.partial => {
+                let room = self.find_room(asker, &query.room)?;
+                return answer(self.timed(asker, |it| it.page(asker, room, &query))?);
+            }
+            Call::Search(search) => {
+                return answer(self.timed(asker, |it| it.search(asker, &search))?);
+            }
+            Call::MarkRead { room, message } => {
                 let room = self.find_room(asker, &room)?;
-                return answer(json!(self.page(asker, room, before.as_deref(), limit)?));
+                return answer(json!(self.mark_read(asker, room, message.as_deref())?));
             }
             Call::Export {} => {
                 return answer(
@@ -259,9 +281,25 @@ impl Engine {
                 return Ok(Step::Ask(Request::Direct(self.find_account(asker, &who)?)));
             }
 
-            Call::Messages { room, .. } => return in_room(&room, Action::CatchUp),
-            Call::Send { room, text, key } => {
-                return in_room(&room, Action::Send { text, key: key.map(Vec::from) });
+            Call::Messages(query) => return in_room(&query.room, Action::CatchUp),
+            Call::Send { room, text, key, reply_to: None } => {
+                return in_room(
+                    &room,
+                    Action::Send { content: Content::Text(text), key: key.map(Vec::from) },
+                );
+            }
+            Call::Send { room, text, key, reply_to: Some(to) } => {
+                let content = self.reply(open(&room)?, &to, text)?;
+                return in_room(&room, Action::Send { content, key: key.map(Vec::from) });
+            }
+            Call::Edit { room, message, text } => {
+                return in_room(&room, self.edit(asker, open(&room)?, &message, text)?);
+            }
+            Call::React { room, message, emoji } => {
+                return in_room(&room, self.react(asker, open(&room)?, &message, &emoji, true)?);
+            }
+            Call::Unreact { room, message, emoji } => {
+                return in_room(&room, self.react(asker, open(&room)?, &message, &emoji, false)?);
             }
             Call::Typing { room } => return in_room(&room, Action::Typing),
             Call::Leave { room } => return in_room(&room, Action::Leave),
@@ -271,7 +309,7 @@ impl Engine {
             Call::Link { room } => return in_room(&room, Action::MakeLink),
             Call::CloseLinks { room, undo } => return in_room(&room, Action::CloseLinks { undo }),
             Call::Delete { room, message } => {
-                return in_room(&room, Action::Delete(message.parse().map_err(invalid)?));
+                return in_room(&room, Action::Delete(self.find_message(open(&room)?, &message)?));
             }
             Call::Invite { room, who } => return to(&room, &who, &Action::Invite),
             Call::SetRole { room, who, role } => {

@@ -20,7 +20,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::dispatch::Pending;
 use super::registry::{Owner, Registry};
+use super::shares::Shares;
 use super::timeline::Timeline;
+use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
 use super::{Errand, Reply};
 use crate::service::mailbox::Mail;
@@ -46,13 +48,14 @@ pub struct Engine {
     /// The timeline's numbers at which these last changed, if they have since the start.
     pub room_changes: HashMap<RoomId, u64>,
     pub account_changes: HashMap<AccountId, u64>,
+    pub tallies: HashMap<AccountId, Tallies>,
+    pub shares: Shares,
     /// The calls that the driver has yet to answer, and how many it has been given.
     pub pending: HashMap<u64, Pending>,
     pub requests: u64,
     /// What waits for the commit: answers, and who has news.
     pub answers: Vec<(Reply, Result<Value, Refusal>)>,
-    rooms_with_news: BTreeSet<RoomId>,
-    accounts_with_news: BTreeSet<AccountId>,
+    pub accounts_with_news: BTreeSet<AccountId>,
 }
 
 /// The thread ends when the sender is dropped.
@@ -108,10 +111,11 @@ impl Engine {
             accounts: HashMap::new(),
             room_changes: HashMap::new(),
             account_changes: HashMap::new(),
+            tallies: HashMap::new(),
+            shares: Shares::default(),
             pending: HashMap::new(),
             requests: 0,
             answers: Vec::new(),
-            rooms_with_news: BTreeSet::new(),
             accounts_with_news: BTreeSet::new(),
         };
         let users = engine.service.users.by_key();
@@ -226,12 +230,15 @@ impl Engine {
         self.driver.readers(ticket).into_iter().filter_map(|account| self.user(account)).collect()
     }
 
-    /// Whether a client may have had it before this start, from a timeline that has lost it since.
-    fn may_have_shown(&self, room: RoomId, message: &Message) -> bool {
+    /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
+    /// one from a timeline that has lost it since, and the other may be from after they joined.
+    fn is_told(&self, room: RoomId, message: &Message, is_shown: bool) -> bool {
         let start = Stamp(self.timeline.first);
-        let joined = |id| self.driver.account(id)?.rooms.get(&room);
-        message.sent_at <= start + mesh::MAX_AHEAD
-            && self.driver.joined(room).filter_map(joined).any(|it| it.at < start)
+        let joined = |id| Some(self.driver.account(id)?.rooms.get(&room)?.at);
+        self.driver.joined(room).filter_map(joined).any(|at| match is_shown {
+            true => at <= message.sent_at + mesh::MAX_AHEAD,
+            false => at < start && message.sent_at <= start + mesh::MAX_AHEAD,
+        })
     }
 
     fn drain(&mut self) -> Result<()> {
@@ -239,10 +246,13 @@ impl Engine {
             let mut outputs = self.driver.poll(clock::now());
             outputs.extend(self.uplink.changed.drain(..).map(Output::RoomChanged));
             if outputs.is_empty() {
-                return Ok(());
+                break;
             }
             outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
         }
+        // The topics of a room that has moved are read side by side, and must not be shown so.
+        let ready = self.timeline.unplaced.iter().filter(|it| !self.driver.is_catching_up(**it));
+        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.timeline.place(it))
     }
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
@@ -279,14 +289,12 @@ impl Engine {
             Output::Save(row) => self.timeline.database.save(row)?,
             Output::Keep(room, message) => {
                 let is_shown = self.driver.shows(room, &message);
-                let is_told = is_shown || self.may_have_shown(room, &message);
-                let is_news = self.timeline.keep(room, &message, is_shown, is_told)?;
-                self.rooms_with_news.extend(is_news.then_some(room));
+                let is_told = self.is_told(room, &message, is_shown);
+                self.timeline.keep(room, *message, is_shown, is_told)?;
             }
+            Output::HasRead(room) => self.timeline.end_history(room)?,
             Output::Review(room, scope) => {
-                let is_news =
-                    self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
-                self.rooms_with_news.extend(is_news.then_some(room));
+                self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
             }
             Output::List(ticket, room, scope) => {
                 self.driver.on_listed(ticket, Ok(self.timeline.list(room, scope)?));
@@ -294,9 +302,10 @@ impl Engine {
             Output::Expire(room, before) => self.timeline.expire(room, before)?,
             Output::RoomChanged(room) => {
                 self.room_changes.insert(room, self.timeline.next_number());
-                self.rooms_with_news.insert(room);
+                self.timeline.news.insert(room);
             }
             Output::AccountChanged(account) => {
+                self.tallies.remove(&account);
                 self.account_changes.insert(account, self.timeline.next_number());
                 self.accounts_with_news.insert(account);
             }
@@ -312,7 +321,7 @@ impl Engine {
         self.uplink.release();
         self.service.chat.is_failing.store(false, Relaxed);
         self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
-        while let Some(room) = self.rooms_with_news.pop_first() {
+        while let Some(room) = self.timeline.news.pop_first() {
             self.accounts_with_news.extend(self.driver.joined(room));
         }
         while let Some(account) = self.accounts_with_news.pop_first() {

@@ -7,7 +7,9 @@
 //! |---|---|
 //! | `call`, `answer`, `words` | what users ask, and what they are told |
 //! | `engine` | the thread: feeds the driver, and carries out what that asks |
-//! | `dispatch`, `queries`, `names` | what each call does there |
+//! | `dispatch`, `names` | what each call does there, and what it names |
+//! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
+//! | `shares` | how much of the thread's time an account's reads may take |
 //! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
 
@@ -17,10 +19,16 @@ mod database;
 mod dispatch;
 mod engine;
 mod names;
+mod pages;
+mod posting;
 mod queries;
 mod registry;
+mod shares;
 mod timeline;
+mod unread;
+mod updates;
 mod uplink;
+mod view;
 mod words;
 
 use std::collections::HashMap;

@@ -1,16 +1,17 @@
-//! How people name rooms, accounts and invitations where they type: by the start of an id.
+//! How people name rooms, accounts, messages and invitations where they type: by the start of an id.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use client::{Code, Refusal};
-use rooms::{AccountId, RoomId};
+use rooms::text::SHORT_ID as SHORT;
+use rooms::{AccountId, Error, RecordId, RoomId};
 
-use super::dispatch::Asker;
+use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
+use super::timeline::Kept;
 use crate::service::invalid;
 
-const SHORT: usize = 8;
 /// In bytes, so that a handle fits a nick in IRC, and the other a user's name.
 const MAX_STEM: usize = 34;
 const MAX_USER_STEM: usize = 23;
@@ -42,7 +43,7 @@ pub fn find<T: Display + Ord>(
     name: &str,
     known: impl Iterator<Item = T>,
 ) -> Result<T, Refusal> {
-    let start = name.rsplit(['-', '|']).next().unwrap_or_default().to_ascii_lowercase();
+    let start = digits(name);
     let fits = |id: &T| start.len() >= SHORT && id.to_string().starts_with(&start);
     let mut found: BTreeSet<_> = known.filter(fits).collect();
     match found.pop_first() {
@@ -56,8 +57,39 @@ pub fn find<T: Display + Ord>(
     }
 }
 
+fn digits(name: &str) -> String {
+    name.rsplit(['-', '|']).next().unwrap_or_default().to_ascii_lowercase()
+}
+
+/// The room and the message of a link such as `http://NODE/#message=ROOM.MESSAGE`, or of its end.
+fn link(name: &str) -> Option<(&str, &str)> {
+    name.trim().rsplit('=').next()?.split_once('.')
+}
+
+pub fn linked_message(name: &str) -> Option<&str> {
+    link(name).map(|(_, message)| message)
+}
+
 impl Engine {
+    /// A whole id is not looked up, since the node may be about to read its message.
+    pub fn find_message(&self, room: RoomId, name: &str) -> Result<RecordId, Failure> {
+        let name = linked_message(name).unwrap_or(name);
+        match name.parse() {
+            Ok(id) => Ok(id),
+            Err(_) => {
+                Ok(find("message", name, self.timeline.ids_from(room, &digits(name))?.into_iter())?)
+            }
+        }
+    }
+
+    /// A message that the room shows, or has shown.
+    pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
+        let post = self.timeline.post(room, self.find_message(room, name)?)?;
+        Ok(post.filter(Kept::is_placed).ok_or(Error::NoMessage)?)
+    }
+
     pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {
+        let name = link(name).map_or(name, |(room, _)| room);
         let whole = name.parse().ok().filter(|id| self.rooms_of(asker).any(|it| it == *id));
         let found = whole.map_or_else(|| find("room", name, self.rooms_of(asker)), Ok);
         found.or_else(|refusal| self.check_caught_up(asker).and(Err(refusal)))

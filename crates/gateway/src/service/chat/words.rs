@@ -6,7 +6,10 @@ use rooms::Kind;
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
 
-use super::answer::{Device, Invitation, Me, Members, Message, Page, Updates};
+use super::answer::{
+    Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates, excerpt,
+};
+use super::unread::MAX_UNREAD;
 use super::{Call, handle};
 
 /// The `answer` to `call`.
@@ -18,11 +21,8 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
     let field = match call {
         Call::Me {} => return Ok(me(from_value(answer)?)),
         Call::Members { .. } => return Ok(members(from_value(answer)?)),
-        Call::Messages { .. } => {
-            let Page { messages, older } = from_value(answer)?;
-            let older = older.map(|it| format!("Earlier ones: --before {it}"));
-            return Ok(older.into_iter().chain(messages.iter().map(Message::to_string)).collect());
-        }
+        Call::Messages(_) => return Ok(page(from_value(answer)?)),
+        Call::Search(_) => return Ok(found(from_value(answer)?)),
         Call::Updates { .. } => {
             let updates: Updates = from_value(answer)?;
             return Ok(updates
@@ -54,13 +54,41 @@ fn me(me: Me) -> Vec<String> {
     let rooms = me.rooms.iter().map(|room| {
         let out = if room.banned { "banned" } else { "removed" };
         let role = room.role.as_ref().map_or(out.into(), word);
-        format!("room {}  {}  {role}  {}", room.id, word(&room.kind), room.name)
+        format!(
+            "room {}  {}  {role}  {}{}",
+            room.id,
+            word(&room.kind),
+            room.name,
+            counts(room.counts)
+        )
     });
     let invitations = me.invitations.iter().map(|it| format!("invitation {}  {it}", it.id));
     let ignored = me.ignored.iter().map(|account| format!("ignoring {account}"));
     let account = format!("account {}  {}", me.account, me.name);
     let doubt = me.catching_up.then(|| "The node is still reading this list.".into());
     [account].into_iter().chain(doubt).chain(rooms).chain(invitations).chain(ignored).collect()
+}
+
+fn counts(Unread { unread, mentions, .. }: Unread) -> String {
+    let more = if unread == MAX_UNREAD { "+" } else { "" };
+    match (unread, mentions) {
+        (0, _) => String::new(),
+        (_, 0) => format!("  ({unread}{more} unread)"),
+        _ => format!("  ({unread}{more} unread, {mentions} for you)"),
+    }
+}
+
+fn page(Page { messages, older, newer }: Page) -> Vec<String> {
+    let older = older.map(|it| format!("Earlier ones: --before {it}"));
+    let newer = newer.map(|it| format!("Later ones: --after {it}"));
+    older.into_iter().chain(messages.iter().map(Message::to_string)).chain(newer).collect()
+}
+
+fn found(Found { messages, older, complete }: Found) -> Vec<String> {
+    let none = messages.is_empty().then(|| "Nothing was found.".into());
+    let older = older.map(|it| format!("Earlier ones: --before {it}"));
+    let doubt = (!complete).then(|| "The node is behind in some of these rooms.".into());
+    messages.iter().map(Message::line_with_room).chain(none).chain(older).chain(doubt).collect()
 }
 
 fn members(Members { members, links, next }: Members) -> Vec<String> {
@@ -86,19 +114,49 @@ fn word(value: &impl Serialize) -> String {
 
 impl Updates {
     pub fn lines(&self) -> impl Iterator<Item = String> {
-        let messages = self.messages.iter().map(|it| format!("{:?}  {it}", it.room));
-        messages.chain(self.deleted.iter().map(|it| format!("{:?}  deleted {}", it.room, it.id)))
+        let messages = self.messages.iter().chain(&self.edited).map(Message::line_with_room);
+        let reactions = self.reactions.iter().map(|it| {
+            let (sender, verb) =
+                (handle(&it.name, &it.account), if it.on { "reacted" } else { "took back" });
+            format!("{:?}  {sender} {verb} {} to {}", it.room, it.emoji, it.message.id)
+        });
+        let deleted = self.deleted.iter().map(|it| format!("{:?}  deleted {}", it.room, it.id));
+        let rebuilt =
+            self.rebuilt.then(|| "The node has read its rooms again, so these may repeat.".into());
+        rebuilt.into_iter().chain(messages).chain(reactions).chain(deleted)
     }
 }
 
 impl Message {
-    pub const UNKNOWN: &str = "(a kind of message that this node cannot show)";
+    /// Its text, with what must be said of it where there is only text.
+    pub fn plain(&self) -> String {
+        let notes = [(self.late, "(delayed) "), (self.edited, "(edited) ")];
+        let notes: String = notes.iter().filter(|it| it.0).map(|it| it.1).collect();
+        let quote = self.reply_to.as_ref().map(|it| format!("(re {it}) ")).unwrap_or_default();
+        let text = self.text.as_deref().unwrap_or("(a kind of message that this node cannot show)");
+        [&notes, &quote, text].concat()
+    }
+
+    fn line_with_room(&self) -> String {
+        format!("{:?}  {self}", self.room)
+    }
 }
 
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (sender, text) = (handle(&self.name, &self.account), self.text.as_deref());
-        write!(f, "{:.19}Z  {}  {sender}  {}", self.sent_at, self.id, text.unwrap_or(Self::UNKNOWN))
+        let sender = handle(&self.name, &self.account);
+        write!(f, "{:.19}Z  {}  {sender}  {}", self.sent_at, self.id, self.plain())?;
+        self.reactions.iter().try_for_each(|it| write!(f, "  [{} {}]", it.emoji, it.count))
+    }
+}
+
+impl fmt::Display for Quote {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const QUOTED: usize = 40;
+        match (&self.name, &self.text) {
+            (Some(name), Some(text)) => write!(f, "{name}: “{}”", excerpt(text, QUOTED)),
+            _ => f.write_str("a message that is not shown"),
+        }
     }
 }
 

@@ -1,0 +1,75 @@
+//! What a message, an edit or a reaction publishes, and what its sender is answered.
+
+use rooms::record::Content;
+use rooms::{Action, Error, RecordId, RoomId, text};
+
+use super::answer::Message;
+use super::dispatch::{Asker, Failure};
+use super::engine::Engine;
+use crate::service::{clock, invalid};
+
+impl Engine {
+    pub fn reply(&self, room: RoomId, to: &str, text: String) -> Result<Content, Failure> {
+        // One that has been deleted will do, or a retry would be refused for a reply that is stored.
+        let post = self.find_placed(room, to)?.message.post;
+        Ok(Content::Reply { to: post.id, author: post.author, text })
+    }
+
+    pub fn edit(
+        &self,
+        asker: &Asker,
+        room: RoomId,
+        name: &str,
+        text: String,
+    ) -> Result<Action, Failure> {
+        let (message, version) = self.next_version(asker, room, name, None)?;
+        Ok(Action::Send { content: Content::Edit { message, version, text }, key: None })
+    }
+
+    pub fn react(
+        &self,
+        asker: &Asker,
+        room: RoomId,
+        name: &str,
+        emoji: &str,
+        is_on: bool,
+    ) -> Result<Action, Failure> {
+        let emoji = text::emoji(emoji)
+            .ok_or_else(|| invalid("a reaction is one emoji, or a name such as heart"))?;
+        let (message, version) = self.next_version(asker, room, name, Some(emoji))?;
+        let content = Content::Reaction { message, version, emoji: emoji.into(), is_on };
+        Ok(Action::Send { content, key: None })
+    }
+
+    /// The time puts it above a try that failed, and may yet be stored.
+    fn next_version(
+        &self,
+        asker: &Asker,
+        room: RoomId,
+        name: &str,
+        emoji: Option<&str>,
+    ) -> Result<(RecordId, u64), Failure> {
+        let id = self.find_message(room, name)?;
+        let message = self.visible(asker, room, id)?.ok_or(Error::NoMessage)?.message;
+        if emoji.is_none() && message.post.author != asker.account {
+            return Err(Error::NotAuthor.into());
+        }
+        let latest = self.timeline.latest(room, id, asker.account, emoji)?;
+        let latest = latest.as_ref().and_then(|it| it.message.post.body.content.amendment());
+        Ok((id, latest.map_or(0, |it| it.version.saturating_add(1)).max(clock::wall_clock().0)))
+    }
+
+    /// The message that was sent, or that an edit or a reaction was about.
+    pub fn posted(
+        &mut self,
+        asker: &Asker,
+        room: RoomId,
+        id: RecordId,
+    ) -> Result<Message, Failure> {
+        self.timeline.place(room)?;
+        let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
+        let target = post.message.post.body.content.amendment().map(|it| it.message);
+        let target = target.map(|it| self.visible(asker, room, it)).transpose()?;
+        Ok(self.view(asker, &target.unwrap_or(Some(post)).ok_or(Error::NoMessage)?)?)
+    }
+}

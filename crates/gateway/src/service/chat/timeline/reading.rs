@@ -1,0 +1,161 @@
+//! Finds posts: by their ids, their positions and their numbers.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use base::{NodeId, Stamp};
+use rooms::{AccountId, Message, RecordId, RoomId, Scope};
+use rusqlite::{Row, ToSql, params_from_iter};
+
+use super::{COLUMNS, Kept, Timeline, integer, kept};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Direction {
+    Older,
+    Newer,
+}
+
+impl Timeline {
+    /// Whether or not it is shown.
+    pub fn post(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        let sql = format!("SELECT {COLUMNS} FROM posts WHERE room = ? AND id = ?");
+        self.database.one(&sql, (self.room(room).key, id.0.0), |row| kept(room, row))
+    }
+
+    /// Only one that pages have.
+    pub fn message(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        Ok(self.post(room, id)?.filter(|it| it.is_shown && it.is_placed()))
+    }
+
+    /// Two of the ids that begin with these hex digits, if so many do.
+    pub fn ids_from(&self, room: RoomId, digits: &str) -> Result<Vec<RecordId>> {
+        let sql =
+            "SELECT id FROM posts WHERE room = ? AND id BETWEEN unhex(?) AND unhex(?) LIMIT 2";
+        let range = (self.room(room).key, format!("{digits:0<32}"), format!("{digits:f<32}"));
+        self.database.all(sql, range, |row| Ok(RecordId(base::MessageId(row.get(0)?))))
+    }
+
+    /// The message that has this position.
+    pub fn at(&self, room: RoomId, position: u64) -> Result<Kept> {
+        let sql = format!("SELECT {COLUMNS} FROM posts WHERE position = ?");
+        let found = self.database.one(&sql, [integer(position)], |row| kept(room, row))?;
+        found.context("an index has a message that is not kept")
+    }
+
+    pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
+        let sql = format!("SELECT {COLUMNS} FROM posts WHERE rowid = ?");
+        self.database.one(&sql, [row], |row| kept(room, row))?.context("a kept message is gone")
+    }
+
+    /// Gives `take` the position and the author of each shown message in a range, while it returns true.
+    pub fn walk(
+        &self,
+        room: RoomId,
+        positions: Range<u64>,
+        direction: Direction,
+        mut take: impl FnMut(u64, AccountId) -> bool,
+    ) -> Result<()> {
+        let order = if direction == Direction::Older { "DESC" } else { "ASC" };
+        let sql = format!(
+            "SELECT position, author FROM posts INDEXED BY in_order
+            WHERE room = ? AND position >= ? AND position < ? AND shown = 1 AND target IS NULL
+            ORDER BY position {order}"
+        );
+        let range = (self.room(room).key, integer(positions.start), integer(positions.end));
+        self.database.scan(&sql, range, |row| place(row).map(|(at, author)| take(at, author)))
+    }
+
+    /// The first `most` numbers above `after` and up to `through`, each with its [row](Self::row).
+    pub fn since(
+        &self,
+        room: RoomId,
+        after: u64,
+        through: u64,
+        most: usize,
+    ) -> Result<Vec<(u64, i64)>> {
+        let sql = "SELECT number, rowid FROM posts WHERE room = ? AND number > ? AND number <= ?
+            ORDER BY number LIMIT ?";
+        let range = (self.room(room).key, integer(after), integer(through), most as i64);
+        self.database.all(sql, range, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+    }
+
+    /// The edit of `message` by `author` that holds, or their reaction with `emoji`.
+    pub fn standing(
+        &self,
+        room: RoomId,
+        message: RecordId,
+        author: AccountId,
+        emoji: Option<&str>,
+    ) -> Result<Option<Kept>> {
+        let sql = format!(
+            "SELECT {COLUMNS} FROM posts INDEXED BY standing
+            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND stands = 1"
+        );
+        let key = (self.room(room).key, message.0.0, author.0.0, emoji);
+        self.database.one(&sql, key, |row| kept(room, row))
+    }
+
+    /// The text that a message has now, and whether that is an edit's.
+    pub fn text(&self, kept: &Kept) -> Result<(Option<String>, bool)> {
+        let post = &kept.message.post;
+        let edit = self.standing(kept.room, post.id, post.author, None)?;
+        let text = edit.as_ref().unwrap_or(kept).message.post.body.content.text().map(Into::into);
+        Ok((text, edit.is_some()))
+    }
+
+    /// Each reaction to `message` that holds: its emoji, its author and its [row](Self::row), by emoji.
+    pub fn reactions(
+        &self,
+        room: RoomId,
+        message: RecordId,
+    ) -> Result<Vec<(String, AccountId, i64)>> {
+        let sql = "SELECT emoji, author, rowid FROM posts INDEXED BY standing
+            WHERE room = ? AND target = ? AND emoji IS NOT NULL AND stands = 1 ORDER BY emoji";
+        self.database.all(sql, (self.room(room).key, message.0.0), |row| {
+            Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)), row.get(2)?))
+        })
+    }
+
+    pub fn list(&self, room: RoomId, scope: Scope) -> Result<Vec<Message>> {
+        let mut all = Vec::new();
+        self.visit(room, scope, |it| all.push(it.message)).map(|()| all)
+    }
+
+    /// When this node first tried to publish a message, if it has.
+    pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
+        let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2
+            UNION ALL SELECT sent_at FROM tries WHERE room = ?1 AND id = ?2";
+        let key = (self.room(room).key, id.0.0);
+        self.database.one(sql, key, |row| Ok(Stamp(row.get::<_, i64>(0)? as u64)))
+    }
+
+    pub(super) fn visit(
+        &self,
+        room: RoomId,
+        scope: Scope,
+        mut visit: impl FnMut(Kept),
+    ) -> Result<()> {
+        let (condition, value): (_, Option<&dyn ToSql>) = match &scope {
+            Scope::All => ("", None),
+            Scope::Author(author) => ("AND author = ?", Some(&author.0.0)),
+            Scope::Node(node) => ("AND origin = ?", Some(&node.0)),
+            Scope::Message(id) => ("AND id = ?", Some(&id.0.0)),
+        };
+        let key = self.room(room).key;
+        let sql = format!("SELECT {COLUMNS} FROM posts WHERE room = ? {condition}");
+        let params = params_from_iter([&key as &dyn ToSql].into_iter().chain(value));
+        self.database.scan(&sql, params, |row| kept(room, row).map(&mut visit).map(|()| true))
+    }
+}
+
+impl Kept {
+    /// Whether it is a message that has had its place in the room.
+    pub fn is_placed(&self) -> bool {
+        self.position.is_some() && self.message.post.body.content.amendment().is_none()
+    }
+}
+
+/// Reads a position and an author.
+pub(super) fn place(row: &Row) -> Result<(u64, AccountId)> {
+    Ok((row.get::<_, i64>(0)? as u64, AccountId(NodeId(row.get(1)?))))
+}

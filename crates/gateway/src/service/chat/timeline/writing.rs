@@ -1,0 +1,239 @@
+//! Keeps posts, gives them their positions and numbers, and drops them.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Stamp;
+use rooms::record::{Amendment, Content};
+use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
+
+use super::{COLUMNS, Kept, Room, Timeline, integer, kept};
+use crate::service::clock;
+
+/// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
+const LATE: Duration = Duration::from_secs(10);
+/// A cursor of a timeline that was lost gets again what was sent this long before it, in case that had
+/// not come by then.
+const OVERLAP: Duration = Duration::from_secs(60);
+
+impl Timeline {
+    /// Unless it `is_told`, no client hears of a post that is hidden or that belongs to the history.
+    pub fn keep(
+        &mut self,
+        id: RoomId,
+        message: Message,
+        is_shown: bool,
+        is_told: bool,
+    ) -> Result<()> {
+        let (room, Message { post, origin, sent_at }) = (*self.room_mut(id)?, &message);
+        let key = (room.key, post.id.0.0);
+        if let Some(known) = self.post(id, post.id)? {
+            let sql = "UPDATE posts SET sent_at = ?2 WHERE rowid = ?1 AND sent_at > ?2";
+            return self.database.write(sql, (known.row, integer(sent_at.0))).map(drop);
+        }
+        self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
+        let position =
+            (!room.has_history).then(|| self.take_position(id, sent_at.0, *sent_at)).transpose()?;
+        let amendment = post.body.content.amendment();
+        let row = self.database.insert(
+            "INSERT INTO posts (room, id, author, origin, sent_at, shown, position, target, emoji, version, record)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            (
+                key.0, key.1, post.author.0.0, origin.0, integer(sent_at.0), is_shown,
+                position.map(integer),
+                amendment.map(|it| it.message.0.0),
+                amendment.and_then(|it| it.emoji),
+                amendment.map(|it| integer(it.version)),
+                &post.bytes[..],
+            ),
+        )?;
+        let is_message = amendment.is_none();
+        let kept = Kept { row, room: id, message, is_shown, number: 0, position, is_late: false };
+        let is_news = if is_shown { self.show(&kept)? } else { is_message };
+        match position.map(|it| it + OVERLAP.as_micros() as u64) {
+            _ if !is_news => Ok(()),
+            // Only a cursor from before this file can have missed it.
+            Some(number) if is_shown && number < self.born => self.set_number(row, number),
+            None if is_shown => self.tell(&kept),
+            _ if is_told => self.tell(&kept),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks `shows` again of each post in `scope`.
+    pub fn review(
+        &mut self,
+        room: RoomId,
+        scope: Scope,
+        shows: impl Fn(&Message) -> bool,
+    ) -> Result<()> {
+        let mut flipped = Vec::new();
+        self.visit(room, scope, |it| {
+            flipped.extend((shows(&it.message) != it.is_shown).then_some(it.row));
+        })?;
+        for row in flipped {
+            self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
+            let kept = self.row(room, row)?;
+            if self.show(&kept)? {
+                self.tell(&kept)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that comes from now on goes to the end of the room.
+    pub fn end_history(&mut self, id: RoomId) -> Result<()> {
+        let room = self.room_mut(id)?;
+        if !std::mem::replace(&mut room.has_history, true) {
+            // Its counts have grown without a number.
+            if room.end > 0 {
+                self.number_in(id)?;
+            }
+            self.unsaved.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Puts the messages that have come since the last time at the end of the room, by their times.
+    pub fn place(&mut self, id: RoomId) -> Result<()> {
+        if !self.unplaced.remove(&id) {
+            return Ok(());
+        }
+        let sql = "SELECT rowid FROM posts INDEXED BY in_order
+            WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id";
+        for row in self.database.all(sql, [self.room(id).key], |row| Ok(row.get(0)?))? {
+            let (room, mut kept) = (self.room(id), self.row(id, row)?);
+            let sent_at = kept.message.sent_at;
+            // Stores bound a message's time, and nothing bounds this node's clock.
+            let now = clock::wall_clock().min(sent_at + mesh::MAX_AHEAD);
+            let position = self.take_position(id, now.0.max(room.end + 1), sent_at)?;
+            kept.position = Some(position);
+            let values =
+                (integer(position), sent_at + LATE < room.time, integer(self.number_in(id)?), row);
+            self.database.write(
+                "UPDATE posts SET position = ?, late = ?, number = ? WHERE rowid = ?",
+                values,
+            )?;
+            self.index(&kept)?;
+        }
+        Ok(())
+    }
+
+    /// Drops what was sent `before` that time, and with [`Stamp::MAX`] the room itself.
+    pub fn expire(&mut self, id: RoomId, before: Stamp) -> Result<()> {
+        let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
+        let range = (room.key, integer(before.0));
+        let words = "DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE room = ? AND sent_at < ?)";
+        room.revision += self.database.write(words, range)? as u64;
+        self.database.write("DELETE FROM posts WHERE room = ? AND sent_at < ?", range)?;
+        self.database.write("DELETE FROM tries WHERE room = ? AND sent_at < ?", range)?;
+        if before == Stamp::MAX {
+            self.database.write("DELETE FROM rooms WHERE key = ?", [room.key])?;
+            self.rooms.remove(&id);
+        }
+        Ok(())
+    }
+
+    pub fn note_try(&mut self, room: RoomId, id: RecordId, at: Stamp) -> Result<()> {
+        let row = (self.room_mut(room)?.key, id.0.0, integer(at.0));
+        self.database.write("INSERT INTO tries VALUES (?, ?, ?)", row).map(drop)
+    }
+
+    /// Draws what follows from a post's being shown or hidden. Returns whether readers see a change.
+    fn show(&mut self, kept: &Kept) -> Result<bool> {
+        let post = &kept.message.post;
+        if let Some(amendment) = post.body.content.amendment() {
+            return self.amend(kept.room, post.author, amendment);
+        }
+        if kept.position.is_none() {
+            self.unplaced.insert(kept.room);
+            return Ok(false);
+        }
+        self.room_mut(kept.room)?.revision += 1;
+        self.index(kept).map(|()| true)
+    }
+
+    /// Finds which of an author's edits, or reactions with one emoji, stands. Returns whether that is new.
+    fn amend(&mut self, room: RoomId, author: AccountId, about: Amendment) -> Result<bool> {
+        let before = self.standing(room, about.message, author, about.emoji)?.map(|it| it.row);
+        let holds = |it: &Kept| match &it.message.post.body.content {
+            Content::Reaction { emoji, is_on, .. } => *is_on && text::emoji(emoji) == Some(emoji),
+            _ => true,
+        };
+        let after =
+            self.latest(room, about.message, author, about.emoji)?.filter(holds).map(|it| it.row);
+        if before == after {
+            return Ok(false);
+        }
+        for (row, stands) in [(before, false), (after, true)] {
+            self.database.write("UPDATE posts SET stands = ? WHERE rowid = ?", (stands, row))?;
+        }
+        if about.emoji.is_some() {
+            return Ok(before.is_some() != after.is_some());
+        }
+        match self.message(room, about.message)?.filter(|it| it.message.post.author == author) {
+            Some(edited) => self.show(&edited),
+            None => Ok(false),
+        }
+    }
+
+    /// The highest version of an author's edits of `message`, or of their reactions with one emoji.
+    pub fn latest(
+        &self,
+        room: RoomId,
+        message: RecordId,
+        author: AccountId,
+        emoji: Option<&str>,
+    ) -> Result<Option<Kept>> {
+        let sql = format!(
+            "SELECT {COLUMNS} FROM posts INDEXED BY versions
+            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND shown = 1
+            ORDER BY version DESC, id DESC"
+        );
+        let key = (self.room(room).key, message.0.0, author.0.0, emoji);
+        self.database.one(&sql, key, |row| kept(room, row))
+    }
+
+    /// One at or just after `wanted` that no post of any room has, so that it can name a row of the index.
+    fn take_position(&mut self, id: RoomId, wanted: u64, sent_at: Stamp) -> Result<u64> {
+        let (mut position, mut spread) = (wanted, 1);
+        let sql = "SELECT 1 FROM posts WHERE position = ?";
+        while self.database.one(sql, [integer(position)], |_| Ok(()))?.is_some() {
+            // Steps of one would let a flood of equal times cost its square.
+            position = wanted + 1 + RandomState::new().hash_one(position) % spread;
+            spread *= 2;
+        }
+        let room = self.room_mut(id)?;
+        room.end = room.end.max(position);
+        room.time = room.time.max(sent_at.min(Stamp(position)));
+        self.unsaved.insert(id);
+        Ok(position)
+    }
+
+    fn tell(&mut self, kept: &Kept) -> Result<()> {
+        let number = self.number_in(kept.room)?;
+        self.set_number(kept.row, number)
+    }
+
+    fn set_number(&self, row: i64, number: u64) -> Result<()> {
+        self.database
+            .write("UPDATE posts SET number = ? WHERE rowid = ?", (integer(number), row))
+            .map(drop)
+    }
+
+    fn number_in(&mut self, room: RoomId) -> Result<u64> {
+        self.room_mut(room)?.number = self.next_number();
+        self.news.insert(room);
+        Ok(self.number)
+    }
+
+    /// Makes it if it is missing.
+    fn room_mut(&mut self, id: RoomId) -> Result<&mut Room> {
+        if !self.rooms.contains_key(&id) {
+            let key = self.database.insert("INSERT INTO rooms (id) VALUES (?)", [id.0.0])?;
+            self.rooms.insert(id, Room { key, number: self.first, ..Room::default() });
+        }
+        Ok(self.rooms.get_mut(&id).expect("it is there"))
+    }
+}

@@ -1,0 +1,86 @@
+//! Read marks, and the counts of what lies after them.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use rooms::text::Mention;
+use rooms::{AccountId, Error, RoomId};
+
+use super::answer::Unread;
+use super::dispatch::{Asker, Failure};
+use super::engine::Engine;
+use super::timeline::{Direction, Query};
+
+/// Counting stops here, which bounds what one room can cost.
+pub const MAX_UNREAD: u32 = 9999;
+
+/// One account's, by room. They are dropped whenever the account changes.
+pub type Tallies = HashMap<RoomId, Tally>;
+
+/// The last count, which the next goes on from while the room only grows.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    counts: Unread,
+    /// The room's, as it was counted.
+    revision: u64,
+    end: u64,
+    /// The timeline's number at which the mark last moved.
+    pub marked: u64,
+}
+
+impl Engine {
+    /// Without a `message`, all that the node has counts as read.
+    pub fn mark_read(
+        &mut self,
+        asker: &Asker,
+        room: RoomId,
+        message: Option<&str>,
+    ) -> Result<Unread, Failure> {
+        self.driver.room(asker.account, room)?;
+        let position = match message {
+            Some(name) => self.find_placed(room, name)?.position.ok_or(Error::NoMessage)?,
+            None => self.timeline.room(room).end,
+        };
+        if self.driver.mark_read(asker.account, room, position) {
+            let tally = self.tallies.entry(asker.account).or_default().entry(room).or_default();
+            tally.marked = self.timeline.next_number();
+            self.accounts_with_news.insert(asker.account);
+        }
+        Ok(self.unread(asker, room)?)
+    }
+
+    pub fn unread(&mut self, asker: &Asker, id: RoomId) -> Result<Unread> {
+        let (account, room) = (self.account(asker), self.timeline.room(id));
+        let none = Unread { read: account.mark(id), ..Unread::default() };
+        if self.driver.room(asker.account, id).is_err() {
+            return Ok(none);
+        }
+        let last = self.tally(asker.account, id);
+        let (mut counts, counted) =
+            match (last.counts.read, last.revision) == (none.read, room.revision) {
+                true => (last.counts, last.end.max(none.read)),
+                false => (none, none.read),
+            };
+        let add = |count: &mut u32, author| {
+            let is_counted = author != asker.account && !account.ignored.contains(&author);
+            *count = MAX_UNREAD.min(*count + u32::from(is_counted));
+            *count < MAX_UNREAD
+        };
+        if counted < room.end {
+            let (rest, mentions) =
+                (counted + 1..u64::MAX, Mention::of(asker.account, &account.name));
+            self.timeline
+                .walk(id, rest.clone(), Direction::Newer, |_, it| add(&mut counts.unread, it))?;
+            let mut query = Query::default();
+            query.mentions = mentions;
+            self.timeline.search(id, &query, rest, |_, it| add(&mut counts.mentions, it))?;
+        }
+        let tally = Tally { counts, revision: room.revision, end: room.end, ..last };
+        self.tallies.entry(asker.account).or_default().insert(id, tally);
+        Ok(counts)
+    }
+
+    pub fn tally(&self, account: AccountId, room: RoomId) -> Tally {
+        self.tallies.get(&account).and_then(|it| it.get(&room)).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,139 @@
+//! All that is new in an account's rooms after a cursor.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use client::{Code, Refusal};
+use rooms::record::Amendment;
+use rooms::{AccountId, RecordId};
+
+use super::answer::{Deleted, Reacted, RoomUnread, Updates};
+use super::dispatch::{Asker, Failure};
+use super::engine::Engine;
+use super::timeline::Kept;
+use super::view::{MAX_BYTES, size};
+
+/// One answer looks at so many numbers.
+const MAX_POSTS: usize = 500;
+
+/// The edits and reactions that an answer has told of. Each is told as it now stands, so once will do.
+type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
+
+impl Engine {
+    pub fn updates(&mut self, asker: &Asker, after: Option<u64>) -> Result<Updates, Failure> {
+        asker.may_read()?;
+        let last = self.timeline.number();
+        let after = after.unwrap_or(last);
+        let rebuilt = after != 0 && !self.timeline.has_given(after)?;
+        // A cursor from the future says nothing of what its client has.
+        let after = if after > last { 0 } else { after };
+        let rooms: Vec<_> = self.open_rooms(asker).collect();
+        if after < self.timeline.born {
+            self.check_rebuilt(asker)?;
+        }
+        let is_new = |number: Option<&u64>| *number.unwrap_or(&self.timeline.first) > after;
+        let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
+        updates
+            .rooms
+            .extend(self.rooms_of(asker).filter(|room| is_new(self.room_changes.get(room))));
+        let is_account_new = is_new(self.account_changes.get(&asker.account));
+        updates.me = is_account_new || !updates.rooms.is_empty();
+
+        let mut found = Vec::new();
+        for &room in rooms.iter().filter(|room| self.timeline.room(**room).number > after) {
+            let numbers = self.timeline.since(room, after, updates.cursor, MAX_POSTS)?;
+            found.extend(numbers.into_iter().map(|(number, row)| (number, room, row)));
+            found.sort();
+            found.truncate(MAX_POSTS);
+            updates.cursor = found.get(MAX_POSTS - 1).map_or(last, |it| it.0);
+        }
+        let (mut bytes, mut told) = (0, Told::new());
+        for (number, room, row) in found {
+            bytes +=
+                self.tell(asker, after, &self.timeline.row(room, row)?, &mut told, &mut updates)?;
+            if bytes >= MAX_BYTES {
+                updates.cursor = number;
+                break;
+            }
+        }
+        asker.charge(bytes);
+        updates.more = updates.cursor < last;
+        for room in rooms {
+            let changed =
+                self.timeline.room(room).number.max(self.tally(asker.account, room).marked);
+            if changed > after || is_account_new {
+                updates.unread.push(RoomUnread { room, counts: self.unread(asker, room)? });
+            }
+        }
+        Ok(updates)
+    }
+
+    /// History is numbered by its times, so a cursor must not pass those before all of it is there.
+    fn check_rebuilt(&self, asker: &Asker) -> Result<(), Refusal> {
+        self.check_caught_up(asker)?;
+        let is_read = |room| self.timeline.room(room).has_history;
+        let problem =
+            "the node is still reading your rooms; retry shortly, or start without a cursor";
+        self.rooms_of(asker)
+            .all(is_read)
+            .then_some(())
+            .ok_or_else(|| Refusal::new(Code::Unavailable, problem))
+    }
+
+    /// Adds what the post means for the account, and returns the size of that.
+    fn tell(
+        &self,
+        asker: &Asker,
+        after: u64,
+        kept: &Kept,
+        told: &mut Told,
+        updates: &mut Updates,
+    ) -> Result<usize> {
+        let (room, post) = (kept.room, &kept.message.post);
+        let amendment = post.body.content.amendment();
+        if !kept.is_shown && amendment.is_none() {
+            updates.deleted.push(Deleted { room, id: post.id });
+            return Ok(0);
+        }
+        let is_held_back = amendment.is_none() && !kept.is_placed();
+        if is_held_back || (kept.is_shown && !self.is_news(asker, kept)) {
+            return Ok(0);
+        }
+        let Some(Amendment { message, emoji, .. }) = amendment else {
+            return Ok(push(&mut updates.messages, self.view(asker, kept)?));
+        };
+        let target = self.visible(asker, room, message)?;
+        let is_first = told.insert((message, post.author, emoji.map(Into::into)));
+        Ok(match (target.filter(|_| is_first), emoji) {
+            (None, _) => 0,
+            // It comes among the messages, as it is now.
+            (Some(target), None) if target.number > after && self.is_news(asker, &target) => 0,
+            (Some(target), None) => push(&mut updates.edited, self.view(asker, &target)?),
+            (Some(_), Some(emoji)) => {
+                let reacted = Reacted {
+                    room,
+                    message: self.quote(asker, room, message)?,
+                    account: post.author,
+                    name: post.body.name.clone(),
+                    emoji: emoji.into(),
+                    on: self.timeline.standing(room, message, post.author, Some(emoji))?.is_some(),
+                    reactions: self.reactions(asker, room, message)?,
+                };
+                push(&mut updates.reactions, reacted)
+            }
+        })
+    }
+
+    /// What a room held before the account came is no news.
+    fn is_news(&self, asker: &Asker, kept: &Kept) -> bool {
+        let (account, sent_at) = (self.account(asker), kept.message.sent_at + mesh::MAX_AHEAD);
+        !account.ignored.contains(&kept.message.post.author)
+            && sent_at.0.max(kept.position.unwrap_or(0)) >= account.rooms[&kept.room].at.0
+    }
+}
+
+fn push<T: serde::Serialize>(list: &mut Vec<T>, item: T) -> usize {
+    let bytes = size(&item);
+    list.push(item);
+    bytes
+}

@@ -1,0 +1,91 @@
+//! A message as one account is shown it: with its latest text, what it answers, and its reactions.
+
+use anyhow::Result;
+use rooms::record::Content;
+use rooms::text::{self, Mention};
+use rooms::{RecordId, RoomId};
+
+use super::answer::{self, Message, Quote, Reaction};
+use super::dispatch::Asker;
+use super::engine::Engine;
+use super::timeline::Kept;
+use crate::service::mailbox::MESSAGE_OVERHEAD;
+
+/// An answer stops growing at this many bytes of messages, so that as JSON it fits a WebSocket's message.
+pub const MAX_BYTES: usize = 96 << 10;
+/// The characters of a message that a reply quotes.
+const QUOTED: usize = 120;
+/// A message shows its commonest reactions, each with a few names.
+const MAX_EMOJI: usize = 20;
+const MAX_NAMES: usize = 5;
+
+/// What an answer counts for in its own limit, and in its user's quota.
+pub fn size(part: &impl serde::Serialize) -> usize {
+    MESSAGE_OVERHEAD + base::codec::encoded_len(part)
+}
+
+impl Engine {
+    pub fn view(&self, asker: &Asker, kept: &Kept) -> Result<Message> {
+        let (rooms::Message { post, origin, sent_at }, room) = (&kept.message, kept.room);
+        let (text, edited) = self.timeline.text(kept)?;
+        let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
+        let is_called =
+            || !mentions.is_disjoint(&Mention::of(asker.account, &self.account(asker).name));
+        self.uplink.note_shown(room, *sent_at);
+        Ok(Message {
+            id: post.id,
+            room,
+            account: post.author,
+            name: post.body.name.clone(),
+            origin: *origin,
+            sent_at: answer::time(*sent_at),
+            position: kept.position.unwrap_or(0),
+            late: kept.is_late,
+            mentions_me: !mentions.is_empty() && post.author != asker.account && is_called(),
+            reply_to: match post.body.content {
+                Content::Reply { to, .. } => Some(self.quote(asker, room, to)?),
+                _ => None,
+            },
+            reactions: self.reactions(asker, room, post.id)?,
+            text,
+            edited,
+        })
+    }
+
+    /// The message, if the account's pages have it.
+    pub fn visible(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
+        let ignored = &self.account(asker).ignored;
+        Ok(self.timeline.message(room, id)?.filter(|it| !ignored.contains(&it.message.post.author)))
+    }
+
+    /// It is looked up each time, so that no reply keeps a deleted text.
+    pub fn quote(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Quote> {
+        let Some(kept) = self.visible(asker, room, id)? else {
+            return Ok(Quote { id, name: None, text: None });
+        };
+        let text = self.timeline.text(&kept)?.0.map(|it| answer::excerpt(&it, QUOTED));
+        Ok(Quote { id, name: Some(kept.message.post.body.name), text })
+    }
+
+    pub fn reactions(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Vec<Reaction>> {
+        let mut all = self.timeline.reactions(room, id)?;
+        all.retain(|(_, author, _)| !self.account(asker).ignored.contains(author));
+        let mut groups: Vec<_> = all.chunk_by(|a, b| a.0 == b.0).collect();
+        let is_mine = |group: &[(_, _, _)]| group.iter().any(|it| it.1 == asker.account);
+        groups.sort_by_key(|group| std::cmp::Reverse((is_mine(group), group.len())));
+        groups.truncate(MAX_EMOJI);
+        // The first that came stays first, so that a button does not move away as it is pressed.
+        groups.sort_by_key(|group| group.iter().map(|(.., row)| *row).min());
+        let reaction = |group: &[(String, _, i64)]| {
+            let name = |it: &(_, _, i64)| Ok(self.timeline.row(room, it.2)?.message.post.body.name);
+            let names = group.iter().take(MAX_NAMES).map(name).collect::<Result<_>>()?;
+            Ok(Reaction {
+                emoji: group[0].0.clone(),
+                count: group.len(),
+                mine: is_mine(group),
+                names,
+            })
+        };
+        groups.into_iter().map(reaction).collect()
+    }
+}

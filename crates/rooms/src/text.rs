@@ -1,0 +1,155 @@
+//! What is found in a message's text: its words, and whom it mentions. All nodes find the same.
+
+use std::collections::BTreeSet;
+
+use unicode_ident::is_xid_continue;
+use unicode_normalization::UnicodeNormalization;
+
+use crate::AccountId;
+use crate::record::Content;
+
+/// The digits of an id that people type for it.
+pub const SHORT_ID: usize = 8;
+/// So many count of one message's mentions.
+const MAX_MENTIONS: usize = 50;
+/// So many characters count of one word.
+const MAX_WORD: usize = 40;
+
+/// A way to call on somebody. Anybody can take a name, so several may answer to it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mention {
+    /// Its words, run together.
+    Name(String),
+    ShortId(String),
+}
+
+/// Its runs of letters and digits, without case or accents. In a script that has no spaces each character
+/// is a word, so a phrase finds any part of a sentence.
+pub fn words(text: &str) -> Vec<String> {
+    let (mut words, mut length) = (Vec::<String>::new(), 0);
+    for char in text.nfkd().flat_map(char::to_lowercase).filter(|it| !is_accent(*it)) {
+        let char = if char == 'ς' { 'σ' } else { char };
+        if is_unspaced(char) {
+            words.extend(is_xid_continue(char).then(|| char.into()));
+            length = 0;
+        } else if length == 0 && char.is_alphanumeric() {
+            words.push(char.into());
+            length = 1;
+        } else if length > 0 && is_xid_continue(char) && char != '_' {
+            words.last_mut().expect("a word has begun").extend((length < MAX_WORD).then_some(char));
+            length += 1;
+        } else {
+            length = 0;
+        }
+    }
+    words
+}
+
+/// The marks that Latin, Greek and Cyrillic letters take.
+fn is_accent(char: char) -> bool {
+    matches!(char, '\u{300}'..='\u{36f}')
+}
+
+/// Thai, Lao, Myanmar, Khmer, kana and Han.
+fn is_unspaced(char: char) -> bool {
+    matches!(char, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}'
+        | '\u{3005}'..='\u{30ff}' | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
+}
+
+/// Whom a message with this `content` mentions while it has this `text`: by `@Ada`, `@Ada_Lovelace`,
+/// `@Ada-1f2e3d4c`, IRC's `Ada|1f2e3d4c`, or by replying.
+pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
+    let short_id = |text: &str| {
+        let digits = text.split(|it| !is_xid_continue(it)).next()?;
+        let is_id = digits.len() == SHORT_ID && digits.bytes().all(|it| it.is_ascii_hexdigit());
+        is_id.then(|| Mention::ShortId(digits.to_ascii_lowercase()))
+    };
+    let written = text.match_indices(['@', '|']).filter_map(|(at, sign)| {
+        let (before, rest) = (&text[..at], &text[at + 1..]);
+        if sign == "|" {
+            return short_id(rest).filter(|_| before.ends_with(is_xid_continue));
+        }
+        let (name, rest) =
+            rest.split_at(rest.find(|it| !is_xid_continue(it)).unwrap_or(rest.len()));
+        let is_address = before.ends_with(|it: char| it.is_ascii_alphanumeric() || it == '/');
+        let exact = rest.strip_prefix(['-', '|']).and_then(short_id);
+        exact.or_else(|| Mention::name(name)).filter(|_| !is_address)
+    });
+    let replied = if let Content::Reply { author, .. } = content { Some(*author) } else { None };
+    written.take(MAX_MENTIONS).chain(replied.map(Mention::id)).collect()
+}
+
+impl Mention {
+    /// Those that an account answers to: its id, its name, and the first part of that.
+    pub fn of(account: AccountId, name: &str) -> BTreeSet<Self> {
+        let first = name.split(|it| !is_xid_continue(it)).find_map(Self::name);
+        Self::name(name).into_iter().chain(first).chain([Self::id(account)]).collect()
+    }
+
+    fn id(account: AccountId) -> Self {
+        Self::ShortId(format!("{:.SHORT_ID$}", account.to_string()))
+    }
+
+    fn name(name: &str) -> Option<Self> {
+        Some(words(name).concat()).filter(|it| !it.is_empty()).map(Self::Name)
+    }
+}
+
+/// What to type to mention somebody.
+pub fn mention(account: AccountId, name: &str) -> String {
+    let parts: Vec<_> = name.split(|it| !is_xid_continue(it)).filter(|it| !it.is_empty()).collect();
+    let plain = format!("@{}", parts.join("_"));
+    match mentions(&Content::Unknown, &plain).is_disjoint(&Mention::of(account, name)) {
+        true => format!("@x-{:.SHORT_ID$}", account.to_string()),
+        false => plain,
+    }
+}
+
+/// The one form of the emoji that is given, or that a name such as `heart` or `:+1:` stands for.
+/// A reaction can be nothing else, so it carries no text that a moderator would have to delete.
+pub fn emoji(name: &str) -> Option<&'static str> {
+    emojis::get(name)
+        .or_else(|| emojis::get_by_shortcode(name.trim_matches(':')))
+        .map(|it| it.as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADA: AccountId = AccountId(base::NodeId([0x1f; 32]));
+
+    #[test]
+    fn words_lose_case_and_accents_and_unspaced_scripts_go_by_character() {
+        assert_eq!(
+            words("Café, CAFE\u{301}_au-lait ❤️ΟΔΌΣ οδός"),
+            ["cafe", "cafe", "au", "lait", "οδοσ", "οδοσ"]
+        );
+        assert_eq!(words("去Tokyo東京。लक्ष्मी"), ["去", "tokyo", "東", "京", "लक्ष्मी"]);
+        assert_eq!(words(&"a".repeat(99)), ["a".repeat(MAX_WORD)]);
+    }
+
+    #[test]
+    fn an_account_answers_to_its_name_and_its_handles_and_not_to_an_address_or_a_namesakes_handle()
+    {
+        let calls = |text| {
+            !mentions(&Content::Unknown, text).is_disjoint(&Mention::of(ADA, "Ada Lovelace"))
+        };
+        for text in ["@ada?", "hi @Ada_Lovelace", "你好@Ada", "(@x-1F1F1F1F)", "Ada|1f1f1f1f: hi"]
+        {
+            assert!(calls(text), "{text}");
+        }
+        for text in
+            ["Ada", "@Adam", "bob@ada.org", "x.org/@ada", "@Ada-2e2e2e2e", "@", "| 1f1f1f1f"]
+        {
+            assert!(!calls(text), "{text}");
+        }
+        assert_eq!([mention(ADA, "Ada L."), mention(ADA, "🦀")], ["@Ada_L", "@x-1f1f1f1f"]);
+    }
+
+    #[test]
+    fn an_emoji_has_one_form_and_text_is_none() {
+        assert_eq!(["❤", "❤️", ":heart:", "heart"].map(emoji), [Some("❤️"); 4]);
+        assert_eq!(["", "buy now", "👍👍"].map(emoji), [None; 3]);
+    }
+}
