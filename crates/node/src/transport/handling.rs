@@ -85,7 +85,7 @@ impl Handling {
     pub(super) fn ack_within(&self, trip: Duration) -> Duration {
         match (self.answer, self.wait) {
             (Answer::Relayed, _) => trip + 2 * ACK_DELAY,
-            (Answer::None, Wait::ForCompany) => (6 * trip.min(FAR)).max(ACK_DELAY),
+            (Answer::None, Wait::ForCompany) => (8 * trip.min(FAR)).max(ACK_DELAY),
             _ => ACK_DELAY,
         }
     }

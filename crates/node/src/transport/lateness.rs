@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{Fading, Instant};
+use base::{Bucket, Fading, Instant, Rate};
 use mesh::LinkId;
 
 use super::voices::{FRESH, Sample, Voice, Voices};
@@ -29,6 +29,9 @@ const COPIES_LOST: f32 = 0.012;
 const COPIES_GAINED_A_SECOND: f32 = 0.02;
 /// The share rises past one, so that a stray loss costs no copy.
 const MOST_COPIES: f32 = 1.1;
+/// The packets that a node which waits for its CPU still spends on hiding losses. That is all that
+/// ordinary traffic needs, and little beside a flood of publishes.
+const SPARE_PACKETS: Rate = Rate::new(32.0, 32.0);
 
 /// A running mean and mean deviation.
 #[derive(Clone, Copy, Default)]
@@ -93,6 +96,7 @@ pub struct Lateness {
     /// copy that has been earned.
     copy_share: f32,
     copy_earned: f32,
+    spare_packets: Bucket,
     /// The late packets in a row, and since when they count.
     queued: (u8, Instant),
     sampled: Instant,
@@ -112,6 +116,7 @@ impl Default for Lateness {
             last_wait: Duration::ZERO,
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
+            spare_packets: Bucket::default(),
             queued,
             sampled,
         }
@@ -119,7 +124,15 @@ impl Default for Lateness {
 }
 
 impl Lateness {
-    pub fn on_trip(&mut self, now: Instant, voice: Voice, trip: Duration, shortest: Duration) {
+    /// Takes a round trip, of which so much may have been waits `for_cpu`.
+    pub fn on_trip(
+        &mut self,
+        now: Instant,
+        voice: Voice,
+        trip: Duration,
+        shortest: Duration,
+        for_cpu: Duration,
+    ) {
         let excess = (trip - shortest).min(LATEST);
         let middle = self.voices.hear(now, voice, Sample { shortest, excess });
         self.excess.add(middle.excess, 16);
@@ -127,7 +140,7 @@ impl Lateness {
         self.usual_trip.add(middle.shortest, 16);
         let elapsed = now - std::mem::replace(&mut self.sampled, now);
         let (late, since) = self.queued;
-        let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE;
+        let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE + for_cpu;
         if is_timely(Sample { shortest, excess }) {
             let gained = COPIES_GAINED + COPIES_GAINED_A_SECOND * elapsed.as_secs_f32();
             self.copy_share = (self.copy_share + gained).min(MOST_COPIES);
@@ -177,9 +190,9 @@ impl Lateness {
         if fresh { self.excess.mean.saturating_sub(QUEUE) } else { Duration::ZERO }
     }
 
-    /// Whether a packet more would only make them longer.
+    /// Whether the line is so full that a packet more would only make them longer.
     fn is_crowded(&self, now: Instant) -> bool {
-        QUEUE + self.crowding(now) > CROWDED
+        QUEUE + self.crowding(now) > CROWDED + self.backlog(now)
     }
 
     /// Whether packets cost so little that two more are worth finding a dead relay sooner.
@@ -203,8 +216,9 @@ impl Lateness {
     }
 
     /// Whether a packet may be spent on hiding a loss.
-    pub fn affords_packets(&self, now: Instant) -> bool {
-        self.wait < QUEUE && !self.is_crowded(now)
+    pub fn grant_packet(&mut self, now: Instant) -> bool {
+        let is_free = self.wait < QUEUE && QUEUE + self.crowding(now) <= CROWDED;
+        is_free || !self.is_crowded(now) && self.spare_packets.take(now, SPARE_PACKETS, 1.0)
     }
 
     /// Whether the line has room for one more second copy.
@@ -233,11 +247,11 @@ mod tests {
         for round in 0..100 {
             now = now + 100 * MS;
             for family in (late..5).filter(|_| round == 0 || !others_are_quiet) {
-                node.on_trip(now, voice(family.into(), family), 41 * MS, 40 * MS);
+                node.on_trip(now, voice(family.into(), family), 41 * MS, 40 * MS, Duration::ZERO);
             }
             for (family, link) in (0..late).flat_map(|it| (10..30).map(move |link| (it, link))) {
                 let voice = voice(100 * u64::from(family) + link, family);
-                node.on_trip(now, voice, 940 * MS, 40 * MS);
+                node.on_trip(now, voice, 940 * MS, 40 * MS, Duration::ZERO);
                 if late == 1 {
                     node.on_loss(voice);
                 }
@@ -266,6 +280,7 @@ mod tests {
                 voice(1, 1),
                 trip * (1 + u32::from(late(count))),
                 trip,
+                Duration::ZERO,
             );
             node.grant_copy()
         };
@@ -280,13 +295,14 @@ mod tests {
     }
 
     #[test]
-    fn waiting_for_the_cpu_ends_ease_and_then_copies_though_one_pause_ends_no_copies() {
+    fn waiting_for_the_cpu_ends_ease_and_then_rations_copies_though_one_pause_does_not() {
         let (mut node, now, ms) = (Lateness::default(), Instant(1), Duration::from_millis);
         node.on_wait(now, ms(500));
-        assert!(node.affords_packets(now));
-        for (wait, at_ease, copies) in [(1, true, true), (3, false, true), (9, false, false)] {
+        let granted = |node: &mut Lateness| (0..100).filter(|_| node.grant_packet(now)).count();
+        assert_eq!(granted(&mut node), 100);
+        for (wait, at_ease, copies) in [(1, true, 100), (3, false, 100), (9, false, 32)] {
             (0..50).for_each(|_| node.on_wait(now, ms(wait)));
-            assert_eq!((node.is_at_ease(now), node.affords_packets(now)), (at_ease, copies));
+            assert_eq!((node.is_at_ease(now), granted(&mut node)), (at_ease, copies));
         }
     }
 

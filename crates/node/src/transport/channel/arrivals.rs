@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::Instant;
 
-use super::contents::{Ack, Delay, MAX_RANGES, Timing};
+use super::contents::{Ack, Delay, LONGEST_UNANSWERED, MAX_RANGES, Timing};
 use super::patience::Patience;
 use super::trip::Timeouts;
 use super::{Broken, MAX_SPAN, WINDOW};
@@ -27,7 +27,9 @@ pub struct Arrivals {
     last_segment: Instant,
     /// Segments whose first acknowledgement the peer is waiting for.
     awaited: u8,
+    /// When an acknowledgement must leave whatever comes, and when it must if nothing more does.
     due: Option<Instant>,
+    quiet: Option<Instant>,
     /// When to point out the segments that are missing.
     chase: Option<Instant>,
     patience: Patience,
@@ -67,7 +69,16 @@ impl Arrivals {
             self.awaited = self.awaited.saturating_add(1);
             // Where nothing is likely to share it, waiting would only cost a wake-up.
             let alone = matches!(timing, Timing::Within(_)) && quiet_for > ALONE * delay;
-            self.ack_by(if alone || self.awaited >= ACK_EVERY { now } else { now + delay });
+            match timing {
+                _ if alone || self.awaited >= ACK_EVERY => self.ack_by(now),
+                Timing::WhenQuiet(_) => {
+                    if number + 1 >= self.known {
+                        self.quiet = Some(now + delay);
+                    }
+                    self.ack_by(now + delay.max(LONGEST_UNANSWERED));
+                }
+                _ => self.ack_by(now + delay),
+            }
         }
         Ok(true)
     }
@@ -119,13 +130,13 @@ impl Arrivals {
         self.due = Some(self.due.map_or(at, |due| due.min(at)));
     }
 
-    /// When the next acknowledgement must leave.
+    /// When the next acknowledgement leaves at the latest.
     pub fn due(&self) -> Option<Instant> {
         self.due
     }
 
     pub fn is_ack_due(&self, now: Instant) -> bool {
-        self.due.is_some_and(|due| due <= now)
+        self.due.into_iter().chain(self.quiet).any(|due| due <= now)
     }
 
     /// Whether the peer will send again, and so ask again, unless it gets our next acknowledgement.
@@ -134,12 +145,12 @@ impl Arrivals {
     }
 
     pub fn timer(&self) -> Option<Instant> {
-        self.due.into_iter().chain(self.chase).min()
+        [self.due, self.quiet, self.chase].into_iter().flatten().min()
     }
 
     pub fn on_timer(&mut self, now: Instant, timeouts: Timeouts) -> Result<(), Broken> {
         if self.chase.is_some_and(|at| at <= now) {
-            self.chase = Some(now + self.patience.strike(now, timeouts)?);
+            self.chase = Some(now + self.patience.strike(now, timeouts, Duration::ZERO)?);
             self.ack_by(now);
         }
         Ok(())
@@ -161,6 +172,7 @@ impl Arrivals {
     }
 
     pub fn on_ack_sent(&mut self, now: Instant, read: u64) {
-        (self.due, self.awaited, self.told_read, self.told) = (None, 0, read, Some(now));
+        (self.due, self.quiet, self.awaited) = (None, None, 0);
+        (self.told_read, self.told) = (read, Some(now));
     }
 }

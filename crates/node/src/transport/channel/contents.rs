@@ -13,6 +13,7 @@ pub const SEGMENT_OVERHEAD: usize = 14;
 /// The most that a chunk takes besides its bytes.
 pub const CHUNK_OVERHEAD: usize = 16;
 pub const MAX_RANGES: usize = 32;
+pub const LONGEST_UNANSWERED: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
@@ -57,6 +58,9 @@ pub enum Timing {
     Never,
     /// At once: the segment was sent before.
     Overdue,
+    /// Once no other such segment has followed for this long, or else after [`LONGEST_UNANSWERED`].
+    /// Each shows the loss of the one before, so a steady stream needs hardly any acknowledgement.
+    WhenQuiet(Delay),
 }
 
 /// In steps of 2 ms.
@@ -78,7 +82,9 @@ impl From<Delay> for Duration {
 impl Timing {
     pub fn delay(self) -> Option<Duration> {
         match self {
-            Self::Within(delay) | Self::WithAnswer(delay) => Some(delay.into()),
+            Self::Within(delay) | Self::WithAnswer(delay) | Self::WhenQuiet(delay) => {
+                Some(delay.into())
+            }
             Self::Never => None,
             Self::Overdue => Some(Duration::ZERO),
         }

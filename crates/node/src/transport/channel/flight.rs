@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::Instant;
 
-use super::contents::{Ack, Chunk, Segment, Timing};
+use super::contents::{Ack, Chunk, Delay, LONGEST_UNANSWERED, Segment, Timing};
 use super::outbox::Needs;
 use super::patience::Patience;
 use super::trip::Timeouts;
@@ -22,7 +22,11 @@ pub struct Flight {
     due: VecDeque<u64>,
     /// Whatever is unacknowledged, below this number and stamped before this time, was overtaken.
     overtaken: (u64, Instant),
+    /// Until when the peer had waited for a newer packet, less the way there.
+    awaited: Instant,
     timer: Option<Instant>,
+    /// When the peer will find the link quiet, less the way there.
+    quiet: Instant,
     /// No segment times out before this.
     not_before: Instant,
     /// Timeouts since the last news.
@@ -77,6 +81,11 @@ impl Flight {
         self.fresh > 0
     }
 
+    /// Whether another new segment is ready to follow the next.
+    pub fn has_more(&self) -> bool {
+        self.fresh > 1
+    }
+
     pub fn has_lost(&self) -> bool {
         !self.due.is_empty()
     }
@@ -102,6 +111,9 @@ impl Flight {
         let sent = self.segments[(number - self.first) as usize].as_mut().expect("it is due");
         let timing = if sent.timing.is_some() { Timing::Overdue } else { timing(&mut sent.needs) };
         (sent.stamp, sent.timing) = (Some(stamp), Some(timing));
+        if let Timing::WhenQuiet(delay) = timing {
+            self.quiet = stamp + delay.into();
+        }
         let deadline = timing.delay().map(|it| (stamp + timeouts.ack + it).max(self.not_before));
         self.timer = self.timer.into_iter().chain(deadline).min();
         Some((Segment { number, timing, chunks: sent.chunks.clone() }, sent.needs))
@@ -132,6 +144,7 @@ impl Flight {
         if ack.newest > self.overtaken.1 {
             self.overtaken = (if ack.ranges.is_full() { named } else { u64::MAX }, ack.newest);
             self.timeouts = 0;
+            self.awaited = ack.newest + Duration::from_micros(ack.age_us.into());
         }
         Ok(())
     }
@@ -161,9 +174,16 @@ impl Flight {
         let (mut losses, mut expired, mut timer) = (Losses::default(), None, None::<Instant>);
         for (number, sent) in (self.first..).zip(&mut self.segments) {
             let Some(sent @ &mut Sent { stamp: Some(stamp), .. }) = sent.as_mut() else { continue };
-            let overtaken = number < self.overtaken.0 && stamp < self.overtaken.1;
+            let is_missed = matches!(sent.timing, Some(Timing::WhenQuiet(_)))
+                && stamp + (timeouts.missed() - timeouts.reordering) < self.awaited;
+            let overtaken = number < self.overtaken.0 && (stamp < self.overtaken.1 || is_missed);
             let deadline = match sent.timing.and_then(Timing::delay) {
                 _ if overtaken => stamp + trip + timeouts.reordering,
+                Some(delay) if matches!(sent.timing, Some(Timing::WhenQuiet(_))) => {
+                    let due =
+                        self.quiet.clamp(stamp + delay, stamp + delay.max(LONGEST_UNANSWERED));
+                    (due + timeouts.ack).max(self.not_before)
+                }
                 Some(delay) => (stamp + timeouts.ack + delay).max(self.not_before),
                 None => continue,
             };
@@ -174,7 +194,7 @@ impl Flight {
                 sent.stamp = None;
                 self.due.push_back(number);
                 if number == self.first {
-                    self.patience.strike(now, timeouts)?;
+                    self.patience.strike(now, timeouts, Duration::ZERO)?;
                 }
             } else {
                 expired = Some(number);
@@ -188,7 +208,9 @@ impl Flight {
             losses.alarming = sent.needs.copy || self.timeouts > 1;
             sent.stamp = None;
             self.due.push_back(number);
-            self.not_before = now + self.patience.strike(now, timeouts)?;
+            let delay =
+                if sent.needs.is_patient() { sent.needs.ack_within } else { Delay::default() };
+            self.not_before = now + self.patience.strike(now, timeouts, delay.into())?;
             timer = Some(self.not_before);
         }
         self.timer = timer;

@@ -15,6 +15,7 @@ mod outbox;
 mod patience;
 #[cfg(test)]
 mod tests;
+mod thrift;
 mod trip;
 
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ use self::deference::Deference;
 use self::flight::Flight;
 use self::inbox::Inbox;
 use self::outbox::{Needs, Outbox};
+use self::thrift::{BUSY, Thrift};
 use self::trip::{Timeouts, Trip};
 use super::handling::{ACK_DELAY, Handling};
 use super::lateness::Lateness;
@@ -61,15 +63,7 @@ const BLOCKED_PING: Duration = Duration::from_millis(500);
 /// A later acknowledgement says nothing of the round trip.
 const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 
-/// From this backlog a node is short of CPU.
-const BUSY: Duration = Duration::from_millis(12);
-/// What waits for company is then acknowledged so many times later, mostly by a packet that leaves anyway.
-const LAZY_ACKS: u32 = 8;
-/// Such packets leave further apart by so many times what the backlog is above this, up to the longest.
-const MERGING_BACKLOGS: u32 = 8;
-const MERGING_FROM: Duration = Duration::from_millis(50);
-const LONGEST_MERGING: Duration = Duration::from_secs(4);
-/// A peer with this backlog gets no second copies. Below it, finding a loss would cost more time than they do.
+/// From this backlog at either end there are no second copies. Below it, finding a loss would cost more time than they do.
 const SATURATED: Duration = Duration::from_millis(200);
 
 /// Why a link must end.
@@ -82,6 +76,7 @@ pub struct Channel {
     flight: Flight,
     congestion: Congestion,
     deference: Deference,
+    thrift: Thrift,
     arrivals: Arrivals,
     inbox: Inbox,
     trip: Trip,
@@ -121,6 +116,7 @@ impl Channel {
             flight: Flight::default(),
             congestion: Congestion::new(now, room),
             deference: Deference::default(),
+            thrift: Thrift::default(),
             arrivals: Arrivals::default(),
             inbox: Inbox::default(),
             trip: Trip::new(now, trip),
@@ -173,8 +169,7 @@ impl Channel {
     /// The later either end is, the fewer and fuller are the packets between them.
     fn merging_until(&self, now: Instant, handling: Handling) -> Option<Instant> {
         let backlog = self.trip.backlog(now).max(self.own_backlog);
-        let excess = (backlog >= BUSY).then(|| backlog.saturating_sub(MERGING_FROM))?;
-        let until = self.last_cut + (MERGING_BACKLOGS * excess).min(LONGEST_MERGING);
+        let until = self.last_cut + thrift::merging(backlog);
         let ack = self.arrivals.due().filter(|_| handling.is_receipt);
         ack.max(Some(until)).filter(|&at| at > now && handling.wait == Wait::ForCompany)
     }
@@ -284,18 +279,18 @@ impl Channel {
         let (bytes, timeouts) = (self.flight.bytes(), self.trip.timeouts(stamp, node));
         let backlog = self.trip.backlog(stamp);
         let is_peer_busy = backlog >= BUSY;
-        let is_lazy = backlog.max(node.backlog(stamp)) >= BUSY;
-        let may_add =
-            may_copy && self.is_lossy() && node.affords_packets(stamp) && backlog < SATURATED;
+        let longer = backlog.max(node.backlog(stamp));
+        let may_add = may_copy && self.is_lossy() && longer < SATURATED;
         let has_room = self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let slowness = node.slowness().max(timeouts.slowness);
         let pressed = 2 * bytes >= self.congestion.size();
+        let followed = self.flight.has_more();
         self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
             if needs.copy && node.is_at_ease(stamp) && !is_peer_busy {
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
-            let deserving = needs.copy && may_add;
+            let deserving = needs.copy && may_add && node.grant_packet(stamp);
             needs.copy = deserving && has_room && node.grant_copy();
             self.tail = !needs.copy && (self.tail || deserving);
             match needs.request {
@@ -303,8 +298,8 @@ impl Channel {
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
                 true => Timing::WithAnswer((slowness + needs.ack_within.into()).into()),
                 false if unasked => Timing::Never,
-                false if is_lazy && bytes <= MAX_UNASKED && needs.ack_within > ACK_DELAY.into() => {
-                    Timing::WithAnswer((LAZY_ACKS * Duration::from(needs.ack_within)).into())
+                false if needs.is_patient() => {
+                    self.thrift.timing(stamp, (needs.ack_within, followed), longer, timeouts)
                 }
                 false => Timing::Within(needs.ack_within),
             }
@@ -367,10 +362,12 @@ impl Channel {
             let trip = (now - ack.newest).saturating_sub(age);
             self.trip.sample(now, trip);
             let shortest = self.trip.shortest();
-            self.voice.into_iter().for_each(|voice| node.on_trip(now, voice, trip, shortest));
             // Waiting for the CPU, here and likely at the peer too, is no queue on the path.
             let (here, there) = (node.lag(now), self.trip.backlog(now));
             let on_path = trip.saturating_sub(here + here.max(there));
+            if let Some(voice) = self.voice {
+                node.on_trip(now, voice, trip, shortest, trip - on_path);
+            }
             self.congestion.on_trip(now, ack.newest, on_path, shortest);
             self.deference.on_trip(on_path, shortest, acked);
         }

@@ -10,6 +10,7 @@ use mesh::frame::Purpose;
 
 use super::contents::{CHUNK_OVERHEAD, Chunk, Delay, Flow, Part};
 use super::{BATCH_COST, WINDOW};
+use crate::transport::handling::ACK_DELAY;
 
 /// In order, each with how often the window is halved for it, to leave room for those before.
 const URGENCIES: [(Urgency, u8); 5] = [
@@ -28,17 +29,22 @@ pub struct Needs {
     pub request: bool,
     /// A second copy is worth its bytes where packets get lost.
     pub copy: bool,
-    /// That of the first.
+    /// The first of theirs in the order of the variants, so that one which only rides along is not counted.
     pub purpose: Purpose,
 }
 
 impl Needs {
+    /// Whether all of them wait for company.
+    pub fn is_patient(self) -> bool {
+        !self.request && self.ack_within > ACK_DELAY.into()
+    }
+
     fn and(self, other: Self) -> Self {
         Self {
             ack_within: self.ack_within.min(other.ack_within),
             request: self.request || other.request,
             copy: self.copy || other.copy,
-            purpose: self.purpose,
+            purpose: std::cmp::min_by_key(self.purpose, other.purpose, |&it| it as u8),
         }
     }
 }

@@ -28,7 +28,13 @@ pub struct Patience {
 
 impl Patience {
     /// Counts a try that brought nothing, and returns how long to wait for the next.
-    pub fn strike(&mut self, now: Instant, timeouts: Timeouts) -> Result<Duration, Broken> {
+    /// What could bear a `delay` of its first acknowledgement is tried less often.
+    pub fn strike(
+        &mut self,
+        now: Instant,
+        timeouts: Timeouts,
+        delay: Duration,
+    ) -> Result<Duration, Broken> {
         self.slowness = self.slowness.max(timeouts.slowness);
         let extra = SLOW_TRIPS * self.slowness;
         let longest = LONGEST_PAUSE + extra;
@@ -41,7 +47,7 @@ impl Patience {
         if self.silent >= SILENCE + 4 * extra || self.waited >= LONGEST_SILENCE + extra {
             return Err("the peer fell silent");
         }
-        let pause = timeouts.ack.mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
+        let pause = (timeouts.ack + delay / 2).mul_f32(1.5_f32.powi(self.strikes.min(16).into()));
         (self.strikes, self.last) = (self.strikes.saturating_add(1), now);
         Ok((pause + self.slowness * self.strikes.into()).min(longest).max(timeouts.ack))
     }

@@ -229,6 +229,62 @@ fn a_stream_shares_packets_and_acknowledgements() {
 }
 
 #[test]
+fn a_steady_stream_is_hardly_acknowledged() {
+    let mut pair = Pair::new(|_| false);
+    for number in 0..100 {
+        pair.send(0, plain(Wait::ForCompany), number, 100);
+        pair.run(250 * MS);
+    }
+    pair.run(1000 * MS);
+    assert!(pair.ends[0].channel.is_flushed() && pair.packets <= 115, "{} packets", pair.packets);
+}
+
+/// Sends deliveries of `length` bytes at these times. Returns the longest that one took.
+fn slowest_delivery(mut pair: Pair, length: usize, times: &[u32]) -> Duration {
+    let start = pair.now;
+    (pair.answering, pair.ends[1].frames) = (false, Vec::new());
+    for &at in times {
+        pair.run(start + at * MS - pair.now);
+        pair.send(0, plain(Wait::ForCompany), at, length);
+    }
+    pair.run(10_000 * MS);
+    assert!(pair.ends[1].frames.len() == times.len() && pair.ends[0].channel.is_flushed());
+    pair.ends[1].frames.iter().map(|&(at, came)| came - (start + at * MS)).max().unwrap()
+}
+
+#[test]
+fn any_one_lost_packet_delays_a_delivery_by_under_half_a_second() {
+    for lost in 1..=10 {
+        let pair = Pair::new(move |number| number == lost);
+        let slowest = slowest_delivery(pair, 100, &[0, 300, 600, 1500, 2500, 6000]);
+        assert!(slowest < 450 * MS, "{slowest:?} without packet {lost}");
+    }
+}
+
+#[test]
+fn the_packets_of_one_delivery_show_each_others_loss_even_on_a_busy_link() {
+    for lost in 1..=6 {
+        let loses = Box::new(move |number| number == lost);
+        let pair = Pair { loses, ..Pair::with_backlog(30 * MS) };
+        let slowest = slowest_delivery(pair, 3000, &[500, 1000]);
+        assert!(slowest < 120 * MS, "{slowest:?} without packet {lost}");
+    }
+}
+
+#[test]
+fn a_dead_peer_is_given_up_though_a_steady_stream_asks_for_no_acknowledgement() {
+    let mut pair = Pair::new(|number| number > 2);
+    for number in 0..30 {
+        pair.send(0, plain(Wait::ForCompany), number, 100);
+        pair.run(200 * MS);
+        if pair.ends[0].broken.is_some() {
+            return;
+        }
+    }
+    panic!("the link has lasted six seconds");
+}
+
+#[test]
 fn a_dead_peer_is_overdue_at_once_and_given_up_in_seconds() {
     let mut pair = Pair::new(|_| true);
     let start = pair.now;
@@ -369,7 +425,9 @@ fn where_everything_is_late_an_exchange_still_takes_two_packets() {
 #[test]
 fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
     let mut pair = Pair::new(|_| true);
-    (0..3).for_each(|_| pair.ends[0].node.on_trip(pair.now, voice(), 300 * MS, 40 * MS));
+    (0..3).for_each(|_| {
+        pair.ends[0].node.on_trip(pair.now, voice(), 300 * MS, 40 * MS, Duration::ZERO)
+    });
     pair.send(0, Urgency::Urgent.into(), 0, 100);
     pair.run(MS);
     assert_eq!(pair.packets, 1);

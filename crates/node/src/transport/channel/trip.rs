@@ -30,6 +30,13 @@ pub struct Timeouts {
     pub slowness: Duration,
 }
 
+impl Timeouts {
+    /// After this long without it, the peer has missed a segment that was right behind another.
+    pub fn missed(self) -> Duration {
+        4 * self.reordering
+    }
+}
+
 pub struct Trip {
     /// Of this epoch and the one before.
     shortest: [Duration; 2],
