@@ -18,6 +18,7 @@ impl Fading {
         Self { delay, at: now }
     }
 
+    #[inline]
     pub fn at(&self, now: Instant) -> Duration {
         let (age, half_life) = ((now - self.at).as_millis() as u64, HALF_LIFE.as_millis() as u64);
         let micros = self.delay.as_micros() as u64 >> (age / half_life).min(63);

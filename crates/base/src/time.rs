@@ -18,6 +18,7 @@ macro_rules! clock {
 
         impl Add<Duration> for $name {
             type Output = Self;
+            #[inline]
             fn add(self, span: Duration) -> Self {
                 Self(self.0.saturating_add(micros(span)))
             }
@@ -25,6 +26,7 @@ macro_rules! clock {
 
         impl Sub<Duration> for $name {
             type Output = Self;
+            #[inline]
             fn sub(self, span: Duration) -> Self {
                 Self(self.0.saturating_sub(micros(span)))
             }
@@ -33,6 +35,7 @@ macro_rules! clock {
         /// Zero if `earlier` is in fact later.
         impl Sub for $name {
             type Output = Duration;
+            #[inline]
             fn sub(self, earlier: Self) -> Duration {
                 Duration::from_micros(self.0.saturating_sub(earlier.0))
             }
@@ -56,6 +59,7 @@ pub struct Now {
     pub wall: Stamp,
 }
 
+#[inline]
 fn micros(span: Duration) -> u64 {
-    span.as_micros().try_into().unwrap_or(u64::MAX)
+    span.as_secs().saturating_mul(1_000_000).saturating_add(span.subsec_micros().into())
 }

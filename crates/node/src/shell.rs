@@ -37,6 +37,9 @@ const PEER_TIME: Duration = Duration::from_micros(1500);
 const LINK_TIME: Duration = Duration::from_micros(250);
 /// The core hears of changes in lateness of this size.
 const LATENESS_STEP: Duration = Duration::from_millis(8);
+/// The core hears of sent bytes when it has timers to run, or once there are so many. Any input has it
+/// poll all its parts, which a turn that only acknowledges a packet would not otherwise touch.
+const UNREPORTED: u64 = 16 << 10;
 /// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
 
@@ -137,6 +140,18 @@ impl Shell {
         // After the peers, so that what the disk has finished meanwhile leaves in this turn.
         self.serve_disk();
         self.serve_users();
+        let is_due = self.machine.next_wake() <= self.now.instant;
+        if is_due || self.transport.traffic().wire_bytes_sent - self.reported.1 >= UNREPORTED {
+            self.report_traffic();
+        }
+        // Last, so that nothing times out while its answer is at hand.
+        if is_due {
+            self.handle(Input::Wake);
+        }
+        self.send_all();
+    }
+
+    fn report_traffic(&mut self) {
         let &Traffic { repeated_bytes, wire_bytes_sent, .. } = self.transport.traffic();
         let (copied, sent) =
             std::mem::replace(&mut self.reported, (repeated_bytes, wire_bytes_sent));
@@ -146,11 +161,6 @@ impl Shell {
         if let bytes @ 1.. = wire_bytes_sent - sent {
             self.handle(Input::Sent { bytes });
         }
-        // Last, so that nothing times out while its answer is at hand.
-        if self.machine.next_wake() <= self.now.instant {
-            self.handle(Input::Wake);
-        }
-        self.send_all();
     }
 
     /// While the node is busy and has caught up, lets work gather for a moment. What the disk
@@ -177,11 +187,12 @@ impl Shell {
     fn send_all(&mut self) {
         self.disk.submit();
         self.transport.flush(self.clock.instant());
-        if let Some(api) = &self.api {
-            if let Some(replies) = self.replies.take(self.now.instant) {
-                api.port.deliver(replies);
-            }
+        if let Some(api) = &self.api
+            && let Some(replies) = self.replies.take(self.now.instant)
+        {
+            // They are shown only with a status, which is one of these.
             *api.traffic.lock() = *self.transport.traffic();
+            api.port.deliver(replies);
         }
     }
 

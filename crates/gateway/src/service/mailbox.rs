@@ -50,6 +50,8 @@ pub struct Delivery {
     pub message: Message,
     /// Resumes just after the message.
     pub cursor: String,
+    /// The message's [`weight`].
+    pub weight: usize,
     json: OnceLock<String>,
     irc: OnceLock<irc::Post>,
 }
@@ -57,7 +59,7 @@ pub struct Delivery {
 impl Delivery {
     pub(super) fn new(topic: &Topic, message: Message, cursor: &Cursor) -> Arc<Self> {
         let (topic, cursor, (json, irc)) = (topic.clone(), cursor.encode(), Default::default());
-        Arc::new(Self { topic, message, cursor, json, irc })
+        Arc::new(Self { weight: weight(&message), topic, message, cursor, json, irc })
     }
 
     /// The message as IRC lines for users of the node `here`, rendered once.
@@ -88,7 +90,7 @@ impl Bundle {
     pub(super) fn split(deliveries: Vec<Arc<Delivery>>) -> Vec<Arc<Self>> {
         let mut bundles = Vec::<Self>::new();
         for delivery in deliveries {
-            let weight = weight(&delivery.message);
+            let weight = delivery.weight;
             if bundles.last().is_none_or(|last| last.weight + weight > BITE) {
                 bundles.push(Self::default());
             }

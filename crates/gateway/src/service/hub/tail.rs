@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use mesh::Cursor;
 
 use crate::service::limits::Pool;
-use crate::service::mailbox::{BITE, Delivery, weight};
+use crate::service::mailbox::{BITE, Delivery};
 
 /// A message is kept for so long, while the tail has room.
 pub const LIFE: Duration = Duration::from_secs(30);
@@ -62,7 +62,7 @@ impl Tail {
         }
         let mut step = Step { cause, cursor, came: now, weight: 0 };
         if let Cause::Message(delivery) = &step.cause {
-            step.weight = weight(&delivery.message) + 2 * size_of::<Step>();
+            step.weight = delivery.weight + 2 * size_of::<Step>();
             self.is_spoiled = self.is_spoiled
                 || self.steps.back().is_some_and(|it| !step.cursor.accounts_for_step(&it.cursor));
         }
