@@ -13,7 +13,8 @@ pub const SEGMENT_OVERHEAD: usize = 14;
 /// The most that a chunk takes besides its bytes.
 pub const CHUNK_OVERHEAD: usize = 16;
 pub const MAX_RANGES: usize = 32;
-pub const LONGEST_UNANSWERED: Duration = Duration::from_secs(2);
+/// With a round trip, a lost segment then shows within two seconds.
+pub const LONGEST_UNANSWERED: Duration = Duration::from_millis(1900);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {

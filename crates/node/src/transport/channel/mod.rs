@@ -236,6 +236,7 @@ impl Channel {
         if segment.is_none() && !std::mem::take(&mut self.tail) && !self.arrivals.is_ack_due(now) {
             return None;
         }
+        segment.iter().for_each(|_| self.thrift.on_sent(stamp));
         let kind = match (&segment, needs) {
             (Some(Segment { timing: Timing::Overdue, .. }), _) => Kind::Resend,
             (Some(Segment { chunks, .. }), Some(needs)) if !chunks.is_empty() => {

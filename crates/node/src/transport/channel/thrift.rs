@@ -14,8 +14,8 @@ use super::trip::Timeouts;
 /// From this backlog a node is short of CPU.
 pub const BUSY: Duration = Duration::from_millis(12);
 /// Packets leave further apart by so many times what the backlog is above this, up to the longest.
-const MERGING_BACKLOGS: u32 = 24;
-const MERGING_FROM: Duration = Duration::from_millis(40);
+const MERGING_BACKLOGS: u32 = 8;
+const MERGING_FROM: Duration = Duration::from_millis(50);
 const LONGEST_MERGING: Duration = Duration::from_secs(4);
 
 /// How far apart packets leave, at the longer `backlog` of the two ends.
@@ -31,6 +31,11 @@ pub struct Thrift {
 }
 
 impl Thrift {
+    /// Call for each segment that leaves, after any [`Self::timing`].
+    pub fn on_sent(&mut self, now: Instant) {
+        self.last = now;
+    }
+
     /// For a segment whose loss should show `within` this time, and which may be `followed` at once.
     pub fn timing(
         &mut self,
@@ -39,7 +44,7 @@ impl Thrift {
         backlog: Duration,
         timeouts: Timeouts,
     ) -> Timing {
-        let quiet_for = now - replace(&mut self.last, now);
+        let quiet_for = now - self.last;
         let follows = replace(&mut self.was_followed, followed) && quiet_for < timeouts.reordering;
         let merging = merging(backlog);
         if followed {
