@@ -117,10 +117,10 @@ impl Whereabouts {
         self.seen
     }
 
-    /// Whether `store` is on this node's side of a router.
+    /// Whether `store` is on this node's side of a router. After a change, either may be listed anew first.
     pub fn is_beside(&self, store: &Store) -> bool {
-        let own = self.seen.or(self.address().map(|it| it.ip()));
-        !is_private(store.address.ip()) && own == Some(store.address.ip())
+        let own = [self.seen, self.address().map(|it| it.ip())];
+        !is_private(store.address.ip()) && own.contains(&Some(store.address.ip()))
     }
 
     pub fn set_given(&mut self, now: Instant, given: Vec<SocketAddr>, local: Option<SocketAddr>) {
@@ -195,11 +195,16 @@ impl Whereabouts {
         self.seen = test.seen().or(self.seen);
         let keepers = plan.custodians().iter().chain(plan.keepers());
         let stores = keepers.filter_map(|id| directory.live_store(id));
-        let outside: Vec<_> = stores.filter(|it| !self.is_beside(it)).collect();
+        let is_linked_inside = |it: &Store| {
+            !is_private(it.address.ip())
+                && links.to(&it.id).is_some_and(|(_, link)| is_private(link.reached_at.ip()))
+        };
+        let outside: Vec<_> =
+            stores.filter(|it| !self.is_beside(it) && !is_linked_inside(it)).collect();
         let needed = operators(&outside).clamp(1, AGREEING);
         let verdict = |address| test.verdict(address, needed);
         let has_passed = test.tries > 0
-            && (self.address().is_some() || !self.stores)
+            && (self.address().is_some() || !self.stores && test.seen().is_some())
             && self.claimed().all(|it| verdict(it) == Some(true) || !test.has_tried(it));
         if has_passed || test.tries == TRIES {
             self.conclude(now, &test, needed);
