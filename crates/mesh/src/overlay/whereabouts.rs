@@ -25,9 +25,11 @@ const TRIES: u8 = 3;
 const TRY_TIME: Duration = Duration::from_secs(1);
 /// The least time before a test. It doubles with each that fails.
 const PAUSE: Duration = Duration::from_secs(2);
-/// The longest, for a store that has not passed and for any other node.
-const STORES_PAUSE: Duration = Duration::from_secs(30);
+/// The longest: for a store that has not passed or a node that has lately moved, and for any other.
+const WARY_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// Only use finds a link dead. So a store pings a witness when it has heard none for this long.
+const SILENCE: Duration = Duration::from_secs(15);
 
 struct Witness {
     link: LinkId,
@@ -67,6 +69,9 @@ pub struct Whereabouts {
     due: Instant,
     /// Those of the last test. A change of address ends their links.
     witnesses: Vec<LinkId>,
+    next_ping: Instant,
+    /// An old address may work for a while after a change.
+    wary_until: Instant,
     failures: u32,
     tests: u64,
 }
@@ -93,6 +98,8 @@ impl Whereabouts {
             test: None,
             due: now + PAUSE,
             witnesses: Vec::new(),
+            next_ping: now,
+            wary_until: now,
             failures: 0,
             tests: 0,
         }
@@ -188,11 +195,21 @@ impl Whereabouts {
             self.witnesses.clear();
             self.test_by(now + PAUSE);
         }
+        let is_silent = |link: &LinkId| now - links[*link].last_heard >= SILENCE;
+        if self.stores && self.next_ping <= now && self.witnesses.iter().all(is_silent) {
+            self.next_ping = now + SILENCE;
+            let ping = |&link| Output::Send { link, frame: Frame::Overlay(Box::new(Note::Ping)) };
+            out.extend(self.witnesses.first().map(ping));
+        }
         if now < self.due {
             return false;
         }
         let mut test = self.test.take().unwrap_or_default();
-        self.seen = test.seen().or(self.seen);
+        if let Some(seen) = test.seen()
+            && self.seen.replace(seen).is_some_and(|before| before != seen)
+        {
+            self.wary_until = now + LONGEST_PAUSE;
+        }
         let keepers = plan.custodians().iter().chain(plan.keepers());
         let stores = keepers.filter_map(|id| directory.live_store(id));
         let is_linked_inside = |it: &Store| {
@@ -282,9 +299,10 @@ impl Whereabouts {
             None => !self.stores && test.seen().is_some(),
         };
         self.failures = if has_passed { 0 } else { self.failures + 1 };
-        let longest = if self.stores { STORES_PAUSE } else { LONGEST_PAUSE };
+        let longest = if self.stores { WARY_PAUSE } else { LONGEST_PAUSE };
         let pause = PAUSE.saturating_mul(2_u32.saturating_pow(self.failures) / 2).min(longest);
-        self.due = now + if has_passed { LONGEST_PAUSE } else { pause };
+        let calm = if now < self.wary_until { WARY_PAUSE } else { LONGEST_PAUSE };
+        self.due = now + if has_passed { calm } else { pause };
         self.witnesses = test.witnesses.iter().map(|it| it.link).collect();
         self.tests += 1;
         if let Some(trouble) = self.trouble().filter(|_| self.verdicts != before) {

@@ -23,6 +23,8 @@ const fn outside(number: u8) -> SocketAddr {
 
 struct Router {
     address: SocketAddr,
+    /// An earlier one, at which packets still come in.
+    former: Option<SocketAddr>,
     forwards: bool,
     /// They say that they see the home at [`LIE`], and pretend that calls to there arrive.
     liars: Vec<Node>,
@@ -92,7 +94,8 @@ impl Filter for Line {
         if let Output::Dial { address, .. }
         | Output::Knock { address, .. }
         | Output::CallBack { address, .. } = &mut output
-            && (*address, true) == (router.address, router.forwards)
+            && router.forwards
+            && (*address == router.address || Some(*address) == router.former)
         {
             *address = HOME.address();
         }
@@ -117,7 +120,8 @@ fn with_home(
     adjust: impl FnOnce(&mut Router),
 ) -> (World, Shared) {
     let (liars, dials, knocks) = Default::default();
-    let mut router = Router { address: outside(1), forwards: true, liars, dials, knocks };
+    let mut router =
+        Router { address: outside(1), former: None, forwards: true, liars, dials, knocks };
     adjust(&mut router);
     let (mut world, router) = (World::new(lossy(seed, STORES, 1)), Arc::new(Mutex::new(router)));
     world.nodes().for_each(|node| start(&mut world, node, &router, Some(node.address())));
@@ -181,6 +185,16 @@ fn a_store_without_an_address_finds_it_and_follows_a_change_that_disturbs_no_gro
         }
         assert!(a_newcomer_links_to_the_home(&mut world, &router), "seed {seed}");
     }
+}
+
+#[test]
+fn a_store_follows_though_its_old_address_still_passed_the_first_test_after_the_change() {
+    let (mut world, router) = with_home(1, None, |router| router.former = Some(outside(1)));
+    router.lock().unwrap().address = outside(2);
+    world.run_for(40 * SECOND);
+    router.lock().unwrap().former = None;
+    world.run_for(40 * SECOND);
+    assert_eq!(listed(&mut world), Some(outside(2)));
 }
 
 #[test]
