@@ -971,6 +971,14 @@ paths:
               schema: { type: object, required: [leaving], properties: { leaving: { const: true } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/address/test:
+    post:
+      operationId: testAddress
+      summary: Have neighbours call this node back now. Admin only.
+      responses:
+        "204": { description: "Begun. In the status, address.tests goes up at the end." }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/stores/{id}:
     delete:
       operationId: giveUp
@@ -1254,6 +1262,14 @@ components:
         id: { $ref: "#/components/schemas/NodeId" }
         not_ready: { type: [string, "null"], description: Why the node is not ready. }
         warning: { type: [string, "null"], description: Trouble that leaves the node ready. }
+        address:
+          type: object
+          properties:
+            given_out: { type: array, items: { type: string }, description: "The node's addresses, the main one first." }
+            seen: { type: [string, "null"], description: The IP address that neighbours see its packets come from. }
+            reachable: { type: [boolean, "null"], description: "Whether their calls back arrive. Null until a test can tell, and for a node that only dials." }
+            trouble: { type: [string, "null"], description: "If they do not, where, and the remedy." }
+            tests: { $ref: "#/components/schemas/Count" }
         member: { type: boolean }
         cell: { $ref: "#/components/schemas/Count" }
         cells: { $ref: "#/components/schemas/Count" }

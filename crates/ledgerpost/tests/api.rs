@@ -278,6 +278,7 @@ async fn every_documented_operation_answers_as_documented() {
     let revocation = json!(founder.revoke(invitee.chain()).unwrap()).to_string();
     spec.check(204, post(node, "/v1/revocations").body(revocation)).await;
     spec.check(400, post(node, "/v1/revocations").body("{}")).await;
+    spec.check(204, post(node, "/v1/address/test")).await;
     spec.check(400, post(node, "/v1/leave")).await;
     spec.check(202, post(store, "/v1/leave")).await;
 

@@ -1,0 +1,75 @@
+# Addresses that change
+
+## The problem
+
+A config took no name, so a new IP address needed an edit and a restart. That made a new listing, and so every group of the store caught up.
+Behind real NAT, in network namespaces, four things were wrong:
+
+| case | before | now |
+|---|---|---|
+| the router gets a new address | no newcomer links to the store, which logs nothing and says that it is ready | with no `address` it is listed anew in 8 to 10 s; with one, health names the new address in 8 to 9 s |
+| the forwarded port is closed | `doctor`: "reachable; inbound links: 1" | it fails, with the remedy |
+| two stores behind one router lose power | 32 of 32 topics refuse publishes and pages, for good | all are ready 4 s after the start |
+| a relay in the home of one of three stores | serves 32 of 32 topics, and health says 503 | ready after 6 s |
+
+## How to tell that a port is open
+
+Only the last was built. The others failed on paper.
+
+| option | why not |
+|---|---|
+| count the links that others dialed, as `doctor` did | A link outlives its port forward, and two nodes that dial each other open the way themselves. |
+| a neighbour dials or knocks | Its packets come from the port that we have sent to, so the router lets them in. In a small network every store is such a neighbour. A dial also costs a handshake for each witness of each of 40,000 nodes. |
+| a neighbour dials from a second socket | It needs a second transport, for a bit that one packet can carry. |
+| **a neighbour sends our token from a throwaway socket** | |
+
+Nothing has to answer the token, so the witness keeps no state and reads no second socket. Each witness gets its own token, from a keyed hash.
+The overlay's random numbers would not do: a witness sees several, and could work out the others'.
+
+The address that a neighbour sees could have gone into every hello, for no packet at all. But a verdict needs the witness's answer anyway, since a silent one must not count
+against the port, and the address rides on that.
+
+Only stores look for an address. A relay without one has always only dialed out, and its operator may mean that.
+
+## What it costs
+
+One build, with the test switched on and off. The simulator is deterministic, so each is one run.
+
+| | off | on |
+|---|---|---|
+| 1,000 nodes join through one address: dials a node | 36.88 | 36.88 |
+| the same: frames a node | 253.8 | 261.7 |
+| 240 idle nodes for 30 minutes: frames a second from the median store | 0.49 | 0.52 |
+| the same, from the median relay | 0.00 | 0.01 |
+| 80 nodes on slow machines: packets a publish | 86.3 | 86.2 |
+
+The ping after 15 s of silence came later, and is not in these figures. A store's watcher is as a rule one of its witnesses, so most stores never send it.
+
+## The directory
+
+A listing's incarnation is part of each group's view. So the new address is an attribute, which names the incarnation that it amends, and a later listing overrides it.
+No stored record changed. A store that has never moved has no such record.
+
+A local address for every store behind NAT would have about doubled the directory, since each record carries a credential, and cloud machines are behind NAT too.
+So a store lists its local address only once another store has the same public one.
+
+Dialing all of a store's addresses at once would multiply what a dead store, or a false listing, costs. Two links that one node dials together can also each be closed by a different end.
+Dialing them in turn would keep a healed link down for 3 s more for each. A knock costs 14 bytes and already existed. Its price is that the first link to a housemate waits 2.6 s for the main address to fail.
+
+## Wrong guesses
+
+| guess | what happened | now |
+|---|---|---|
+| Beats show a store that its links have died. | Only a watcher beats. The store that watched its own housemate sent nothing outward, and had not noticed after 55 s. | It pings a witness after 15 s of silence. |
+| An address that passes the test after a change is still good. | The test's router took packets for its old address until the other side's ARP entry lapsed. The store kept that address, and would not have tested for ten minutes. A provider may overlap the two as well. | Tests come every 30 s for ten minutes after neighbours see a new address. |
+| A housemate is whoever is listed at the address that neighbours see. | Right after a change it is still listed at the old one, and would count as an outside witness whose call never comes. Found by reading; the case that was written for it failed for the first row's reason too. | The old address counts as well, and so does a link over the local network. |
+| Health would name the closed port. | The third store of a network said only that three stores are needed. | The port comes first. |
+
+Four more frames after each start moved every simulated run onto other random numbers, and three of 780 tests then failed, on one seed each.
+For `a_new_member_on_a_long_link_earns_its_standing…`, 40 fresh sets of its seeds failed 7 times with the test on, and 9 times with it off. So that flaw was there before:
+a publish whose time runs out during probation is refused as unsettled. The other two, both about pages over chapters, passed again after other changes had moved the numbers once more. Their causes were not found.
+
+## Left out
+
+Fellows that talk through a neighbour, and hole punching. A catch-up would cross the neighbour unpaid, by the gigabyte, so the ledger needs a rule for it first.
+A store behind a carrier's NAT would have to keep a mapping alive for each of about 1,250 clients. At one packet in 25 s that is 50 a second, where an idle store now sends half a frame.
