@@ -23,5 +23,6 @@ the reader asked it for a checkpoint at 38.00 s, so its credit may have been use
 Both guesses were wrong. The trace of that one errand shows that the third keeper was asked at 33.51 s and never again. It was late, so the errand marked it as waiting, which keeps a second request from queueing behind the first.
 The slow answer at 33.90 s was the job's fourth, so the job closed and dropped that leg. The same answer made others stale, and the errand went on. It waited for an answer that nobody would pass on.
 
-One case of this, a false answer, had been mended by itself. Now any proof that brings an errand no nearer ends its waiting, which covers stale terms, dates that differ and proofs that have grown old.
+One case of this, a false answer, had been mended by itself. Now the job names the legs that it drops, which covers stale terms, dates that differ and proofs that have grown old too.
+A first fix ended the wait at any proof that brought the errand no nearer. That also asks keepers whose first request is still queued. The test of recovery from a burst failed on that build, though other changes lay between it and the next.
 The test is `a_page_asks_a_late_keeper_again…`. The seed no longer draws the same faults.

@@ -297,12 +297,7 @@ impl Errand {
         let key = cx.keys.get(cx.identity, &self.quorum.id(slot)).expect("it made the lock");
         self.traces.on_proven();
         let (lacked, had) = (self.quorum.lacking(), self.quorum.copies(GROUP).count());
-        let taken = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven);
-        // Its job counts every proof, and drops its late keepers once it has enough.
-        if self.quorum.lacking() >= lacked {
-            self.quorum.stop_waiting();
-        }
-        if let Err(reason) = taken {
+        if let Err(reason) = self.quorum.take_proof(cx.net.now, &self.task.work, &key, proven) {
             self.on_failed(
                 cx,
                 bars,
@@ -395,7 +390,7 @@ impl Errand {
             }
         }
         if self.has_quorum() {
-            self.quorum.stop_waiting();
+            self.quorum.stop_waiting(u8::MAX);
             return Next::Retry(now);
         }
         let awaits = over.late != 0 && self.quorum.debt().is_none();

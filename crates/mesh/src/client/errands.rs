@@ -103,6 +103,7 @@ impl<P> Errands<P> {
                 false => return,
             },
             Outcome::Failed(failed) => return errand.on_failed(cx, &mut self.bars, failed),
+            Outcome::Dropped(slots) => return errand.quorum.stop_waiting(slots),
             Outcome::Over(over) => {
                 if (over.late == 0 || over.stalled) && entry.stage == Stage::Counted {
                     entry.stage = Stage::Free;

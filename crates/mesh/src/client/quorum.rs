@@ -359,9 +359,9 @@ impl Quorum {
         }
     }
 
-    /// The job that awaited the late keepers has had proofs enough, and is closed.
-    pub fn stop_waiting(&mut self) {
-        self.keepers.iter_mut().for_each(|keeper| keeper.waiting = false);
+    /// The keepers in these `slots` may be asked again, though they have not answered.
+    pub fn stop_waiting(&mut self, slots: u8) {
+        in_slots(&mut self.keepers, slots).for_each(|keeper| keeper.waiting = false);
     }
 
     /// Whether too many of the keepers are ones that we ought to have a link to, and have none.

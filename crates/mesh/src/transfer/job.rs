@@ -244,6 +244,8 @@ impl Transfer {
             let late = if done { 0 } else { job.open };
             let over = Over { late, stalled, relay: job.relay.map(|it| it.0), sent: job.sent };
             self.actions.push_back(Action::Outcome(*ticket, Outcome::Over(over)));
+        } else if let (Asker::Own(ticket), true) = (&job.asker, done && job.open != 0) {
+            self.actions.push_back(Action::Outcome(*ticket, Outcome::Dropped(job.open)));
         }
         self.send_answers(net, number);
         if done

@@ -109,6 +109,8 @@ pub enum Outcome {
     Failed(Failed),
     /// Once for each order: it has its proofs, or no more are expected in time.
     Over(Over),
+    /// Its late legs have brought the proofs that it lacked, so those in these slots will not be reported.
+    Dropped(u8),
 }
 
 pub struct Proven {
