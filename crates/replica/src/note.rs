@@ -1,5 +1,7 @@
 //! What keepers say to one another.
 
+mod brief;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use membership::{Change, Credential, Heirs};
 use serde::{Deserialize, Serialize};
 use store::{Bucket, Entry, Outline, Position, Stored};
 
+pub(crate) use self::brief::Brief;
 use crate::absent::Absence;
 use crate::arrivals::{Named, Run, Shown, Word};
 use crate::clock::{Basis, Reading};
@@ -28,8 +31,9 @@ pub(crate) const MAX_PLANS: usize = 8;
 pub(crate) const MAX_LIVES: usize = 256;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
 
-/// The widths of buckets, in bits of microseconds: 72 minutes, 4 seconds and 4 milliseconds.
-pub(crate) const SHIFTS: [u32; 3] = [32, 22, 12];
+/// The widths of buckets whose sums logs keep, in bits of microseconds: 72 minutes and 4 seconds.
+pub(crate) const COARSE: u32 = 32;
+pub(crate) const FINE: u32 = 22;
 
 /// One message between two stores. While a link lasts each must arrive once, in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +57,10 @@ impl Note {
             self.0,
             Body::Arrivals { .. }
                 | Body::Words { .. }
-                | Body::Reply { reply: Reply::Entries { .. } | Reply::Records { .. }, .. }
+                | Body::Reply {
+                    reply: Reply::Entries { .. } | Reply::Brief { .. } | Reply::Records { .. },
+                    ..
+                }
         )
     }
 }
@@ -237,8 +244,10 @@ pub(crate) enum Question {
         salt: Option<u64>,
     },
     List {
-        sent: Range<Stamp>,
+        /// In order.
+        sent: Vec<Range<Stamp>>,
         after: Option<Entry>,
+        is_brief: bool,
     },
     Fetch(Vec<Entry>),
     /// A list of only what was published there from the arrival `since` on.
@@ -251,6 +260,8 @@ pub(crate) enum Question {
     /// When the messages were sent that the source has appended since its log ended here. If that is
     /// unknown or no longer holds, it is about all of them.
     Appended(Option<LogEnd>),
+    /// A list of only these.
+    Held(Vec<Entry>),
 }
 
 /// How far a store's log has come.
@@ -292,6 +303,10 @@ pub(crate) enum Reply {
     Appended {
         sent: Vec<Range<Stamp>>,
         end: LogEnd,
+    },
+    Brief {
+        brief: Brief,
+        more: bool,
     },
 }
 

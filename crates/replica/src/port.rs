@@ -1,10 +1,13 @@
 //! The way out: actions, and the counts that match the shell's answers to them.
 
+mod lines;
+
 use std::collections::VecDeque;
 
 use base::{Instant, NodeId, Stamp};
 use store::{Query, StoreError};
 
+pub(crate) use self::lines::{LISTED_BYTES, Lines, Load};
 use crate::api::{Action, Occasion};
 use crate::memory::Epoch;
 use crate::note::{Aged, Body, Note, Question};
@@ -15,6 +18,7 @@ pub(crate) struct Port {
     /// Questions, queries and batches of copies draw their ids from this one series.
     last_id: u64,
     batches: VecDeque<Batch>,
+    pub lines: Lines,
     pub copied_messages: u64,
     pub copied_bytes: u64,
 }
@@ -88,6 +92,10 @@ impl Port {
             }
         }
         finished
+    }
+
+    pub fn unfinished_batches(&self) -> usize {
+        self.batches.len()
     }
 
     /// When the oldest unfinished copy was asked for.

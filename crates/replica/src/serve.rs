@@ -1,5 +1,6 @@
 //! Answering other keepers' questions, fairly and at a capped rate.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use store::{Answer, Entry, Query, StoreError};
 use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::note::{
-    Aged, Body, LogEnd, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES, MAX_RANGES, Question,
-    Reply, SHIFTS, Standing,
+    Aged, Body, Brief, COARSE, LogEnd, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES,
+    MAX_RANGES, Question, Reply, Standing,
 };
 use crate::port::{Throttle, weigh};
 
@@ -32,6 +33,13 @@ const LEAST_RATE: f64 = (128 << 10) as f64;
 /// Who asked, and the id that they gave the question.
 type Asker = (NodeId, u64);
 
+/// How a list is to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Form {
+    Whole,
+    Brief,
+}
+
 #[derive(Debug)]
 pub(crate) struct Server {
     /// Times that we have found damage in this life.
@@ -43,10 +51,10 @@ pub(crate) struct Server {
     /// Standings, each waiting for a save, with the count of losses at the time.
     held: VecDeque<(u64, Asker, Standing, u64)>,
     /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
-    comparisons: VecDeque<(Asker, Query)>,
+    comparisons: VecDeque<(Asker, Query, Form)>,
     fetches: VecDeque<(Asker, Query, Instant)>,
     /// By ticket. `None` once the asker has gone.
-    running: Map<u64, Option<Asker>>,
+    running: Map<u64, Option<(Asker, Form)>>,
     throttle: Throttle,
     /// What each peer has fetched lately, and may.
     fetched: Map<NodeId, Bucket>,
@@ -91,21 +99,23 @@ impl Server {
     }
 
     pub fn enqueue(&mut self, cx: &mut Context, asker: Asker, span: Span, question: Question) {
+        let is_brief = matches!(question, Question::List { is_brief: true, .. });
+        let form = if is_brief { Form::Brief } else { Form::Whole };
         match query(span, self.process, question) {
             Some(query @ Query::Fetch { .. }) => {
                 self.fetches.push_back((asker, query, cx.now.instant))
             }
-            Some(query) => self.comparisons.push_back((asker, query)),
+            Some(query) => self.comparisons.push_back((asker, query, form)),
             None => self.reply(cx, asker, Reply::Failed),
         }
     }
 
     pub fn link_down(&mut self, peer: &NodeId) {
         self.held.retain(|(_, (asker, _), ..)| asker != peer);
-        self.comparisons.retain(|((asker, _), _)| asker != peer);
+        self.comparisons.retain(|((asker, _), ..)| asker != peer);
         self.fetches.retain(|((asker, _), ..)| asker != peer);
         for asker in self.running.values_mut() {
-            asker.take_if(|(asker, _)| asker == peer);
+            asker.take_if(|((asker, _), _)| asker == peer);
         }
     }
 
@@ -122,7 +132,7 @@ impl Server {
         result: Result<Answer, StoreError>,
         is_settled: impl Fn(&Entry, Stamp) -> bool,
     ) {
-        let Some(Some(asker)) = self.running.swap_remove(&ticket) else { return };
+        let Some(Some((asker, form))) = self.running.swap_remove(&ticket) else { return };
         let reply = match result {
             Ok(Answer::Buckets(mut buckets)) => {
                 buckets.truncate(MAX_BUCKETS);
@@ -132,7 +142,11 @@ impl Server {
                 let shown = |(entry, arrived)| {
                     (entry, Shown { arrived, is_settled: is_settled(&entry, arrived) })
                 };
-                Reply::Entries { entries: entries.into_iter().map(shown).collect(), more }
+                let entries: Vec<_> = entries.into_iter().map(shown).collect();
+                match form {
+                    Form::Whole => Reply::Entries { entries, more },
+                    Form::Brief => Reply::Brief { brief: Brief::of(&entries), more },
+                }
             }
             Ok(Answer::Records { records, more }) => {
                 let aged = records.into_iter().map(|stored| {
@@ -165,12 +179,12 @@ impl Server {
         }
         let open = self.throttle.is_open(cx.now.instant);
         while self.running.len() < MAX_RUNNING
-            && let Some((asker, query)) = self
+            && let Some((asker, query, form)) = self
                 .comparisons
                 .pop_front()
                 .or_else(|| open.then(|| self.next_fetch(cx.now.instant)).flatten())
         {
-            self.running.insert(cx.port.query(query), Some(asker));
+            self.running.insert(cx.port.query(query), Some((asker, form)));
         }
         while let Some((asker, ..)) =
             self.fetches.pop_front_if(|it| cx.now.instant - it.2 >= MAX_WAIT)
@@ -180,16 +194,17 @@ impl Server {
     }
 
     /// The oldest of a peer that is within its budget.
-    fn next_fetch(&mut self, now: Instant) -> Option<(Asker, Query)> {
+    fn next_fetch(&mut self, now: Instant) -> Option<(Asker, Query, Form)> {
         let may_fetch =
             |peer| self.fetched.get(peer).is_none_or(|it| it.left(now, self.for_each) > 0.0);
         let at = self.fetches.iter().position(|((peer, _), ..)| may_fetch(peer))?;
-        self.fetches.remove(at).map(|it| (it.0, it.1))
+        self.fetches.remove(at).map(|it| (it.0, it.1, Form::Whole))
     }
 }
 
 /// `None` for a question that strays outside `span` or the limits.
 fn query(span: Span, process: u64, question: Question) -> Option<Query> {
+    let are_inside = |all: &[Entry]| all.iter().all(|it| span.contains(it.topic.prefix()));
     match question {
         Question::Standing(..) => None,
         Question::Expired => Some(Query::Expired(span)),
@@ -199,25 +214,24 @@ fn query(span: Span, process: u64, question: Question) -> Option<Query> {
         }
         Question::Summary { sent, shift, salt } => {
             let width = sent.end.0.checked_sub(sent.start.0)?;
-            let bounded = SHIFTS.contains(&shift)
-                && match shift == SHIFTS[0] {
-                    true => salt.is_none() || width <= 1 << shift,
-                    false => width >> shift <= MAX_BUCKETS as u64,
-                };
+            let bounded = match shift.cmp(&COARSE) {
+                Ordering::Less => width >> shift <= MAX_BUCKETS as u64,
+                Ordering::Equal => salt.is_none() || width <= 1 << shift,
+                Ordering::Greater => false,
+            };
             bounded.then_some(Query::Summary { span, sent, shift, salt })
         }
-        Question::List { sent, after } => (sent.start <= sent.end).then_some(Query::List {
-            span,
-            sent,
-            after,
-            limit: MAX_ENTRIES,
-        }),
+        Question::List { sent, after, .. } => {
+            let edges = sent.iter().flat_map(|it| [it.start, it.end]);
+            let bounded = sent.len() <= MAX_RANGES && edges.is_sorted();
+            bounded.then_some(Query::ListEach { span, sent, after, limit: MAX_ENTRIES })
+        }
+        Question::Held(entries) => {
+            (are_inside(&entries) && entries.len() <= MAX_ENTRIES).then_some(Query::Held(entries))
+        }
         Question::Published { sent, since, after } => (sent.start <= sent.end)
             .then_some(Query::Published { span, sent, since, after, limit: MAX_ENTRIES }),
-        Question::Fetch(entries) => {
-            let inside = entries.iter().all(|entry| span.contains(entry.topic.prefix()));
-            (inside && entries.len() <= MAX_FETCH)
-                .then_some(Query::Fetch { entries, max_bytes: MAX_FETCH_BYTES })
-        }
+        Question::Fetch(entries) => (are_inside(&entries) && entries.len() <= MAX_FETCH)
+            .then_some(Query::Fetch { entries, max_bytes: MAX_FETCH_BYTES }),
     }
 }

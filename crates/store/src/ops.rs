@@ -201,6 +201,8 @@ pub enum Query {
     /// Up to `limit` entries after `after`, in order, each with its latest arrival. Answered by
     /// [`Answer::Entries`].
     List { span: Span, sent: Range<Stamp>, after: Option<Entry>, limit: usize },
+    /// The same for several ranges, which are in order and apart.
+    ListEach { span: Span, sent: Vec<Range<Stamp>>, after: Option<Entry>, limit: usize },
     /// Like [`Query::List`], but only those that were published here from the arrival `since` on, each
     /// with the last such arrival. Their records may have been lost.
     Published { span: Span, sent: Range<Stamp>, since: Stamp, after: Option<Entry>, limit: usize },

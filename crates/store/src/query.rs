@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use base::{Key, Set, Span, Stamp};
 
@@ -38,8 +38,9 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
             Answer::Buckets(store.summaries.buckets(reader, span, Period::of(sent), shift, salt)?)
         }
         Query::List { span, ref sent, after, limit } => {
-            list(reader, parts(reader, span, Period::of(sent), after), limit)?
+            list(reader, span, std::slice::from_ref(sent), after, limit)?
         }
+        Query::ListEach { span, ref sent, after, limit } => list(reader, span, sent, after, limit)?,
         Query::Published { span, ref sent, since, after, limit } => {
             let parts = parts(reader, span, Period::of(sent), after);
             arrived(reader, parts, (since, &[Came::Published]), limit)?
@@ -103,7 +104,7 @@ fn page(reader: &mut Reader<'_>, scan: &Scan) -> Result<(Vec<Held>, bool), Fault
     let whole = Selection::keys(topic, Key::MIN, Key::MAX, reader.live);
     if let Some(selection) = whole.beyond(Entry { topic, key: from }, direction) {
         let in_time = |held: &Held| held.arrivals.first <= until;
-        reader.gather(selection, direction, count, in_time, &mut found)?;
+        reader.gather((selection, &[Period::ALL]), direction, count, in_time, &mut found)?;
     }
     let more = cut(&mut found, limit, max_bytes);
     Ok((found, more))
@@ -143,10 +144,18 @@ fn arrived(
     Ok(Answer::Entries { entries: found.into_iter().take(limit).collect(), more })
 }
 
-fn list(reader: &mut Reader<'_>, parts: Vec<Selection>, limit: usize) -> Result<Answer, Fault> {
-    let mut found = Vec::new();
-    for part in parts {
-        reader.gather(part, Direction::Newer, limit.saturating_add(1), |_| true, &mut found)?;
+fn list(
+    reader: &mut Reader<'_>,
+    span: Span,
+    sent: &[Range<Stamp>],
+    after: Option<Entry>,
+    limit: usize,
+) -> Result<Answer, Fault> {
+    let (times, mut whole) = (Vec::from_iter(sent.iter().map(Period::of)), Period::default());
+    times.iter().for_each(|it| whole.join(*it));
+    let (count, mut found) = (limit.saturating_add(1), Vec::new());
+    for part in parts(reader, span, whole, after) {
+        reader.gather((part, &times), Direction::Newer, count, |_| true, &mut found)?;
     }
     let more = cut(&mut found, limit, usize::MAX);
     Ok(Answer::Entries { entries: listed(&found), more })

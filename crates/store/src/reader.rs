@@ -124,10 +124,10 @@ impl<'a> Reader<'a> {
     }
 
     /// Adds to `found`, until it has `count`, the selected messages that `wanted` accepts, in
-    /// `direction`.
+    /// `direction`. They must have been sent in one of `times`, which are in order and apart.
     pub fn gather(
         &mut self,
-        mut selection: Selection,
+        (mut selection, times): (Selection, &[Period]),
         direction: Direction,
         count: usize,
         wanted: impl Fn(&Held) -> bool,
@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
     ) -> Result<(), Fault> {
         let mut round = count;
         while found.len() < count {
-            let nearest = self.nearest(&selection, direction, round)?;
+            let nearest = self.nearest(&selection, times, direction, round)?;
             let Some(&(farthest, _)) = nearest.last() else { break };
             let exhausted = nearest.len() < round;
             let held = nearest.into_iter().filter_map(|(_, seen)| seen.held());
@@ -153,11 +153,16 @@ impl<'a> Reader<'a> {
     fn nearest(
         &mut self,
         selection: &Selection,
+        times: &[Period],
         direction: Direction,
         count: usize,
     ) -> Result<Vec<(Entry, Sightings)>, Fault> {
         // The segments most likely to hold the answer go first. Once it is full, the selection
         // narrows to it, and the rest are passed over unread.
+        let is_timely = |sent: Period| {
+            let next = times.partition_point(|it| it.last < sent.first);
+            times.get(next).is_some_and(|it| it.overlaps(sent))
+        };
         let mut segments: Vec<_> = self.segments.iter().collect();
         match direction {
             Direction::Newer => segments.sort_by_key(|it| it.facts.sent.first),
@@ -168,7 +173,7 @@ impl<'a> Reader<'a> {
         let (mut walked, mut prefetched) = (0, 0usize);
         for (at, segment) in segments.iter().enumerate() {
             let within = narrowed;
-            if !segment.may_hold(&within) {
+            if !segment.may_hold(&within) || !segment.stretches().any(is_timely) {
                 continue;
             }
             if self.blocks.is_cold && prefetched == 0 {
@@ -180,6 +185,9 @@ impl<'a> Reader<'a> {
             segment.walk(&mut self.blocks, &within, direction, |row| {
                 if best.len() == count && !narrowed.contains(row) {
                     return ControlFlow::Break(());
+                }
+                if !is_timely(Period { first: row.sent_at(), last: row.sent_at() }) {
+                    return ControlFlow::Continue(());
                 }
                 best.entry(row.entry()).or_default().add(segment, row);
                 if best.len() > count {

@@ -151,6 +151,7 @@ impl Store {
             Query::Fetch { entries, .. } | Query::Held(entries) => entries.len(),
             Query::Summary { .. }
             | Query::List { .. }
+            | Query::ListEach { .. }
             | Query::Published { .. }
             | Query::Arrived { .. }
             | Query::Appended { .. }

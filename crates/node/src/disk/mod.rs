@@ -225,7 +225,7 @@ impl Disk {
         let is_survey = matches!(
             query,
             Query::Summary { .. }
-                | Query::List { .. }
+                | Query::ListEach { .. }
                 | Query::Published { .. }
                 | Query::Arrived { .. }
                 | Query::Appended { .. }

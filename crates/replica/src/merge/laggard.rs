@@ -52,7 +52,7 @@ fn surplus(running: &Running) -> u64 {
         Reply::Buckets(buckets) => Some(count(buckets)),
         _ => None,
     });
-    let ours = match running.answers.values().next() {
+    let ours = match &running.answer {
         Some(Answer::Buckets(buckets)) => count(buckets),
         _ => 0,
     };

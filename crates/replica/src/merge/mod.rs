@@ -5,8 +5,11 @@
 //! the missing ones and stores them. A source that fails is dropped, and the rest carry on.
 
 mod claims;
+mod compare;
 mod jury;
 mod laggard;
+mod list;
+mod pace;
 mod plan;
 mod recount;
 mod review;
@@ -32,6 +35,7 @@ use claims::Claims;
 pub(crate) use claims::Contents;
 use jury::Jury;
 use laggard::Delays;
+use list::{Listing, by_message};
 pub(crate) use plan::Memo;
 use plan::{ALWAYS, Listed, Planner, Sources, Step};
 pub(crate) use recount::Recount;
@@ -39,12 +43,13 @@ use since::Positions;
 pub(crate) use squeeze::Squeeze;
 use thrift::Thrift;
 
-/// Steps under way at once.
-const WINDOW: usize = 8;
 /// How long a linked source may leave all our questions unanswered.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long it may answer every fetch by saying that it is busy.
 const MAX_BUSY: Duration = Duration::from_secs(600);
+
+/// A step's [rank](Step::rank), and then its age.
+type Turn = (u8, u32, u64);
 
 #[derive(Debug)]
 pub(crate) struct Source {
@@ -69,8 +74,7 @@ pub(crate) struct Merge {
     contents: Map<usize, Contents>,
     /// See [`Merge::take_lacking`].
     lacking: BTreeSet<Sources>,
-    /// By [`Step::rank`], then by age.
-    queue: BTreeMap<(u8, u32, u64), Step>,
+    queue: BTreeMap<Turn, Step>,
     queued: u64,
     /// It starts once all the others have ended.
     last_step: Option<Step>,
@@ -104,8 +108,8 @@ struct Running {
     /// The ids that it waits for, each with the source that was asked, if one was.
     calls: Map<u64, Option<usize>>,
     replies: Vec<(usize, Reply)>,
-    /// By the ids of their queries, which rise.
-    answers: BTreeMap<u64, Answer>,
+    /// Our own log's.
+    answer: Option<Answer>,
 }
 
 impl Merge {
@@ -272,7 +276,7 @@ impl Merge {
         let Some(running) = steps.find(|step| step.calls.contains_key(&id)) else { return };
         running.calls.swap_remove(&id);
         match result {
-            Ok(answer) => running.answers.extend(answer.map(|answer| (id, answer))),
+            Ok(answer) => running.answer = answer,
             Err(error) => self.error = Some(error),
         }
     }
@@ -287,25 +291,24 @@ impl Merge {
                 self.drop_source(at);
             }
         }
+        self.leave_slow_holders(cx);
         while self.error.is_none() {
             if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
                 let running = self.running.swap_remove(at);
                 self.complete(memo, running);
-            } else if self.running.len() < WINDOW
-                && let Some(next) = self.queue.first_entry()
-                && may_start(cx, next.get())
+            } else if let Some((turn, holder)) = self.next_step(cx)
+                && let Some(step) = self.queue.remove(&turn)
             {
-                let step = next.remove();
                 if matches!(step, Step::Fetch { .. }) && memo.squeeze.is_some_and(|it| it.holds(cx))
                 {
                     (self.error, self.is_squeezed) = (Some(StoreError::Full), true);
                 } else {
-                    self.start(cx, memo, step);
+                    self.start(cx, memo, step, holder);
                 }
             } else if self.is_idle()
                 && let Some(step) = self.last_step.take()
             {
-                self.start(cx, memo, step);
+                self.start(cx, memo, step, None);
             } else {
                 break;
             }
@@ -323,8 +326,9 @@ impl Merge {
         self.queue.insert((kind, holders, self.queued), step);
     }
 
-    fn start(&mut self, cx: &mut Context, memo: &Memo, mut step: Step) {
-        let mut calls = Map::default();
+    /// `holder` is to send the bulk of the answer.
+    fn start(&mut self, cx: &mut Context, memo: &Memo, mut step: Step, holder: Option<usize>) {
+        let (mut calls, chosen) = (Map::default(), Sources::from_iter(holder));
         let mut ask = |from: Sources, question: Question| {
             for at in from.and(self.alive).iter() {
                 calls.insert(
@@ -337,7 +341,7 @@ impl Merge {
             Step::Appended => {
                 for at in self.alive.iter() {
                     let since = memo.end_of(&self.sources[at].id);
-                    ask(Sources::default().with(at), Question::Appended(since));
+                    ask(Sources::only(at), Question::Appended(since));
                 }
                 let own = Query::Appended { span: self.epoch.span, since: None, limit: 1 };
                 calls.insert(cx.port.query(own), None);
@@ -350,47 +354,43 @@ impl Merge {
                     calls.insert(cx.port.query(Query::Summary { span, sent, shift, salt }), None);
                 }
             }
-            Step::List { sent, after, from, .. } => {
-                let (sent, after) = (sent.clone(), *after);
-                ask(
-                    *from,
-                    match self.review {
-                        Some(since) => Question::Published { sent, since, after },
-                        None => Question::List { sent, after },
-                    },
-                );
+            &mut Step::List(Listing { ref sent, after, from, twins, .. }) => match self.review {
+                Some(since) => {
+                    ask(from, Question::Published { sent: sent[0].clone(), since, after })
+                }
+                None => {
+                    let list = |is_brief| Question::List { sent: sent.clone(), after, is_brief };
+                    let brief = twins.and(from).but(chosen);
+                    ask(from.but(brief), list(false));
+                    ask(brief, list(true));
+                }
+            },
+            Step::Inquire { lines, others, .. } => {
+                ask(*others, Question::Held(by_message(lines).map(|it| it[0].0).collect()))
             }
             Step::Check(held) => {
-                for same in by_topic(held) {
-                    let keys = same.iter().map(|((entry, _), _)| entry.key).collect();
-                    calls.insert(
-                        cx.port.query(Query::Locate { topic: same[0].0.0.topic, keys }),
-                        None,
-                    );
-                }
+                let entries = held.iter().map(|((entry, _), _)| *entry).collect();
+                calls.insert(cx.port.query(Query::Held(entries)), None);
             }
-            Step::Fetch { entries, from } => {
-                // The holders take turns, the busy ones only if all are.
-                let mut holders: Vec<_> = self.claims.to_ask(from.and(self.alive)).iter().collect();
-                if holders.iter().any(|at| !self.busy.contains_key(at)) {
-                    holders.retain(|at| !self.busy.contains_key(at));
-                }
-                let turn = entries[0].0.key.id.prefix() as usize % holders.len().max(1);
-                ask(
-                    holders.get(turn).copied().into_iter().collect(),
-                    Question::Fetch(entries.iter().map(|it| it.0).collect()),
-                );
+            Step::Fetch { entries, .. } => {
+                ask(chosen, Question::Fetch(entries.iter().map(|it| it.0).collect()))
             }
             Step::Store { records, .. } => {
                 let records = std::mem::take(records);
                 calls.insert(cx.port.copy(cx.now.instant, records), None);
             }
         }
-        self.running.push(Running { step, calls, replies: Vec::new(), answers: BTreeMap::new() });
+        if let Some(at) = holder
+            && let Some((&id, _)) = calls.iter().find(|it| *it.1 == holder)
+        {
+            let bytes = pace::bytes(cx, &step);
+            cx.port.lines.on_asked(cx.now.instant, self.sources[at].id, id, bytes);
+        }
+        self.running.push(Running { step, calls, replies: Vec::new(), answer: None });
     }
 
     fn complete(&mut self, memo: &Memo, running: Running) {
-        let Running { step, replies, mut answers, .. } = running;
+        let Running { step, replies, answer, .. } = running;
         let is_fetch = matches!(step, Step::Fetch { .. });
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
         let planner = Planner {
@@ -409,8 +409,8 @@ impl Merge {
                     Reply::Appended { sent, end } => Some((at, sent, end)),
                     _ => None,
                 });
-                match answers.pop_last() {
-                    Some((_, Answer::Appended { end, .. })) => {
+                match answer {
+                    Some(Answer::Appended { end, .. }) => {
                         self.after_appended(memo, end, theirs.collect())
                     }
                     _ => vec![Step::compare_all(self.alive)],
@@ -421,30 +421,19 @@ impl Merge {
                     Reply::Buckets(buckets) => Some((at, buckets)),
                     _ => None,
                 });
-                let ours = match answers.pop_last() {
-                    Some((_, Answer::Buckets(buckets))) => buckets,
+                let ours = match answer {
+                    Some(Answer::Buckets(buckets)) => buckets,
                     _ => Vec::new(),
                 };
                 planner.after_compare(sent, shift, salt, &ours, theirs.collect())
             }
-            Step::List { sent, bare, missing, .. } => {
-                let pages = replies.into_iter().filter_map(|(at, reply)| match reply {
-                    Reply::Entries { entries, more } => Some((at, entries, more)),
-                    _ => None,
-                });
-                planner.after_list(sent, bare, missing, pages.collect())
-            }
+            Step::List(listing) => planner.after_list(listing, replies),
+            Step::Inquire { lines, bare, .. } => planner.after_inquiry(lines, bare, replies),
             Step::Check(mut entries) => {
-                // One message may be in two chapters, under the same key.
-                let mut found = BTreeMap::new();
-                for (same, answer) in by_topic(&entries).zip(answers.into_values()) {
-                    if let Answer::Arrivals { arrivals, .. } = answer {
-                        let topic = same[0].0.0.topic;
-                        found.extend(
-                            arrivals.into_iter().map(|(key, at)| (Entry { topic, key }, at)),
-                        );
-                    }
-                }
+                let found = match answer {
+                    Some(Answer::Entries { entries, .. }) => Map::from_iter(entries),
+                    _ => Map::default(),
+                };
                 entries.retain(|(it, _)| self.is_needed(*it, found.get(&it.0).copied()));
                 plan::fetches(entries)
             }
@@ -477,19 +466,6 @@ impl Merge {
     }
 }
 
-/// A check makes one query for each of these.
-fn by_topic(held: &[(Listed, Sources)]) -> impl Iterator<Item = &[(Listed, Sources)]> {
-    held.chunk_by(|(a, _), (b, _)| a.0.topic == b.0.topic)
-}
-
-fn may_start(cx: &Context, step: &Step) -> bool {
-    match step {
-        Step::Fetch { .. } => cx.intake.is_open(cx.now.instant),
-        Step::Store { .. } => cx.saves.has_finished(cx.saves.doubts),
-        _ => true,
-    }
-}
-
 /// Stores what came, and asks again for what did not: another holder, unless a limit cut it off.
 fn after_fetch(
     mut entries: Vec<Listed>,
@@ -497,7 +473,7 @@ fn after_fetch(
     reply: Option<(usize, Reply)>,
     occasion: impl Fn(&Aged, Shown) -> Occasion,
 ) -> Vec<Step> {
-    let mut next = Vec::new();
+    let (mut next, mut batch) = (Vec::new(), MAX_FETCH);
     if let Some((at, Reply::Records { records, more, .. })) = reply {
         let dated = |it: Aged| listed(&entries, &it).map(|listed| (it, listed));
         let records: Vec<_> = records.into_iter().filter_map(dated).collect();
@@ -506,6 +482,9 @@ fn after_fetch(
         entries.retain(|(entry, _)| !sent.contains(&(entry.topic, entry.key.id)));
         if !more || records.is_empty() {
             from = from.without(at);
+        } else {
+            // So many fit in a reply, and the rest can be asked for side by side.
+            batch = records.len();
         }
         if !records.is_empty() {
             let records: Vec<_> =
@@ -513,8 +492,8 @@ fn after_fetch(
             next.push(Step::Store { count: records.len(), records });
         }
     }
-    if !entries.is_empty() && !from.is_empty() {
-        next.push(Step::Fetch { entries, from });
+    if !from.is_empty() {
+        next.extend(entries.chunks(batch).map(|it| Step::Fetch { entries: it.to_vec(), from }));
     }
     next
 }
@@ -534,14 +513,21 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
                 && buckets.is_sorted_by(|a, b| a.index < b.index)
                 && buckets.iter().all(|Bucket { index, .. }| indexes.contains(index))
         }
-        (Step::List { sent, after, .. }, Reply::Entries { entries, more }) => {
+        (Step::List(Listing { sent, after, .. }), Reply::Entries { entries, more }) => {
             let inside = |(entry, _): &Listed| {
-                epoch.span.contains(entry.topic.prefix()) && sent.contains(&entry.key.sent_at)
+                let range = sent.get(sent.partition_point(|it| it.end <= entry.key.sent_at));
+                epoch.span.contains(entry.topic.prefix())
+                    && range.is_some_and(|it| it.contains(&entry.key.sent_at))
             };
             entries.len() <= MAX_ENTRIES
                 && entries.is_sorted_by(|a, b| a.0 < b.0)
                 && entries.first().map_or(!more, |first| Some(first.0) > *after)
                 && entries.iter().all(inside)
+        }
+        (Step::List(listing), Reply::Brief { .. }) => !listing.twins.is_empty(),
+        (Step::Inquire { lines, .. }, Reply::Entries { entries, .. }) => {
+            entries.is_sorted_by(|a, b| a.0 < b.0)
+                && entries.iter().all(|it| lines.binary_search_by_key(&it.0, |it| it.0).is_ok())
         }
         (Step::Fetch { entries, .. }, Reply::Records { records, .. }) => {
             records.len() <= MAX_FETCH && records.iter().all(|aged| listed(entries, aged).is_some())

@@ -2,6 +2,7 @@
 
 use base::Stamp;
 
+use super::list::Listing;
 use super::plan::{Listed, Step};
 use super::{Merge, Source};
 use crate::context::Context;
@@ -16,7 +17,7 @@ impl Merge {
         Doubt { sent, since }: Doubt,
     ) -> Self {
         let mut merge = Self { review: Some(since), ..Self::idle(cx, epoch, sources) };
-        merge.push(Step::List { sent, after: None, from: merge.alive, bare: false, missing: 0 });
+        merge.push(Step::List(Listing { sent: vec![sent], from: merge.alive, ..<_>::default() }));
         merge
     }
 

@@ -11,7 +11,7 @@ use store::{Position, cover};
 
 use super::Merge;
 use super::plan::{Memo, Sources, Step};
-use crate::note::{LogEnd, MAX_BUCKETS, MAX_RANGES, SHIFTS};
+use crate::note::{COARSE, FINE, LogEnd, MAX_BUCKETS, MAX_RANGES};
 
 /// Where the logs ended before a merge compared them.
 #[derive(Clone, Debug)]
@@ -86,13 +86,12 @@ impl Merge {
         self.positions = Some(Box::new(now));
         let Some(last) = last else { return vec![Step::compare_all(from)] };
         let changed = theirs.into_iter().flat_map(|it| it.1).chain(last.left.iter().cloned());
-        let [coarse, fine, ..] = SHIFTS;
         let compare = |sent: Range<Stamp>| {
-            let is_wide = (sent.end.0 - sent.start.0) >> fine >= MAX_BUCKETS as u64;
-            let shift = if is_wide { coarse } else { fine };
+            let is_wide = (sent.end.0 - sent.start.0) >> FINE >= MAX_BUCKETS as u64;
+            let shift = if is_wide { COARSE } else { FINE };
             Step::Compare { sent: aligned(sent, shift), shift, salt: None, from, missing: 0 }
         };
-        cover(changed.map(|it| aligned(it, fine)), MAX_RANGES).into_iter().map(compare).collect()
+        cover(changed.map(|it| aligned(it, FINE)), MAX_RANGES).into_iter().map(compare).collect()
     }
 
     /// What the next merge may go on from, if these sources have been `merged` in full.

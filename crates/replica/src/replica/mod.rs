@@ -196,6 +196,7 @@ impl Replica {
     pub fn link_down(&mut self, now: Now, peer: NodeId) {
         self.cx.now = now;
         self.cx.outcasts.swap_remove(&peer);
+        self.cx.port.lines.link_down(&peer);
         self.cx.fellows.link_down(now.instant, &peer, self.cx.unseen());
         self.settling.link_down(&self.cx, &peer);
         if self.cx.knows(&peer) {

@@ -211,6 +211,7 @@ impl Replica {
     }
 
     fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, mut reply: Reply) {
+        self.cx.port.lines.on_reply(self.cx.now.instant, &peer, id, &reply);
         // A life that cannot be saved never serves, and must not end its store's excuse.
         if let Reply::Standing(standing) = &reply
             && standing.is_saved

@@ -123,6 +123,12 @@ impl Model {
             Query::List { span, sent, after, limit } => {
                 self.list((*span, sent, *after), *limit, |_| true)
             }
+            Query::ListEach { span, sent, after, limit } => {
+                let is_wanted = |it: &Entry| sent.iter().any(|sent| sent.contains(&it.key.sent_at));
+                let mut wanted = self.clone();
+                wanted.messages.retain(|entry, _| is_wanted(entry));
+                wanted.list((*span, &(Stamp(0)..Stamp::MAX), *after), *limit, |_| true)
+            }
             Query::Arrived { span, since, after, limit } => {
                 let is_wanted = |at| at >= *since && Came::of(at) != Came::Backdated;
                 self.list((*span, &(Stamp(0)..Stamp::MAX), *after), *limit, is_wanted)

@@ -225,6 +225,10 @@ impl Run {
             3 => Query::Locate { topic, keys: entries.iter().map(|entry| entry.key).collect() },
             4 if limit == 0 => Query::Held(entries),
             4 => Query::Fetch { entries, max_bytes },
+            5 if self.rng.usize(..3) == 0 => {
+                let sent = store::cover((0..6).map(|_| self.edge()..self.edge()), 3);
+                Query::ListEach { span, sent, after: entries.first().copied(), limit }
+            }
             5 => Query::List { span, sent, after: entries.first().copied(), limit },
             _ => Query::Summary {
                 span,

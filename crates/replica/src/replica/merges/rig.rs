@@ -52,9 +52,10 @@ pub fn message(number: u64, apart: Duration, payload: usize) -> Append {
     let topic = TopicId((u128::from(number % 97) << 120).to_be_bytes());
     let sent_at = Stamp(START.0 + number * apart.as_micros() as u64);
     let record = Record::decoy(topic, NodeId([2; 32]), sent_at, number as u32, &vec![0; payload]);
+    let transit = number.wrapping_mul(0x9e37_79b9) % 100_000;
     Append {
         record,
-        arrived: Stamp(sent_at.0.next_multiple_of(8)),
+        arrived: Stamp((sent_at.0 + transit).next_multiple_of(8)),
         stored_at: sent_at,
         copy: false,
     }
@@ -158,6 +159,7 @@ impl Rig {
                         server.enqueue(cx, (peer, id), Span::ALL, question)
                     }
                     Body::Reply { id, losses, reply } => {
+                        cx.port.lines.on_reply(self.now, &peer, id, &reply);
                         merge.on_reply(cx, &peer, id, losses, reply)
                     }
                     other => panic!("{other:?}"),
