@@ -56,7 +56,9 @@ impl Showings {
         }
         let brought: Vec<_> = merged.iter().filter_map(|id| self.contents.get(id)).collect();
         memory.ahead.retain(|id| {
-            self.contents.get(id).is_none_or(|it| !brought.contains(&it))
+            // An incremental merge does not learn all that a claimant holds.
+            !merged.contains(id)
+                && self.contents.get(id).is_none_or(|it| !brought.contains(&it))
                 && self.partners.get(id).is_none_or(|it| !it.is_empty())
         });
         self.contents.retain(|id, _| memory.ahead.contains(id));
