@@ -151,7 +151,7 @@ impl Absent {
             let pause = if now - since < HOPEFUL { dial.pause } else { slow };
             // One custodian's word must not have us dial whomever it likes without limit.
             let in_doubt = in_doubt && has_signed(&id) && now < missed.eager_until;
-            Dial { pressing, in_doubt, pause, ..dial }
+            Dial { pressing, in_doubt, pause, knock: true, ..dial }
         })
     }
 

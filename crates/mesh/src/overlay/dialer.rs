@@ -2,6 +2,7 @@
 //!
 //! First tries share a small window, which answers move along. Further tries need a token as well.
 //! A link that comes back earns two, so after a heal the rest follow within a few round trips.
+//! Some neighbours are always down, so one that has not answered a dial gets only knocks until it does.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -36,11 +37,13 @@ pub struct Dial {
     pub in_doubt: bool,
     /// The least time since the last try ended.
     pub pause: Duration,
+    /// It is wanted until it answers, so a knock will do. Of a chosen one: only knock.
+    pub knock: bool,
 }
 
 impl Dial {
     pub fn at(address: SocketAddr) -> Self {
-        Self { peer: None, address, pressing: false, in_doubt: false, pause: REDIAL }
+        Self { peer: None, address, pressing: false, in_doubt: false, pause: REDIAL, knock: false }
     }
 
     pub fn to(contact: Contact) -> Self {
@@ -58,6 +61,15 @@ struct Attempt {
     overdue: bool,
     /// The tries in a row, this one included.
     tries: u8,
+    /// Whether anybody is there, once it has ended.
+    reply: Reply,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reply {
+    None,
+    Knock,
+    Handshake,
 }
 
 pub struct Dialer {
@@ -97,8 +109,13 @@ impl Dialer {
             let last = self.attempts.get(&dial.address);
             (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
         });
-        dials.retain(|dial| {
+        dials.retain_mut(|dial| {
             let last = self.attempts.get(&dial.address).copied();
+            // The knock has paid for it.
+            let is_invited = last.is_some_and(|it| it.reply == Reply::Knock);
+            // A knock seeks one key, and is too easily lost where checkpoints must agree in time.
+            dial.knock &= !(dial.pressing || dial.in_doubt || shared.contains(&dial.address))
+                && last.is_some_and(|it| it.reply == Reply::None);
             let rested = |it: Attempt| now - it.at >= if it.ended { dial.pause } else { DIALING };
             // Where handshakes are slow, more of them would only delay all.
             let overdue = dial.in_doubt
@@ -106,20 +123,22 @@ impl Dialer {
                 && last.is_some_and(|it| it.ended && now - it.at >= LONGEST_DOUBT);
             let chosen = overdue
                 || if dial.pressing { pressing } else { all } < WINDOW
-                    && last.is_none_or(rested)
-                    && (last.is_none() || dial.pressing || self.retries.take(now, self.rate, 1.0));
+                    && last.is_none_or(|it| {
+                        is_invited
+                            || rested(it)
+                                && (dial.pressing || self.retries.take(now, self.rate, 1.0))
+                    });
             if chosen {
                 if shared.contains(&dial.address) {
                     self.turns.insert((dial.address, dial.peer), now);
                 }
-                if !overdue {
+                if !overdue && !dial.knock {
                     (all, pressing) = (all + 1, pressing + usize::from(dial.pressing));
                 }
                 let tries = last.map_or(1, |it| it.tries.saturating_add(1));
-                self.attempts.insert(
-                    dial.address,
-                    Attempt { at: now, ended: false, pressing: dial.pressing, overdue, tries },
-                );
+                let (ended, pressing, reply) = (dial.knock, dial.pressing, Reply::None);
+                let attempt = Attempt { at: now, ended, pressing, overdue, tries, reply };
+                self.attempts.insert(dial.address, attempt);
             }
             chosen
         });
@@ -139,7 +158,8 @@ impl Dialer {
             }
             (held.pressing, held.pause) =
                 (held.pressing || dial.pressing, held.pause.min(dial.pause));
-            held.in_doubt |= dial.in_doubt;
+            (held.in_doubt, held.knock) =
+                (held.in_doubt || dial.in_doubt, held.knock && dial.knock);
         }
         (chosen.into_values().collect(), shared)
     }
@@ -152,13 +172,24 @@ impl Dialer {
         if let Some(attempt) = self.attempts.get(&address).filter(|it| !it.ended) {
             self.handshake = (self.handshake * 7 + (now - attempt.at)) / 8;
         }
-        self.on_failed(now, address);
+        self.end(now, address, Reply::Handshake);
     }
 
     pub fn on_failed(&mut self, now: Instant, address: SocketAddr) {
+        self.end(now, address, Reply::None);
+    }
+
+    fn end(&mut self, now: Instant, address: SocketAddr, reply: Reply) {
         if let Some(attempt) = self.attempts.get_mut(&address) {
-            (attempt.at, attempt.ended) = (now, true);
+            (attempt.at, attempt.ended, attempt.reply) = (now, true, reply);
         }
+    }
+
+    /// Returns whether the address may now be dialed.
+    pub fn on_knock_answered(&mut self, address: SocketAddr) -> bool {
+        let silent =
+            self.attempts.get_mut(&address).filter(|it| it.ended && it.reply == Reply::None);
+        silent.map(|it| it.reply = Reply::Knock).is_some()
     }
 
     /// A peer has let a link stay.
@@ -216,6 +247,19 @@ mod tests {
             }
         }
         assert!(wanted.is_empty(), "{} are left", wanted.len());
+    }
+
+    #[test]
+    fn a_dead_neighbour_is_dialed_once_and_then_only_when_it_answers_a_knock() {
+        let (mut dialer, mut wanted) = (Dialer::default(), dials(0..10));
+        wanted.iter_mut().for_each(|it| it.knock = true);
+        let made = fail_for(&mut dialer, 0..300, &wanted);
+        assert_eq!(made.iter().filter(|it| !it.knock).count(), 10);
+        assert!(made.len() > 60, "{}", made.len());
+        assert!(dialer.on_knock_answered(wanted[3].address));
+        let made = fail_for(&mut dialer, 300..301, &wanted);
+        let dialed = made.iter().filter(|it| !it.knock).map(|it| it.address);
+        assert_eq!(Vec::from_iter(dialed), [wanted[3].address]);
     }
 
     #[test]

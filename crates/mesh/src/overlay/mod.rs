@@ -326,7 +326,7 @@ impl Overlay {
 
     pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) {
         self.further.on_knock_answered(now, address);
-        if self.absent.on_knock_answered(now, address) {
+        if self.absent.on_knock_answered(now, address) | self.dialer.on_knock_answered(address) {
             self.dial_soon(now);
         }
     }
@@ -450,7 +450,7 @@ impl Overlay {
         let stores = stores.filter(|id| cx.links.to(*id).is_none());
         let stores = stores.filter_map(|id| directory.ever_listed(id)).map(|store| {
             let dial = Dial::to(Contact { id: store.id, address: store.address });
-            Dial { pressing: self.wanted.contains(&store.id), ..dial }
+            Dial { pressing: self.wanted.contains(&store.id), knock: true, ..dial }
         });
         let has_signed = |peer: &NodeId| cx.ledger.last_checkpoint(peer).is_some();
         let mut dials: Vec<_> = stores.chain(self.absent.dials(now, has_signed)).collect();
@@ -509,7 +509,10 @@ impl Overlay {
         for dial @ Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
-            self.actions.push_back(Action::Output(Output::Dial { address, peer }));
+            self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
+                Some(peer) => Output::Knock { address, peer },
+                None => Output::Dial { address, peer },
+            }));
             for address in Further::of(&dial, cx.gossip.directory(), &self.whereabouts) {
                 self.actions
                     .extend(peer.map(|peer| Action::Output(Output::Knock { address, peer })));
