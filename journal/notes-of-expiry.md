@@ -38,6 +38,10 @@ that a read and its note agree if the retention grows between them. That took in
 **The second wrong guess was a real bug.** A store worked its retention out only at a tick. One with a short retention that took a span over got the copies first, dropped them as expired, and counted as caught up.
 Repair hid that, and the notes showed it. It now reckons whenever its fellows change (`a_store_with_a_short_retention_drops_no_copy…`).
 
+**That bug had a twin, which the test met in 6 of 24 seeds.** The guess was a coarse floor again, but the floor named the topic's exact place: some store had let that very message go.
+A store's retention followed its present fellows, so it shrank when the one with the long setting stopped being a fellow, while the log still held their span. A former fellow's setting now counts for as long as it asked.
+Which store it was, a leaver or one between two plans, was not traced. The test has nine seeds now, of which four failed before.
+
 **Chapters would have been skipped in silence.** The model has none. Once a chapter and its pointer have gone, the home has lost nothing of its own, and its note would clear the cursor.
 So notes go by place on the ring, which a topic shares with its contents, and a pointer's note reaches as far as its chapter can. Every reading of the contents brings that note,
 and a book adds the chapters that it has struck. A live stream's home is never cleared while there are chapters, since its warning stands for them all.

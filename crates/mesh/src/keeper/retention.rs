@@ -43,6 +43,9 @@ pub struct Retention {
     /// How far the count may rise before it passes a date that we have given since we were last down.
     headroom: Cell<Duration>,
     fellows: Map<NodeId, Fellow>,
+    /// The longest setting of a former fellow, up to the usual retention, and by `ran` when it went.
+    /// The log may hold messages of their span for as long, and others may yet copy from it.
+    former: Option<(Duration, Duration)>,
     /// The time counted since the start, and when it was last added to.
     ran: (Duration, Instant),
     /// What most of the group may have counted up to, and what its middle wall clock showed, at the last
@@ -141,6 +144,7 @@ impl Retention {
             group: None,
             is_disputed: false,
             witnessed_at: None,
+            former: None,
             peak: (Stamp(0), now.instant),
             vouched: None,
             expiry: Expiry { now: Stamp(0), retention: setting.max(RETENTION) },
@@ -392,7 +396,10 @@ impl Retention {
         if fellows.len() + 1 < COPIES {
             return Vec::new();
         }
-        self.fellows.retain(|id, _| fellows.contains(id));
+        self.former.take_if(|(setting, went)| self.ran.0 - *went > *setting);
+        let gone = self.fellows.extract_if(.., |id, _| !fellows.contains(id));
+        let gone = gone.filter_map(|(_, it)| Some((it.setting?.min(RETENTION), self.ran.0)));
+        self.former = gone.chain(self.former).max();
         fellows.into_iter().for_each(|id| _ = self.fellows.entry(id).or_default());
         self.reckon(now, step);
         // The period may have shrunk since a fellow last answered.
@@ -527,7 +534,7 @@ impl Retention {
         if retention > RETENTION && retention >= held && settings().all(|it| it.is_some()) {
             self.long = Some((retention, self.ran.0));
         }
-        retention.max(held)
+        retention.max(held).max(self.former.map_or(Duration::ZERO, |it| it.0))
     }
 
     /// The retention by the settings that it has heard.

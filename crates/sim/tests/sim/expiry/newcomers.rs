@@ -242,7 +242,7 @@ fn stores_with_a_short_retention_expire_no_cursor_of_the_spans_that_they_take_ov
 /// Its copies come before it has asked its new fellows for their settings.
 #[test]
 fn a_store_with_a_short_retention_drops_no_copy_of_a_span_that_it_takes_over() {
-    for seed in 0..6 {
+    for seed in 0..9 {
         let mut world = with_one_long_retention(seed);
         let (relay, directory) = (world.relays()[0], world.setup(Node(0)).directory.clone());
         let keepers = |it: &Topic| directory.group(it.id().prefix()).keepers.clone();
