@@ -51,8 +51,17 @@ Cold pages of any of 30,000 topics, on a log that was never refilled. Old and ne
 | before | 0.33 ms, 2.1 ms | 2.5 ms, 8.7 ms |
 | after | 0.17 ms, 0.85 ms | 0.69 ms, 1.5 ms |
 
-So at ten times the data the p99 is 1.8 times as long, where it was 4.1. The three pairs gave 2.7, 1.4 and 2.7, and the median is still four times as long, as the page has four times the records.
+So at ten times the data the p99 is 1.8 times as long, where it was 4.1. But the three pairs gave 2.7, 1.4 and 2.7, so the aim of 2 is not surely met, and the median is still four times as long, as the page has four times the records.
 This disk answers in 25 µs, since its host caches it, and what is left is mostly the kernel's work for each read. The count of waits is what carries over to a slower disk:
 a page over 50 segments waited 100 times, and now waits at most 4 (`a_cold_page_over_many_segments…`). A spinning disk gains only by ordering its seeks.
+
+With real nodes, five stores on loopback and eight cores, one run each. These include the [changes to merging](sources-by-their-speed.md), and the old program was not run beside them.
+
+| messages of 254 B that were copied | `repair_rate` | a second, in each fifth | CPU each, first and last fifth |
+|---|---|---|---|
+| 10.8 million, 3.9 GB | 1 GiB/s | 245,000, 243,000, 270,000, 278,000, 177,000 | 5.4 and 7.2 µs |
+| 2.1 million | 16 MiB/s, which is 66,000 | 72,000, 65,000, 67,000, 68,000, 59,000 | 12.2 and 6.3 µs |
+
+Both have a slower last fifth, and I did not find out why. The first run read 2.3 kB for each message then, when all its spans were ready and it served again.
 
 **Not mended.** A segment that mixes copies with publishes keeps its room until the newest expires.
