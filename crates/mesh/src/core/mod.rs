@@ -263,7 +263,6 @@ impl Core {
             | Frame::Poll { .. }
             | Frame::Want { .. }
             | Frame::Crowded { .. }
-            | Frame::Watch(_)
             | Frame::Overhear { .. }
             | Frame::Tip { .. }
             | Frame::Enough { .. }

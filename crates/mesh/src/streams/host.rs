@@ -17,7 +17,6 @@ use crate::link::Family;
 use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
 use crate::wire::frame::Frame;
-use crate::wire::grid::Cell;
 use crate::wire::meeting::Contact;
 
 pub trait Host {
@@ -55,7 +54,6 @@ pub trait Host {
     fn distance(&self, topic: TopicId) -> u8;
     /// The best neighbour from which the keepers are within `relays` relays.
     fn next_hop(&mut self, topic: TopicId, relays: u8, avoid: &[LinkId]) -> Option<LinkId>;
-    fn cell_of(&self, topic: TopicId) -> Cell;
     /// The stores of the topic's cell.
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId>;
     /// Whether it is one of the stores that this node's cell links to, or this node as one.

@@ -49,7 +49,7 @@ use crate::api::{Call, Command};
 use crate::client;
 use crate::link::{LOCAL, Link};
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Item, Print, Upstream};
+use crate::wire::frame::{Frame, Print, Upstream};
 
 #[derive(Default)]
 pub struct Streams {
@@ -102,20 +102,11 @@ impl Streams {
     }
 
     pub fn handle_frame(&mut self, host: &mut dyn Host, link: LinkId, frame: Frame) {
-        // What a spare sends must not overtake what this keeper has held back for a batch.
-        if let Frame::Item { item: Item::Batch(batch), .. } = &frame
-            && link != LOCAL
-            && self.feeds.hurry(&mut self.shared.cx(host), batch.topic)
-        {
-            while let Some(own) = self.shared.out.pop_local() {
-                self.handle_frame(host, LOCAL, own);
-            }
-        }
         let cx = &mut self.shared.cx(host);
         match frame {
-            Frame::Watch(store) => self.lookout.on_watch(cx, link, store),
             Frame::Silent(store) => self.lookout.on_silent(cx, store),
             Frame::Overhear { topic, interest } => {
+                interest.feeder.into_iter().for_each(|it| self.lookout.on_watch(cx, link, it));
                 let lately = self.feeds.lately(cx, topic, interest.lookback());
                 self.tips.on_overhear(cx, link, (topic, interest), lately);
             }
@@ -144,9 +135,6 @@ impl Streams {
                 {
                     self.channels.note_newest(item.topic(), newest);
                 }
-                if let Item::Started(start) = &item {
-                    self.lookout.on_source(cx, link, start.topic);
-                }
                 self.channels.on_item(cx, link, (stream, seq), item)
             }
             Frame::Ended { topic, stream, reason } => {
@@ -169,10 +157,9 @@ impl Streams {
 
     /// This keeper has synced a record.
     pub fn handle_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
-        let topic = record.topic();
-        self.feeds.on_stored(now, topic, (record, arrived), || self.channels.is_crowded(topic));
+        self.feeds.on_stored(now, record, arrived);
         if Came::of(arrived) != Came::Backdated {
-            self.tips.on_stored(topic, (arrived, Print::of(record.key())));
+            self.tips.on_stored(record.topic(), (arrived, Print::of(record.key())));
         }
     }
 
@@ -261,12 +248,11 @@ impl Streams {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.channels.next_wake().min(self.feeds.next_wake()).min(self.followers.next_wake())
+        self.channels.next_wake().min(self.followers.next_wake())
     }
 
     pub fn wake(&mut self, host: &mut dyn Host) {
         let cx = &mut self.shared.cx(host);
-        self.feeds.wake(cx.now);
         self.followers.wake(cx);
         self.channels.wake(cx);
     }
@@ -279,7 +265,6 @@ impl Streams {
         self.followers.tick(cx);
         cx.billing.tick(cx.host);
         cx.out.tick(cx.now);
-        self.lookout.tick(cx);
         self.tips.tick(cx);
     }
 
@@ -306,7 +291,7 @@ impl Streams {
     fn step(&mut self, host: &mut dyn Host) -> bool {
         let cx = &mut self.shared.cx(host);
         let mut started = None;
-        if let Some(news) = self.channels.news().pop_front() {
+        if let Some(news) = self.channels.next_news() {
             match news {
                 News::Started(start) => started = Some((start, None)),
                 News::Passed(topic, reports, parcels) => {

@@ -53,6 +53,7 @@ pub struct Outbox {
 }
 
 /// Exists while a link feeds a stream, brings tips from afar or has something waiting.
+#[derive(Default)]
 struct Lane {
     frames: Vec<Frame>,
     receipts: Vec<u64>,
@@ -73,21 +74,8 @@ struct Lane {
 
 impl Lane {
     fn new(now: Instant) -> Self {
-        Self {
-            frames: Vec::new(),
-            receipts: Vec::new(),
-            receipt_units: 0,
-            first_receipt: now,
-            receipts_due: Instant::MAX,
-            tips: Map::default(),
-            first_tip: now,
-            deadline: Instant::MAX,
-            sources: 0,
-            informants: 0,
-            heard: now,
-            sent: now,
-            gap: SLOWEST_BEAT / UNUSUAL,
-        }
+        let (deadline, gap) = (Instant::MAX, SLOWEST_BEAT / UNUSUAL);
+        Self { receipts_due: deadline, deadline, heard: now, sent: now, gap, ..Self::default() }
     }
 
     fn next_beat(&self, slowest: Duration) -> Instant {

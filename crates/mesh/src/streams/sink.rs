@@ -52,7 +52,7 @@ impl Sink {
 pub struct Inbox {
     next_seq: u64,
     early: BTreeMap<u64, Item>,
-    weight: usize,
+    pub weight: usize,
 }
 
 /// About the memory that an item takes while it waits.
@@ -80,9 +80,5 @@ impl Inbox {
             self.early = BTreeMap::new(); // An emptied one keeps a node of 2 KB.
         }
         Some(item)
-    }
-
-    pub fn weight(&self) -> usize {
-        self.weight
     }
 }

@@ -12,7 +12,6 @@ use crate::keeper::Keeper;
 use crate::link::{Family, Link, Role};
 use crate::machine::LinkId;
 use crate::transfer::{Net, Transfer};
-use crate::wire::grid::Cell;
 
 /// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
 /// and reading the gap from history costs far more than delivering would have.
@@ -113,12 +112,8 @@ impl Host for Surroundings<'_> {
         Some(self.transfer.next_hop(&self.net, topic.prefix(), relays, avoid)?.0)
     }
 
-    fn cell_of(&self, topic: TopicId) -> Cell {
-        self.net.links.cell().at(topic.prefix())
-    }
-
     fn stores_near(&self, topic: TopicId) -> Vec<NodeId> {
-        let (cell, directory) = (self.cell_of(topic), self.net.directory);
+        let (cell, directory) = (self.net.links.cell().at(topic.prefix()), self.net.directory);
         let keepers = directory.groups_in(cell.span()).flat_map(|group| &group.keepers).copied();
         let mut stores: Vec<_> = keepers.collect();
         stores.sort_unstable();

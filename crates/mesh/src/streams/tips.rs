@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{COPIES, GROUP, Instant, Map, Stamp, TopicId};
+use base::{COPIES, GROUP, Instant, Map, NodeId, Stamp, TopicId};
 
 use super::channel::keepers_in_turn;
 use super::host::Cx;
@@ -46,7 +46,7 @@ pub struct Tips {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Supply {
     pub source: LinkId,
-    pub is_from_first_home: bool,
+    pub feeder: Option<NodeId>,
 }
 
 /// Exists while this node's followers, or a listener, want tips of a topic.
@@ -180,7 +180,7 @@ impl Tips {
         let (wanted, is_short) = ear.choose(cx, topic, is_far);
         let interest = Interest {
             number: 0,
-            is_from_first_home: is_far && ear.is_from_first_home(),
+            feeder: ear.own.and_then(|it| it.feeder).filter(|_| is_far),
             is_direct: !is_far,
             relayed: ear.own.is_none(),
             recalls: false,
@@ -237,11 +237,6 @@ impl Ear {
         self.informants.iter().filter(|it| !it.1.is_direct).map(|it| it.0)
     }
 
-    fn is_from_first_home(&self) -> bool {
-        self.own.is_none_or(|it| it.is_from_first_home)
-            && self.far_listeners().all(|it| it.1.is_from_first_home)
-    }
-
     fn unsettle(&mut self, unsettled: &mut Timers<TopicId>, at: Instant, topic: TopicId) {
         if !std::mem::replace(&mut self.is_unsettled, true) {
             unsettled.set(at, topic);
@@ -256,7 +251,12 @@ impl Ear {
         if self.own.is_none() && self.far_listeners().next().is_none() {
             return (ArrayVec::new(), false);
         }
-        let is_first = self.is_from_first_home();
+        let mut feeders = self
+            .own
+            .map(|it| it.feeder)
+            .into_iter()
+            .chain(self.far_listeners().map(|it| it.1.feeder));
+        let is_first = feeders.all(|it| it.as_ref() == homes.first());
         let (others, roots) = match is_first {
             true => (homes.get(1..), homes.get(..1)),
             false => (Some(homes), Some(homes)),

@@ -100,9 +100,7 @@ pub enum Frame {
     /// These deliveries reached a subscriber that could open them, so the sender owes for them.
     /// An empty list only shows whether the receiver is still there.
     Receipts(Vec<u64>),
-    /// Asks an entry to pass on any word that this store of its cell is dead.
-    Watch(NodeId),
-    /// That word. Sent to the store itself, it only shows whether it is still there.
+    /// Word that this store is dead. Sent to the store itself, it only shows whether it is still there.
     Silent(NodeId),
     /// Asks a home, or a node beside it, for word of a topic's new messages.
     Overhear {
@@ -195,7 +193,6 @@ impl Frame {
             Self::Item { .. }
             | Self::Receipts(_)
             | Self::Poll { .. }
-            | Self::Watch(_)
             | Self::Overhear { .. }
             | Self::Tip { .. }
             | Self::Enough { .. }

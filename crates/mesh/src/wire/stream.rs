@@ -21,10 +21,10 @@ pub const MAX_PRINTS: usize = 32;
 pub enum Upstream {
     /// Between keepers: a witness, which reports its own arrivals. An `eager` one sends each at once.
     Witness { view: View, eager: bool },
-    /// The root of a tree, as a keeper under this view. Unless we `insist`, it may be too crowded.
-    Root { view: View, insist: bool },
+    /// The root of a tree, as a keeper under this view.
+    Root { view: View },
     /// A store of the topic's cell that takes part of a crowd off the keepers.
-    Spreader { insist: bool },
+    Spreader,
     /// The first of at most this many relays.
     Relay(u8),
 }
@@ -34,8 +34,8 @@ pub enum Upstream {
 pub struct Interest {
     /// A higher one replaces a lower one.
     pub number: u64,
-    /// The streams that it is for all have the first home in turn as their root.
-    pub is_from_first_home: bool,
+    /// From afar: the store that feeds its stream. It wants tips from another, and word if that dies.
+    pub feeder: Option<NodeId>,
     /// It wants only what the receiver stores itself.
     pub is_direct: bool,
     /// It is for others, and not for the sender's own users.

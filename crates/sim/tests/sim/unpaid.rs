@@ -193,7 +193,7 @@ fn subscribe_in_bursts(bursts: usize) -> bool {
     let (keepers, view) = group(&world);
     let (store, stranger) = (keepers[0], world.add(Role::Stranger));
     wrap(&mut world, store, || Counted);
-    let plan = subscriber(&mut world, stranger, store, Upstream::Root { view, insist: true });
+    let plan = subscriber(&mut world, stranger, store, Upstream::Root { view });
     start_all(&mut world);
     for _ in 0..1000 {
         world.send(keepers[1], &general(), b"m");

@@ -346,5 +346,5 @@ fn nor_for_over_a_minute_while_the_entry_that_passes_tips_on_is_dead() {
 #[test]
 #[should_panic(expected = "is withheld")]
 fn nor_while_the_entry_that_passes_tips_on_is_dead() {
-    assert!(is_heard_past_dead_entries(7, 9), "the message is withheld");
+    assert!((7..=10).all(|seed| is_heard_past_dead_entries(seed, 9)), "the message is withheld");
 }

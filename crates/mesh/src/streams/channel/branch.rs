@@ -24,7 +24,7 @@ pub struct Branch {
     sinks: Vec<Sink>,
     /// They start when the channel is live.
     waiting: Vec<Sink>,
-    is_followed: bool,
+    pub is_followed: bool,
     /// How many it has sent to other stores, and whether it will look for more to send.
     sent_on: u32,
     pub is_shedding: bool,
@@ -41,10 +41,6 @@ pub struct Branch {
 impl Branch {
     pub fn is_unused(&self) -> bool {
         self.sinks.is_empty() && self.waiting.is_empty() && !self.is_followed
-    }
-
-    pub fn is_followed(&self) -> bool {
-        self.is_followed
     }
 
     /// Whether a sink waits for it to start.
@@ -64,10 +60,6 @@ impl Branch {
         self.standing.clear();
     }
 
-    pub fn follow(&mut self, followed: bool) {
-        self.is_followed = followed;
-    }
-
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
         self.sinks.iter().chain(&self.waiting).map(|sink| sink.link)
     }
@@ -77,18 +69,12 @@ impl Branch {
         self.sinks.iter().chain(&self.waiting).filter(|it| !it.is_leaving).map(|sink| sink.link)
     }
 
-    /// Notes that the sink on `link` has been told to go. Returns its stream.
-    pub fn let_go(&mut self, link: LinkId) -> u64 {
+    /// Notes that the sink on `link` has been told to go. Returns its stream, and how many were before.
+    pub fn let_go(&mut self, link: LinkId) -> (u64, usize) {
         let mut sinks = self.sinks.iter_mut().chain(&mut self.waiting);
         let sink = sinks.find(|sink| sink.link == link).expect("it is staying");
-        sink.is_leaving = true;
-        sink.stream
-    }
-
-    /// Counts one more that is sent to another store. Returns how many were before.
-    pub fn count_sent_on(&mut self) -> usize {
-        self.sent_on = self.sent_on.wrapping_add(1);
-        self.sent_on.wrapping_sub(1) as usize
+        (sink.is_leaving, self.sent_on) = (true, self.sent_on.wrapping_add(1));
+        (sink.stream, self.sent_on.wrapping_sub(1) as usize)
     }
 
     pub fn marks(&self) -> Marks {

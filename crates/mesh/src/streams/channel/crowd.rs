@@ -1,8 +1,8 @@
 //! How a crowd spreads over the stores of a topic's cell, so that none of them feeds many.
 //!
 //! Everybody ranks those stores alike, the three homes first. Each rank has a fixed parent. A store
-//! that is full sends newcomers to its children, and so brings them into the tree. They take the
-//! places of its other sinks, which it sends after them.
+//! takes every newcomer, and then sends those that are too many to its children, which brings these into
+//! the tree. They take the places of its other sinks, which it sends after them.
 
 use std::time::Duration;
 
@@ -10,18 +10,21 @@ use base::{COPIES, NodeId, TopicId};
 
 use super::Channel;
 use super::search::Agenda;
+use crate::machine::LinkId;
 use crate::streams::host::{Cx, Host};
 use crate::wire::frame::{Frame, Upstream};
 
 /// The most sinks that a home feeds,
 const HOME_SINKS: usize = 8;
 /// and fewer if they are its children, since it has the publishes and pages as well.
-pub const HOME_CHILDREN: usize = 4;
+const HOME_CHILDREN: usize = 4;
 /// What any other store feeds. So 372 subscribers are within three links of a home.
 const SPREADER_SINKS: usize = 6;
 const SPREADER_CHILDREN: usize = 5;
 /// A subscriber that takes its relay's place is one too many only until the relay has gone.
 const SHED_AFTER: Duration = Duration::from_secs(1);
+/// One that has been sent on this often stays where it is.
+const MOST_MOVES: u8 = 8;
 /// An odd number with its bits well mixed: 2^64 over the golden ratio.
 const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -69,62 +72,15 @@ impl Tree {
 }
 
 /// How to ask `store` for a topic.
-pub fn role_of(host: &dyn Host, topic: TopicId, store: &NodeId, insist: bool) -> Upstream {
+pub fn role_of(host: &dyn Host, topic: TopicId, store: &NodeId) -> Upstream {
     let group = host.group(topic);
     match group.keepers.iter().take(COPIES).any(|home| home == store) {
-        true => Upstream::Root { view: group.view, insist },
-        false => Upstream::Spreader { insist },
-    }
-}
-
-/// This store's place in the tree of a topic that may be crowded.
-struct Place {
-    is_home: bool,
-    children: Vec<NodeId>,
-    /// Where it sends newcomers, a spreader's fill at a time.
-    turns: Vec<NodeId>,
-}
-
-impl Place {
-    fn of(host: &dyn Host, topic: TopicId) -> Self {
-        let (me, tree) = (host.id(), Tree::of(host, topic));
-        let is_up = |it: &NodeId| host.link_to(it).is_some_and(|link| !host.is_doubtful(link));
-        let homes = &tree.0[..COPIES.min(tree.0.len())];
-        let (rank, children) = (homes.iter().position(|it| *it == me), tree.children(&me));
-        let mut turns: Vec<_> = children.iter().copied().filter(is_up).collect();
-        // The first home that is up shares with the others, which get as many as its children do.
-        if let Some(rank) = rank.filter(|&rank| !homes[..rank].iter().any(is_up)) {
-            let others = || homes[rank + 1..].iter().copied().filter(is_up);
-            turns = match turns.is_empty() {
-                true => others().collect(),
-                false => turns.into_iter().flat_map(|child| others().chain([child])).collect(),
-            };
-        }
-        Self { is_home: rank.is_some(), children, turns }
+        true => Upstream::Root { view: group.view },
+        false => Upstream::Spreader,
     }
 }
 
 impl Channel {
-    /// How many more sinks it has than it should.
-    fn excess(&self, cx: &Cx, place: &Place, newcomers: usize) -> usize {
-        let peers = self.branch.staying().filter_map(|link| cx.host.peer(link));
-        let weight = |peer| 1 + usize::from(place.is_home && place.children.contains(&peer));
-        let room = if place.is_home { HOME_SINKS } else { SPREADER_SINKS };
-        (peers.map(weight).sum::<usize>() + newcomers).saturating_sub(room)
-    }
-
-    fn next_turn(&mut self, place: &Place) -> Option<NodeId> {
-        let turn = (self.branch.count_sent_on() / SPREADER_SINKS).checked_rem(place.turns.len())?;
-        Some(place.turns[turn])
-    }
-
-    /// The store that a newcomer should ask instead, if this one is full.
-    pub(super) fn send_on(&mut self, cx: &Cx) -> Option<NodeId> {
-        let may_be_full = self.branch.staying().count() >= HOME_CHILDREN;
-        let place = may_be_full.then(|| Place::of(cx.host, self.topic))?;
-        if self.excess(cx, &place, 1) > 0 { self.next_turn(&place) } else { None }
-    }
-
     pub(super) fn plan_shedding(&mut self, cx: &Cx, agenda: &mut Agenda) {
         if self.branch.staying().count() > HOME_CHILDREN
             && !std::mem::replace(&mut self.branch.is_shedding, true)
@@ -136,15 +92,40 @@ impl Channel {
     /// Sends the latest of too many sinks on. Each is fed until it has gone.
     pub(super) fn shed(&mut self, cx: &mut Cx) {
         self.branch.is_shedding = false;
-        let (place, topic) = (Place::of(cx.host, self.topic), self.topic);
-        for _ in 0..self.excess(cx, &place, 0) {
-            let is_free = |link| cx.host.peer(link).is_some_and(|it| !place.children.contains(&it));
-            let Some(link) = self.branch.staying().filter(|&link| is_free(link)).last() else {
-                return;
+        let (host, topic, tree) = (&*cx.host, self.topic, Tree::of(cx.host, self.topic));
+        let is_up = |it: &NodeId| host.link_to(it).is_some_and(|link| !host.is_doubtful(link));
+        let (homes, children) = (&tree.0[..COPIES.min(tree.0.len())], tree.children(&host.id()));
+        let rank = homes.iter().position(|it| *it == host.id());
+        // Each of these gets a spreader's fill at a time.
+        let mut turns: Vec<_> = children.iter().copied().filter(is_up).collect();
+        // The first home that is up shares with the others, which get as many as its children do.
+        if let Some(rank) = rank.filter(|&rank| !homes[..rank].iter().any(is_up)) {
+            let others = || homes[rank + 1..].iter().copied().filter(is_up);
+            turns = match turns.is_empty() {
+                true => others().collect(),
+                false => turns.into_iter().flat_map(|child| others().chain([child])).collect(),
             };
-            let Some(to) = self.next_turn(&place) else { return };
-            let stream = self.branch.let_go(link);
+        }
+        let is_child = |link: &LinkId| host.peer(*link).is_some_and(|it| children.contains(&it));
+        let (below, others): (Vec<_>, Vec<_>) = self.branch.staying().partition(is_child);
+        let (room, weight) = if rank.is_some() { (HOME_SINKS, 2) } else { (SPREADER_SINKS, 1) };
+        let excess = others.into_iter().skip(room.saturating_sub(weight * below.len()));
+        for link in excess.filter(|_| !turns.is_empty()) {
+            let (stream, earlier) = self.branch.let_go(link);
+            let to = turns[earlier / SPREADER_SINKS % turns.len()];
             cx.out.send(link, Frame::Crowded { topic, stream, to });
+        }
+    }
+
+    /// The source on `link` has a crowd, and sends us `to` another store. One of the cell's own goes to
+    /// its place in the tree instead.
+    pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, to: NodeId) {
+        if self.root.is_none() && self.search.moves < MOST_MOVES {
+            let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
+            self.search.moves += 1;
+            self.search.is_spreader |= place.is_some();
+            self.shortcut.redirect(place.or(Some(to)).filter(|&it| Some(it) != cx.host.peer(link)));
+            self.cut_short(cx, agenda);
         }
     }
 }

@@ -13,12 +13,9 @@ mod search;
 mod shortcut;
 mod source;
 
-use std::collections::VecDeque;
-
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::Branch;
-use self::crowd::HOME_CHILDREN;
 pub use self::crowd::keepers_in_turn;
 use self::root::Root;
 use self::search::{Agenda, Search};
@@ -67,13 +64,12 @@ impl Channels {
         if channel.branch.is_unused() || channel.search.is_queued() {
             channel.seek(agenda, true);
         }
-        channel.branch.follow(true);
+        channel.branch.is_followed = true;
         Ok(channel.start_for_followers(cx, agenda))
     }
 
     pub fn unfollow(&mut self, cx: &mut Cx, topic: TopicId) {
-        self.channels.get_mut(&topic).into_iter().for_each(|it| it.branch.follow(false));
-        self.tidy(cx, topic);
+        self.with(cx, topic, |_, channel, _| channel.branch.is_followed = false);
     }
 
     /// The keepers whose reports a live channel carries.
@@ -82,19 +78,15 @@ impl Channels {
     }
 
     pub fn supply(&self, cx: &Cx, topic: TopicId) -> Option<Supply> {
-        self.channels.get(&topic).filter(|it| it.branch.is_followed())?.supply(cx)
+        self.channels.get(&topic).filter(|it| it.branch.is_followed)?.supply(cx)
     }
 
     pub fn sinks(&self, topic: TopicId) -> impl Iterator<Item = LinkId> {
         self.channels.get(&topic).into_iter().flat_map(|channel| channel.branch.links())
     }
 
-    pub fn is_crowded(&self, topic: TopicId) -> bool {
-        self.sinks(topic).count() >= HOME_CHILDREN
-    }
-
-    pub fn news(&mut self) -> &mut VecDeque<News> {
-        &mut self.agenda.news
+    pub fn next_news(&mut self) -> Option<News> {
+        self.agenda.news.pop_front()
     }
 
     pub fn on_subscribe(
@@ -105,7 +97,7 @@ impl Channels {
         from: Upstream,
     ) -> Result<(), Refusal> {
         let outcome = self.add_sink(cx, topic, sink, from);
-        self.tidy(cx, topic);
+        self.with(cx, topic, |_, _, _| {});
         outcome
     }
 
@@ -116,10 +108,10 @@ impl Channels {
         mut sink: Sink,
         from: Upstream,
     ) -> Result<(), Refusal> {
-        let (reach, insist) = match from {
-            Upstream::Root { view, insist } => cx.host.log(topic, view).map(|_| (0, insist))?,
-            Upstream::Spreader { insist } => (MAX_RELAYS, insist),
-            Upstream::Relay(relays) => (relays.clamp(1, MAX_RELAYS), true),
+        let reach = match from {
+            Upstream::Root { view } => cx.host.log(topic, view).map(|_| 0)?,
+            Upstream::Spreader => MAX_RELAYS,
+            Upstream::Relay(relays) => relays.clamp(1, MAX_RELAYS),
             Upstream::Witness { .. } => unreachable!("a feed takes those"),
         };
         // A relay has few pleas of its own to spend, so there all of a neighbour's streams count.
@@ -137,18 +129,12 @@ impl Channels {
         if !channel.branch.retire(cx, sink.link, sink.stream) {
             return Ok(());
         }
-        if !insist && let Some(to) = channel.send_on(cx) {
-            cx.out.send(sink.link, Frame::Crowded { topic, stream: sink.stream, to });
-            return Ok(());
-        }
         channel.branch.add(cx, sink)?;
         channel.plan_shedding(cx, agenda);
-        if new && matches!(from, Upstream::Spreader { .. }) {
-            channel.search.post = Some(Box::new(cx.host.id()));
-        }
+        channel.search.is_spreader |= new && from == Upstream::Spreader;
         if new || channel.search.is_queued() {
             // The asker's budget has paid for it.
-            channel.connect(cx, agenda);
+            channel.ask_sources(cx, agenda, false);
         } else if channel.search.is_over() {
             let start = channel.start(cx);
             channel.branch.start_waiting(cx, &start);
@@ -157,74 +143,59 @@ impl Channels {
     }
 
     pub fn on_unsubscribe(&mut self, cx: &mut Cx, link: LinkId, topic: TopicId, stream: u64) {
-        self.channels.get_mut(&topic).map(|it| it.branch.retire(cx, link, stream));
-        self.tidy(cx, topic);
+        self.with(cx, topic, |cx, channel, _| _ = channel.branch.retire(cx, link, stream));
     }
 
     /// Our own log is about to report on `topic`, and this is its newest message.
     pub fn note_newest(&mut self, topic: TopicId, newest: base::Key) {
         let root = self.channels.get_mut(&topic).and_then(|channel| channel.root.as_mut());
-        root.into_iter().for_each(|root| root.note_newest(newest));
+        root.into_iter().for_each(|root| root.newest = Some(newest));
     }
 
     pub fn on_item(&mut self, cx: &mut Cx, link: LinkId, (stream, seq): (u64, u64), item: Item) {
-        let (topic, agenda) = (item.topic(), &mut self.agenda);
-        let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) else {
+        let topic = item.topic();
+        if !self.channels.get(&topic).is_some_and(|it| it.has(link, stream)) {
             // Our own unsubscribe may have overtaken the subscribe.
             return cx.out.send_later(cx.now, link, Frame::Unsubscribe { topic, stream });
-        };
-        let mut next = channel.source(link).and_then(|it| it.put(agenda, seq, item));
-        while let Some(item) = next {
-            if let Err(reason) = channel.take(cx, agenda, link, item) {
+        }
+        self.with(cx, topic, |cx, channel, agenda| {
+            let mut came = Some((seq, item));
+            while let Some(item) = channel.source(link).and_then(|it| it.next(agenda, came.take()))
+            {
+                if let Err(reason) = channel.take(cx, agenda, link, item) {
+                    channel.lose(cx, agenda, link, reason);
+                }
+            }
+            if agenda.early(link) > MAX_EARLY && channel.has(link, stream) {
+                channel.lose(cx, agenda, link, Refusal::RelayBusy);
+            }
+        });
+    }
+
+    pub fn on_ended(&mut self, cx: &mut Cx, link: LinkId, id: (TopicId, u64), reason: Refusal) {
+        self.with(cx, id.0, |cx, channel, agenda| {
+            if let Some(source) = channel.source(link).filter(|it| it.stream == id.1) {
+                source.has_ended = true;
                 channel.lose(cx, agenda, link, reason);
             }
-            next = channel.source(link).and_then(|source| source.take(agenda));
-        }
-        if agenda.early(link) > MAX_EARLY && channel.has(link, stream) {
-            channel.lose(cx, agenda, link, Refusal::RelayBusy);
-        }
-        self.tidy(cx, topic);
+        });
     }
 
-    pub fn on_ended(
-        &mut self,
-        cx: &mut Cx,
-        link: LinkId,
-        (topic, stream): (TopicId, u64),
-        reason: Refusal,
-    ) {
-        if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
-            channel.source(link).into_iter().for_each(|source| source.has_ended = true);
-            channel.lose(cx, &mut self.agenda, link, reason);
-            self.tidy(cx, topic);
-        }
-    }
-
-    pub fn on_crowded(
-        &mut self,
-        cx: &mut Cx,
-        link: LinkId,
-        (topic, stream): (TopicId, u64),
-        to: NodeId,
-    ) {
-        if let Some(channel) = self.channels.get_mut(&topic).filter(|it| it.has(link, stream)) {
+    pub fn on_crowded(&mut self, cx: &mut Cx, link: LinkId, id: (TopicId, u64), to: NodeId) {
+        if let Some(channel) = self.channels.get_mut(&id.0).filter(|it| it.has(link, id.1)) {
             channel.give_way(cx, &mut self.agenda, link, to);
-            self.tidy(cx, topic);
         }
     }
 
     pub fn on_shortcut(&mut self, cx: &mut Cx, store: &NodeId) {
-        for channel in self.channels.values_mut().filter(|it| it.shortcut.leads_to(store)) {
+        for channel in self.channels.values_mut().filter(|it| it.shortcut.feeder == Some(*store)) {
             channel.cut_short(cx, &mut self.agenda);
         }
     }
 
     /// A follower has read a message from history that the source did not bring.
     pub fn doubt(&mut self, cx: &mut Cx, topic: TopicId) {
-        if let Some(channel) = self.channels.get_mut(&topic) {
-            channel.doubt(cx, &mut self.agenda);
-            self.tidy(cx, topic);
-        }
+        self.with(cx, topic, |cx, channel, agenda| channel.doubt(cx, agenda));
     }
 
     /// Moves every channel whose source is `lost`.
@@ -254,10 +225,7 @@ impl Channels {
     /// Lets the next channel that waits for the budget ask for a source. Returns whether one did.
     pub fn step(&mut self, cx: &mut Cx) -> bool {
         let Some(topic) = self.agenda.next_turn() else { return false };
-        if let Some(channel) = self.channels.get_mut(&topic) {
-            channel.take_turn(cx, &mut self.agenda);
-            self.tidy(cx, topic);
-        }
+        self.with(cx, topic, |cx, channel, agenda| channel.take_turn(cx, agenda));
         true
     }
 
@@ -267,20 +235,16 @@ impl Channels {
 
     pub fn wake(&mut self, cx: &mut Cx) {
         while let Some((at, topic)) = self.agenda.timers.pop_due(cx.now) {
-            if let Some(channel) = self.channels.get_mut(&topic) {
-                channel.release(cx, &mut self.agenda);
-                channel.on_timer(cx, &mut self.agenda, at);
-                self.tidy(cx, topic);
-            }
+            self.with(cx, topic, |cx, channel, agenda| {
+                channel.release(cx, agenda);
+                channel.on_timer(cx, agenda, at);
+            });
         }
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
         while let Some((_, topic)) = self.agenda.polls.pop_front_if(|it| it.0 <= cx.now) {
-            if let Some(channel) = self.channels.get_mut(&topic) {
-                channel.on_poll_due(cx, &mut self.agenda);
-                self.tidy(cx, topic);
-            }
+            self.with(cx, topic, |cx, channel, agenda| channel.on_poll_due(cx, agenda));
         }
         while let Some((_, topic)) = self.agenda.sheddings.pop_front_if(|it| it.0 <= cx.now) {
             self.channels.get_mut(&topic).into_iter().for_each(|channel| channel.shed(cx));
@@ -303,15 +267,8 @@ impl Channels {
             return Err(Refusal::RelayBusy);
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
-            let (search, branch) = (Search::new(now), Branch::default());
-            Box::new(Channel {
-                topic,
-                sources: Vec::new(),
-                root: None,
-                shortcut: Shortcut::default(),
-                search,
-                branch,
-            })
+            let (sources, root, shortcut, branch) = Default::default();
+            Box::new(Channel { topic, sources, root, search: Search::new(now), shortcut, branch })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))
@@ -324,9 +281,16 @@ impl Channels {
         });
     }
 
-    fn tidy(&mut self, cx: &mut Cx, topic: TopicId) {
-        if self.channels.get_mut(&topic).is_some_and(|it| it.close_if_unused(cx, &mut self.agenda))
-        {
+    /// Does `work` on a topic's channel, if there is one, and closes it if it is then unused.
+    fn with(
+        &mut self,
+        cx: &mut Cx,
+        topic: TopicId,
+        work: impl FnOnce(&mut Cx, &mut Channel, &mut Agenda),
+    ) {
+        let Some(channel) = self.channels.get_mut(&topic) else { return };
+        work(cx, channel, &mut self.agenda);
+        if channel.close_if_unused(cx, &mut self.agenda) {
             self.channels.swap_remove(&topic);
         }
         debug_assert!(!self.channels.is_empty() || self.agenda.is_settled());

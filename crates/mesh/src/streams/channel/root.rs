@@ -49,7 +49,7 @@ pub struct Root {
     unsent: Vec<Report>,
     retired: Vec<Name>,
     /// The newest message in our log when it first reported. Wrong clocks can put it after our time.
-    newest: Option<Key>,
+    pub newest: Option<Key>,
     /// It has been live, so what it gathers goes down.
     begun: bool,
     /// Subscribers may have missed something that they must read from history.
@@ -63,6 +63,7 @@ pub struct Root {
 }
 
 /// This node's own log is one too.
+#[derive(Default)]
 struct Witness {
     name: Name,
     /// The first lists records that we have asked for, or is held.
@@ -77,14 +78,8 @@ struct Witness {
 
 impl Root {
     pub fn enrol(&mut self, link: LinkId, name: Name) {
-        let (blocked, held, blocked_weight, asked, is_prompt) = Default::default();
-        let witness = Witness { name, blocked, held, blocked_weight, asked, is_prompt };
         self.witnesses.reserve_exact(1);
-        self.witnesses.insert(link, witness);
-    }
-
-    pub fn note_newest(&mut self, newest: Key) {
-        self.newest = Some(newest);
+        self.witnesses.insert(link, Witness { name, ..Witness::default() });
     }
 
     pub fn dismiss(&mut self, link: LinkId) {

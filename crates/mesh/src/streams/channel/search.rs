@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use base::{GROUP, Instant, Map, NodeId, Refusal, TopicId};
+use base::{GROUP, Instant, Map, Refusal, TopicId};
 use membership::View;
 
-use super::choice::{Choice, Chooser};
-use super::crowd::Tree;
+use super::choice::Choice;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -35,8 +34,6 @@ const SINK_PATIENCE: Duration = Duration::from_secs(2);
 const REBUFF_MEMORY: Duration = Duration::from_secs(10);
 /// The fault may be the root's, which every source leads to. So doubt moves a channel rarely.
 const LEAVE_PAUSE: Duration = Duration::from_secs(10);
-/// One that has been sent on this often stays where it is.
-const MOST_MOVES: u8 = 8;
 
 /// What all channels share.
 #[derive(Default)]
@@ -105,10 +102,10 @@ pub struct Search {
     pub view: View,
     /// How many further nodes it may go through, the root included.
     pub reach: u8,
-    /// The store that a crowd has sent it to, which may be this one.
-    pub post: Option<Box<NodeId>>,
+    /// It has a place in a crowd's tree.
+    pub is_spreader: bool,
     /// How often it has been sent on since it last lost a source.
-    moves: u8,
+    pub moves: u8,
     /// `None` while it is live.
     outage: Option<Box<Outage>>,
     rebuffed: Option<Instant>,
@@ -141,7 +138,15 @@ enum Phase {
 impl Search {
     pub fn new(now: Instant) -> Self {
         let (outage, may_leave) = (Some(Outage::new(now)), now);
-        Self { view: View(0), reach: 0, post: None, moves: 0, outage, rebuffed: None, may_leave }
+        Self {
+            view: View(0),
+            reach: 0,
+            is_spreader: false,
+            moves: 0,
+            outage,
+            rebuffed: None,
+            may_leave,
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -150,6 +155,11 @@ impl Search {
 
     pub fn is_queued(&self) -> bool {
         self.outage.as_ref().is_some_and(|outage| outage.phase == Phase::Queued)
+    }
+
+    /// The ways that have failed in this outage.
+    pub fn failed(&self) -> &[LinkId] {
+        self.outage.as_ref().map_or(&[], |outage| &outage.avoid)
     }
 
     pub fn lacks_room(&self) -> bool {
@@ -227,26 +237,12 @@ impl Channel {
         }
     }
 
-    pub(super) fn connect(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        self.ask_sources(cx, agenda, false);
-    }
-
-    fn choose(&self, cx: &mut Cx) -> Option<Choice> {
-        let (reach, post) = (self.search.reach, self.search.post.as_deref().copied());
-        let insist = self.search.moves >= MOST_MOVES;
-        let failed = self.search.outage.as_ref().map_or(&[][..], |outage| &outage.avoid);
-        let sinks = self.branch.links().collect();
-        let witnesses = if self.root.is_some() { &self.sources[..] } else { &[] };
-        Chooser { host: cx.host, topic: self.topic, reach, post, insist, failed, sinks }
-            .choose(witnesses)
-    }
-
-    fn ask_sources(&mut self, cx: &mut Cx, agenda: &mut Agenda, budgeted: bool) {
+    pub(super) fn ask_sources(&mut self, cx: &mut Cx, agenda: &mut Agenda, budgeted: bool) {
         let view = cx.host.group(self.topic).view;
         if std::mem::replace(&mut self.search.view, view) != view {
             self.drop_sources(cx, agenda, |_| true);
         }
-        match self.choose(cx) {
+        match self.choose(cx.host) {
             Some(Choice::One(link, role)) => {
                 // One that is late to start stays beside the next, and the first to start is taken.
                 let late = self.unstarted().next().filter(|_| self.root.is_none());
@@ -318,7 +314,7 @@ impl Channel {
     /// A root that went live with few witnesses takes more when it can.
     pub(super) fn add_witnesses(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         if self.search.is_over()
-            && matches!(self.choose(cx), Some(Choice::Root(more)) if !more.is_empty())
+            && matches!(self.choose(cx.host), Some(Choice::Root(more)) if !more.is_empty())
         {
             self.search.outage(cx.now);
             self.seek(agenda, true);
@@ -331,10 +327,10 @@ impl Channel {
             cx.budgets.moves.earn(cx.now, (outage.tries < QUICK_TRIES).into());
         }
         self.search.end(agenda);
-        if self.branch.is_awaited() || self.branch.is_followed() {
+        if self.branch.is_awaited() || self.branch.is_followed {
             let start = self.start(cx);
             self.branch.start_waiting(cx, &start);
-            agenda.news.extend(self.branch.is_followed().then_some(News::Started(start)));
+            agenda.news.extend(self.branch.is_followed.then_some(News::Started(start)));
         }
     }
 
@@ -354,30 +350,6 @@ impl Channel {
                 self.try_again(cx, agenda, Refusal::Unreachable);
             }
             _ => {}
-        }
-    }
-
-    /// The source on `link` has a crowd, and sends us `to` another store.
-    pub(super) fn give_way(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, to: NodeId) {
-        use Upstream::{Root, Spreader};
-        let source = self.sources.iter_mut().find(|it| it.link == link).expect("it has sent this");
-        let (started, may_move) = (source.started, self.search.moves < MOST_MOVES);
-        let is_refusal = !started
-            && matches!(source.role, Root { insist: false, .. } | Spreader { insist: false });
-        source.has_ended |= is_refusal;
-        if matches!(source.role, Upstream::Witness { .. }) {
-            return self.lose(cx, agenda, link, Refusal::Invalid);
-        }
-        (self.search.post, self.search.moves) =
-            (Some(Box::new(to)), MOST_MOVES.min(self.search.moves + 1));
-        if is_refusal {
-            self.drop_sources(cx, agenda, |_| true);
-            self.seek(agenda, true);
-        } else if may_move {
-            let place = Tree::of(cx.host, self.topic).above(&cx.host.id()).first().copied();
-            let is_there = place.is_some() && place == cx.host.peer(link);
-            self.shortcut.redirect(Some(place.unwrap_or(to)).filter(|_| !is_there));
-            self.cut_short(cx, agenda);
         }
     }
 
@@ -442,7 +414,7 @@ impl Channel {
             None => over_quota.unwrap_or(reason),
         };
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
-        agenda.news.extend(self.branch.is_followed().then_some(News::Failed(self.topic, reason)));
+        agenda.news.extend(self.branch.is_followed.then_some(News::Failed(self.topic, reason)));
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
         let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);

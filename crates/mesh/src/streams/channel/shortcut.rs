@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::{Instant, NodeId};
 
 use super::Channel;
-use super::crowd::{keepers_in_turn, role_of};
+use super::crowd::role_of;
 use super::search::Agenda;
 use crate::streams::host::{Action, Cx};
 use crate::streams::tips::Supply;
@@ -22,7 +22,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 pub struct Shortcut {
     /// The store that feeds its relay, or that its source has sent it to.
-    feeder: Option<NodeId>,
+    pub feeder: Option<NodeId>,
     is_sent: bool,
     not_before: Instant,
     pause: Duration,
@@ -38,16 +38,12 @@ impl Shortcut {
     pub fn redirect(&mut self, store: Option<NodeId>) {
         (self.feeder, self.is_sent) = (store, store.is_some());
     }
-
-    pub fn leads_to(&self, store: &NodeId) -> bool {
-        self.feeder == Some(*store)
-    }
 }
 
 impl Channel {
     /// The store that this channel takes from.
     pub(super) fn feeder(&self, cx: &Cx) -> Option<NodeId> {
-        let is_store = |role| matches!(role, Upstream::Root { .. } | Upstream::Spreader { .. });
+        let is_store = |role| matches!(role, Upstream::Root { .. } | Upstream::Spreader);
         cx.host.peer(self.sources.first().filter(|source| is_store(source.role))?.link)
     }
 
@@ -55,17 +51,13 @@ impl Channel {
     /// that keeps quiet would be a second liar.
     pub(super) fn supply(&self, cx: &Cx) -> Option<Supply> {
         let source = self.sources.first().filter(|_| self.root.is_none())?.link;
-        let first = keepers_in_turn(cx.host, self.topic).map(|keepers| keepers[0]);
-        Some(Supply {
-            source,
-            is_from_first_home: self.feeder(cx).or(self.shortcut.feeder) == first,
-        })
+        Some(Supply { source, feeder: self.feeder(cx).or(self.shortcut.feeder) })
     }
 
     /// Moves to the feeder if there is a link to it, and otherwise asks for one.
     pub(super) fn cut_short(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         let Shortcut { is_sent, not_before, pause, .. } = self.shortcut;
-        let is_due = is_sent || self.branch.is_followed() && cx.now >= not_before;
+        let is_due = is_sent || self.branch.is_followed && cx.now >= not_before;
         let may_move = self.search.is_over() && self.root.is_none() && is_due;
         let Some(store) = self.shortcut.feeder.filter(|&it| may_move && it != cx.host.id()) else {
             return;
@@ -80,7 +72,7 @@ impl Channel {
                 let pause = if is_rare { PAUSE } else { (2 * pause).clamp(PAUSE, LONGEST_PAUSE) };
                 (self.shortcut.not_before, self.shortcut.pause) = (cx.now + pause, pause);
             }
-            let role = role_of(cx.host, self.topic, &store, true);
+            let role = role_of(cx.host, self.topic, &store);
             self.move_to(cx, agenda, link, role);
         }
     }

@@ -31,17 +31,11 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn put(&mut self, agenda: &mut Agenda, seq: u64, item: Item) -> Option<Item> {
-        let before = self.inbox.weight();
-        let next = self.inbox.put(seq, item);
-        agenda.weigh(self.link, before, self.inbox.weight());
-        next
-    }
-
-    pub fn take(&mut self, agenda: &mut Agenda) -> Option<Item> {
-        let before = self.inbox.weight();
-        let next = self.inbox.take();
-        agenda.weigh(self.link, before, self.inbox.weight());
+    /// The next item in order, now that another may have `come`.
+    pub fn next(&mut self, agenda: &mut Agenda, come: Option<(u64, Item)>) -> Option<Item> {
+        let before = self.inbox.weight;
+        let next = come.and_then(|(seq, it)| self.inbox.put(seq, it)).or_else(|| self.inbox.take());
+        agenda.weigh(self.link, before, self.inbox.weight);
         next
     }
 }
@@ -58,17 +52,11 @@ impl Channel {
     pub(super) fn ask(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, role: Upstream) {
         let (topic, stream) = (self.topic, agenda.new_stream());
         self.sources.reserve_exact(1);
-        self.sources.push(Source {
-            link,
-            stream,
-            role,
-            started: false,
-            has_ended: false,
-            inbox: Inbox::default(),
-        });
+        let (started, has_ended, inbox) = Default::default();
+        self.sources.push(Source { link, stream, role, started, has_ended, inbox });
         cx.out.add_source(cx.now, link);
         let (relayed, pleads) =
-            (!self.branch.is_followed(), self.branch.pleads(cx, self.search.lacks_room()));
+            (!self.branch.is_followed, self.branch.pleads(cx, self.search.lacks_room()));
         cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads });
     }
 
@@ -81,7 +69,7 @@ impl Channel {
         for Source { link, stream, inbox, has_ended, .. } in
             self.sources.extract_if(.., |it| test(it))
         {
-            agenda.weigh(link, inbox.weight(), 0);
+            agenda.weigh(link, inbox.weight, 0);
             cx.out.remove_source(link);
             if !has_ended {
                 cx.out.send(link, Frame::Unsubscribe { topic: self.topic, stream });
@@ -145,7 +133,7 @@ impl Channel {
         Batch { topic, reports, deliveries, retired }: Batch,
     ) -> Result<(), Refusal> {
         let is_sampled = self.branch.links().next().is_some() && cx.host.rng().u8(..SAMPLING) == 0;
-        let is_checked = self.branch.is_followed() || is_sampled;
+        let is_checked = self.branch.is_followed || is_sampled;
         let foreign = deliveries.iter().any(|it| it.record.topic() != topic);
         if foreign || !fit(&reports) || is_checked && !self.are_genuine(cx, &reports, !is_sampled) {
             return Err(Refusal::Invalid);
@@ -178,7 +166,7 @@ impl Channel {
         parcels: Vec<Parcel>,
     ) {
         self.branch.pass(cx, self.topic, (&reports, &retired), &parcels);
-        if self.branch.is_followed() {
+        if self.branch.is_followed {
             agenda.news.push_back(News::Passed(self.topic, reports, parcels));
         }
     }

@@ -23,11 +23,6 @@ use crate::wire::frame::{Batch, Item, MAX_ARRIVALS, Print, Report};
 /// The most records in one batch, and the bytes beyond which it takes no more.
 const BATCH_RECORDS: usize = 64;
 const BATCH_BYTES: usize = 64 << 10;
-/// A topic with many subscribers and more than a message a second is sent in batches this far apart.
-/// Each message would otherwise cost every one of them a signature to check. A longer wait saves
-/// packets too, but leaves no time to repair a loss: see `journal/what-a-delivery-costs.md`.
-const LINGER: Duration = Duration::from_millis(80);
-const BRISK: Duration = Duration::from_secs(1);
 /// A poll's answer leaves out what arrived so lately that the root may still be storing it.
 const SETTLING: Duration = Duration::from_secs(1);
 /// The same for a report that the root wants promptly.
@@ -47,9 +42,8 @@ pub struct Feeds {
     feeds: Map<TopicId, Box<Feed>>,
     /// How many of them each link has a root in.
     taken: Map<LinkId, usize>,
-    /// Those with records to send: now, and at these times.
+    /// Those with records to send.
     dirty: VecDeque<TopicId>,
-    lingering: VecDeque<(Instant, TopicId)>,
     /// When to look for arrivals that nobody has asked about.
     reminders: Timers<TopicId>,
     /// By their tickets: at the disk, and waiting for it.
@@ -282,18 +276,12 @@ impl Feeds {
     }
 
     /// A record is on disk. It is sent at the next [`Feeds::step`], with those that were synced with it.
-    pub fn on_stored(
-        &mut self,
-        now: Instant,
-        topic: TopicId,
-        (record, arrived): (&Record, Stamp),
-        is_crowded: impl FnOnce() -> bool,
-    ) {
+    pub fn on_stored(&mut self, now: Instant, record: &Record, arrived: Stamp) {
+        let topic = record.topic();
         let Some(feed) = self.feeds.get_mut(&topic) else { return };
         if Came::of(arrived) == Came::Backdated || arrived <= feed.tail.last() {
             return;
         }
-        let is_brisk = feed.tail.came_within(BRISK, arrived);
         feed.tail.push(arrived, record.key());
         (feed.stored, feed.newest) = (Some(now), feed.newest.max(record.key()));
         let takes = Duration::from_micros(record.bytes().len() as u64 * 1_000_000 / FREE_RATE);
@@ -302,11 +290,7 @@ impl Feeds {
             return;
         }
         if feed.roots.iter().any(|root| root.eager) {
-            match feed.unsent.len() {
-                0 if is_brisk && is_crowded() => self.lingering.push_back((now + LINGER, topic)),
-                0 | BATCH_RECORDS => self.dirty.push_back(topic),
-                _ => {}
-            }
+            self.dirty.extend(feed.unsent.is_empty().then_some(topic));
             feed.unsent.push((arrived, record.clone()));
         }
         for root in feed.roots.iter_mut().filter(|root| !root.eager) {
@@ -331,12 +315,6 @@ impl Feeds {
 
     pub fn newest(&self, topic: TopicId) -> Option<Key> {
         self.feeds.get(&topic).map(|feed| feed.newest)
-    }
-
-    /// Sends now what waits for its batch. Returns whether there was any.
-    pub fn hurry(&mut self, cx: &mut Cx, topic: TopicId) -> bool {
-        let feed = self.feeds.get_mut(&topic).filter(|feed| !feed.unsent.is_empty());
-        feed.map(|feed| feed.flush(cx, topic)).is_some()
     }
 
     pub fn is_past_free_rate(&self, now: Instant, topic: TopicId) -> bool {
@@ -443,16 +421,6 @@ impl Feeds {
         true
     }
 
-    pub fn next_wake(&self) -> Instant {
-        self.lingering.front().map_or(Instant::MAX, |first| first.0)
-    }
-
-    pub fn wake(&mut self, now: Instant) {
-        while let Some((_, topic)) = self.lingering.pop_front_if(|it| it.0 <= now) {
-            self.dirty.push_back(topic);
-        }
-    }
-
     pub fn tick(&mut self, cx: &mut Cx) {
         while let Some((due, topic)) = self.reminders.pop_due(cx.now) {
             let Some(feed) = self.feeds.get_mut(&topic).filter(|it| it.reminder == due) else {
@@ -472,9 +440,7 @@ impl Feeds {
             feed.reminder = Instant::MAX;
             feed.remind(&mut self.reminders, cx.now + BRIEF_SETTLING, topic);
         }
-        if self.waiting.is_empty() {
-            self.waiting.shrink_to_fit();
-        }
+        self.waiting.shrink_to(2 * self.waiting.len());
     }
 }
 

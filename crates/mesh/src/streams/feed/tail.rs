@@ -35,11 +35,6 @@ impl Tail {
         self.arrivals.back().map_or(self.floor, |last| last.0)
     }
 
-    /// Whether the last two came within twice `gap` before `now`.
-    pub fn came_within(&self, gap: Duration, now: Stamp) -> bool {
-        self.arrivals.iter().nth_back(1).is_some_and(|arrival| now - arrival.0 < 2 * gap)
-    }
-
     pub fn push(&mut self, arrived: Stamp, key: Key) {
         debug_assert!(arrived > self.last());
         self.arrivals.reserve_exact(base::growth(self.arrivals.len(), self.arrivals.capacity()));

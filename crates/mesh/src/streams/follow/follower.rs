@@ -126,7 +126,7 @@ impl Follower {
         let fresh =
             Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned());
         let mut given =
-            self.tally.as_mut().map(|it| std::mem::take(it.given_mut())).unwrap_or_default();
+            self.tally.as_mut().map(|it| std::mem::take(&mut it.given)).unwrap_or_default();
         given.join();
         let is_paced = matches!(self.stage, Stage::Backlog { .. });
         let Self { may_repeat, is_answered, told, .. } = *self;
@@ -143,7 +143,7 @@ impl Follower {
     }
 
     pub fn held_weight(&self) -> usize {
-        if let Stage::Sweeping(sweep) = &self.stage { sweep.weight() } else { 0 }
+        if let Stage::Sweeping(sweep) = &self.stage { sweep.weight } else { 0 }
     }
 
     pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start, source: LinkId) {
@@ -272,11 +272,11 @@ impl Follower {
         self.on_suspicion(cx, queue);
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
-            sweep.turn = queue.join(self.call, sweep.weight() > 0);
+            sweep.turn = queue.join(self.call, sweep.weight > 0);
         }
         if sweep.overdue <= cx.now {
             sweep.overdue = cx.now + HELD_UP;
-            if sweep.cause != Cause::Check || sweep.weight() > 0 {
+            if sweep.cause != Cause::Check || sweep.weight > 0 {
                 self.tell_of_delay(cx);
             }
         }
@@ -351,7 +351,7 @@ impl Follower {
             return Ok(());
         };
         let cause = sweep.cause;
-        let is_behind = cause == Cause::Absence || sweep.is_large();
+        let is_behind = cause == Cause::Absence || sweep.large;
         // History can repeat what is long forgotten, which is no reason to end a sound stream. But
         // the first whole page after unsure ones may bring what a liar hid.
         let is_clear = |page: &Page| {
@@ -377,14 +377,14 @@ impl Follower {
                 return Ok(());
             }
         };
-        let mut unheard = page.messages.iter().filter(|it| !tally.given().has(it.key));
-        if cause.is_doubt()
+        let mut unheard = page.messages.iter().filter(|it| !tally.given.has(it.key));
+        if matches!(cause, Cause::Skip | Cause::Check)
             && let Some(print) = unheard.next().map(|it| Print::of(it.key))
             && !sweep.holds(print)
         {
             self.watch.await_message(cx.now + cx.patience(self.source, GRACE), print);
         }
-        let has_news = page.messages.iter().any(|it| !tally.given().has(it.key));
+        let has_news = page.messages.iter().any(|it| !tally.given.has(it.key));
         let is_hampered = sweep.headway.is_hampered(cx.now, &page);
         if page.more && sweep.headway.is_stuck(page.newer.front().0, has_news) {
             sweep.on_failure(cx.now, Refusal::Overloaded);
@@ -474,7 +474,7 @@ impl Follower {
         let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) else {
             return false;
         };
-        let is_idle = sweep.weight() == 0 && self.told.is_none();
+        let is_idle = sweep.weight == 0 && self.told.is_none();
         let Some(cursor) = is_idle.then(|| sweep.give_up()).flatten() else { return false };
         tally.go_back(cursor);
         self.stage = Stage::Live;

@@ -109,7 +109,8 @@ impl Followers {
         self.remove(call);
         let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
         let (id, is_paced) = (topic.id(), matches!(manner, Manner::Paced(_)));
-        let mut watch = Watch::new(cx.now + wait);
+        let mut watch = Watch::default();
+        watch.due = cx.now + wait;
         self.retention.into_iter().for_each(|retention| watch.outrun(cx.now, retention));
         let mut follower = Follower::new(cx, call, topic, manner, watch);
         follower.set_timer(&mut self.timers);
@@ -244,7 +245,7 @@ impl Followers {
             sweep.turn = Turn::Parked;
             if let Some(keepers) = keepers(follower.topic.id()) {
                 self.tickets += 1;
-                self.reading.insert(self.tickets, if sweep.is_large() { LARGE_SWEEP } else { 1 });
+                self.reading.insert(self.tickets, if sweep.large { LARGE_SWEEP } else { 1 });
                 sweep.turn = Turn::Reading(self.tickets);
                 let way = sweep.way(tally, keepers);
                 read(cx, follower, self.tickets, way);
@@ -303,7 +304,7 @@ impl Followers {
         }
         for at in self.archivist.tick(self.all.len()) {
             if let Some(tally) = &mut self.all[at].tally {
-                self.archivist.visit(cx.now, tally.given_mut());
+                self.archivist.visit(cx.now, &mut tally.given);
             }
         }
     }

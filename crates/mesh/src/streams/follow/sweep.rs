@@ -30,13 +30,6 @@ pub enum Cause {
     Check,
 }
 
-impl Cause {
-    /// Whether its source may be withholding messages.
-    pub fn is_doubt(self) -> bool {
-        matches!(self, Self::Skip | Self::Check)
-    }
-}
-
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Turn {
     Queued {
@@ -75,7 +68,7 @@ pub struct Sweep {
     pub sought: Vec<Print>,
     /// Where a check began.
     before: Option<Cursor>,
-    large: bool,
+    pub large: bool,
     /// It has been refused for debt. A large page would leave it refused for seconds more.
     is_throttled: bool,
     /// The page that is being read was asked for too early to show that the gap is closed.
@@ -83,7 +76,7 @@ pub struct Sweep {
     /// Its marks are late enough, as what follows them is held. So it has only to read on up to them.
     cut: Option<Cut>,
     held: Vec<Opened>,
-    weight: usize,
+    pub weight: usize,
     /// Messages went out of turn before it had a cut, so it will read some of them again.
     overlaps: bool,
 }
@@ -96,14 +89,6 @@ impl Sweep {
 
     pub fn due(&self) -> Instant {
         if let Turn::Failed(until) = self.turn { until.min(self.overdue) } else { self.overdue }
-    }
-
-    pub fn is_large(&self) -> bool {
-        self.large
-    }
-
-    pub fn weight(&self) -> usize {
-        self.weight
     }
 
     pub fn holds(&self, print: Print) -> bool {
@@ -178,7 +163,7 @@ impl Sweep {
         self.overdue = now.instant + HELD_UP;
         // What went out of turn must be remembered until then, however much follows.
         if self.cut.is_some() && std::mem::take(&mut self.overlaps) {
-            let given = tally.given_mut();
+            let given = &mut tally.given;
             given.split(Key::first_at(now.wall).max(given.split_at().unwrap_or(Key::MIN)));
         }
         !more && !self.is_stale
@@ -190,7 +175,7 @@ impl Sweep {
         let mut newest = Key::MIN;
         let arrived = batch.reports.last().map(|report| report.to).unwrap_or_default();
         for slot in batch.messages.values_mut() {
-            let split = tally.given().split_at();
+            let split = tally.given.split_at();
             if let Some(ahead) = slot.take_if(|it| split.is_some_and(|through| it.key > through)) {
                 tally.give_out_of_turn(now.instant, &ahead, arrived);
             }
@@ -203,11 +188,11 @@ impl Sweep {
         if self.weight > MAX_HELD || is_full {
             (self.held, self.weight) = (Vec::new(), 0);
             self.restart(Cause::Move);
-        } else if self.weight > MAX_HELD / 2 && tally.given().split_at().is_none() {
+        } else if self.weight > MAX_HELD / 2 && tally.given.split_at().is_none() {
             self.overlaps = self.cut.is_none();
             // The topic may be faster than any reading. Later messages go out of turn, and the gap
             // grows no more.
-            tally.given_mut().split(newest.min(Key::first_at(now.wall)));
+            tally.given.split(newest.min(Key::first_at(now.wall)));
         }
     }
 
@@ -215,7 +200,7 @@ impl Sweep {
     pub fn finish(self, now: Instant, tally: &mut Tally) -> bool {
         let is_short = tally.lacks_any(&self.listed);
         self.held.iter().for_each(|batch| _ = tally.take(now, batch, true));
-        tally.given_mut().join();
+        tally.given.join();
         is_short
     }
 }

@@ -50,7 +50,7 @@ pub struct Tally {
     panel: Panel,
     /// Keepers without a mark, and how far back and on the reports of each have joined up.
     joining: Vec<(Name, Stamp, Stamp)>,
-    given: Given,
+    pub given: Given,
     /// A message that may have been given and forgotten is given. Otherwise it ends the stream.
     may_repeat: bool,
     /// No message that is too old for `had` arrived later than this, by the page that gave it.
@@ -137,14 +137,6 @@ impl Tally {
 
     pub fn cursor(&self) -> &Cursor {
         &self.cursor
-    }
-
-    pub fn given(&self) -> &Given {
-        &self.given
-    }
-
-    pub fn given_mut(&mut self) -> &mut Given {
-        &mut self.given
     }
 
     /// The events for the user, and whether the stream must end after them.

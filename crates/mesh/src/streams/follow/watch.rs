@@ -23,6 +23,7 @@ pub const GRACE: Duration = Duration::from_secs(2);
 /// Honest witnesses have reported on a message by then.
 pub const WITNESS_PATIENCE: Duration = Duration::from_secs(40);
 
+#[derive(Default)]
 pub struct Watch {
     pub due: Instant,
     /// Between checks, while the source is in doubt.
@@ -50,11 +51,6 @@ pub fn usual_interval(followers: usize) -> Duration {
 }
 
 impl Watch {
-    pub fn new(due: Instant) -> Self {
-        let (interval, awaited, is_waiting, unwitnessed, is_unsure) = Default::default();
-        Self { due, interval, awaited, is_waiting, unwitnessed, is_unsure }
-    }
-
     pub fn is_in_doubt(&self) -> bool {
         self.interval.is_some()
     }

@@ -18,7 +18,6 @@ use crate::streams::Streams;
 use crate::streams::host::{Action, Host, Log};
 use crate::streams::room::Room;
 use crate::wire::frame::Frame;
-use crate::wire::grid::Cell;
 
 pub const RELAY: usize = GROUP;
 pub const READER: usize = GROUP + 1;
@@ -283,10 +282,6 @@ impl Host for Node {
 
     fn next_hop(&mut self, _: TopicId, _: u8, avoid: &[LinkId]) -> Option<LinkId> {
         Some(link(RELAY)).filter(|relay| self.place == READER && !avoid.contains(relay))
-    }
-
-    fn cell_of(&self, topic: TopicId) -> Cell {
-        Cell::new(topic.prefix(), GROUP, None)
     }
 
     fn stores_near(&self, _: TopicId) -> Vec<NodeId> {

@@ -131,7 +131,6 @@ fn it_does_so_though_lost_packets_reorder_a_topic_without_chapters() {
     name_each_live_message(u64::MAX, Duration::from_millis(40), 40, 1);
 }
 
-/// The root of a crowd holds its own messages back for a batch, and a spare sends at once.
 #[test]
 fn it_does_so_in_a_crowd() {
     for listeners in [4, 8, 30] {
