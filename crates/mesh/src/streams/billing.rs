@@ -96,11 +96,7 @@ impl Billing {
 
     /// Whether the neighbour may believe that it takes a stream from us.
     pub fn may_wait(&self, link: LinkId) -> bool {
-        self.has_streams(link) || self.ended.contains(&link)
-    }
-
-    pub fn has_streams(&self, link: LinkId) -> bool {
-        self.streams(link) > 0
+        self.streams(link) > 0 || self.ended.contains(&link)
     }
 
     pub fn streams(&self, link: LinkId) -> usize {

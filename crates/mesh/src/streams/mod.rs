@@ -219,9 +219,9 @@ impl Streams {
     /// Returns the units that were reserved on the link.
     pub fn handle_link_down(&mut self, host: &mut dyn Host, link: LinkId, old: &Link) -> u64 {
         let cx = &mut self.shared.cx(host);
-        let was_fed = self.feeds.on_link_down(link) || cx.billing.has_streams(link);
-        let may_wait = cx.billing.may_wait(link);
-        if cx.billing.has_streams(link) {
+        let (has_sinks, may_wait) = (cx.billing.streams(link) > 0, cx.billing.may_wait(link));
+        let was_fed = self.feeds.on_link_down(link) || has_sinks;
+        if has_sinks {
             self.channels.drop_sinks_of(cx, link);
         }
         // A keeper can be its own read quorum, and must not look live when it is cut off.

@@ -29,7 +29,7 @@ pub struct Branch {
     sent_on: u32,
     pub is_shedding: bool,
     /// The last report of each keeper that has gone down.
-    standing: Vec<Report>,
+    pub standing: Vec<Report>,
     /// A reading of the arrival clock, and when that was heard.
     heard: (Stamp, Instant),
     pub recent: Recent,
@@ -54,10 +54,6 @@ impl Branch {
             |sink: &Sink| cx.host.room().are_few(cx.billing.streams(sink.link).saturating_sub(1));
         let mut sinks = self.sinks.iter().chain(&self.waiting);
         was_refused && self.is_followed || sinks.any(|it| it.pleads || was_refused && takes_few(it))
-    }
-
-    pub fn forget_reports(&mut self) {
-        self.standing.clear();
     }
 
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
@@ -144,7 +140,7 @@ impl Branch {
 
     /// Has every sink check whether it has missed something.
     pub fn start_again(&mut self, cx: &mut Cx, start: &Start) {
-        self.forget_reports();
+        self.standing.clear();
         self.note(&start.reports, &[]);
         self.heard = (start.clock, cx.now);
         self.sinks.iter_mut().for_each(|sink| sink.send(cx, Item::Started(start.clone())));

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Key, Map, NodeId, Refusal, Stamp};
+use base::{COPIES, GROUP, Instant, Key, Map, NodeId, Refusal, Stamp};
 
 use super::Channel;
 use super::search::Agenda;
@@ -213,7 +213,9 @@ impl Channel {
         let (report, mut parcels) = (batch.reports.remove(0), Vec::new());
         let (root, recent) = (self.root.as_mut().expect("as above"), &mut self.branch.recent);
         let since = if root.begun { root.marks.since(report.keeper) } else { Stamp(0) };
-        root.has_gap |= root.begun && report.from > since;
+        // One that returns leaves no gap, if all the others have been witnesses meanwhile.
+        let others = self.sources.iter().filter(|it| it.started && it.link != link).count();
+        root.has_gap |= root.begun && report.from > since && others < GROUP - 1;
         for (arrived, print) in report.after(since) {
             let is_news = recent.is_news((arrived, print));
             let first = recent.add(print, arrived, Some(report.keeper));

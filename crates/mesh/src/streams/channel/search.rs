@@ -257,7 +257,7 @@ impl Channel {
             Some(Choice::Root(witnesses)) => {
                 if self.root.is_none() {
                     self.drop_sources(cx, agenda, |_| true);
-                    self.branch.forget_reports();
+                    self.branch.standing.clear();
                 }
                 for (link, name, eager) in witnesses {
                     self.root.get_or_insert_default().enrol(link, name);

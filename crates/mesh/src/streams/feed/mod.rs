@@ -355,7 +355,7 @@ impl Feeds {
     pub fn on_answer(&mut self, cx: &mut Cx, ticket: u64, answer: Result<Answer, StoreError>) {
         let Some((topic, purpose)) = self.asked.swap_remove(&ticket) else { return };
         let Some(feed) = self.feeds.get_mut(&topic) else { return };
-        let until = feed.tail.floor();
+        let until = feed.tail.floor;
         match (purpose, answer) {
             (Purpose::Wanted(link, stream), answer) => {
                 let Some(root) = feed.root(link, stream) else { return };

@@ -15,7 +15,7 @@ const MOST: usize = 1 << 18;
 
 /// Every arrival after `floor`, oldest first.
 pub struct Tail {
-    floor: Stamp,
+    pub floor: Stamp,
     arrivals: VecDeque<(Stamp, Key)>,
 }
 
@@ -25,10 +25,6 @@ pub type Stretch = ((Stamp, Stamp), Vec<(Stamp, Print)>);
 impl Tail {
     pub fn new(floor: Stamp) -> Self {
         Self { floor, arrivals: VecDeque::new() }
-    }
-
-    pub fn floor(&self) -> Stamp {
-        self.floor
     }
 
     pub fn last(&self) -> Stamp {

@@ -118,7 +118,7 @@ impl Follower {
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
-        self.tally.as_ref().map(Tally::cursor)
+        self.tally.as_ref().map(|tally| &tally.cursor)
     }
 
     /// Takes out what it needs to go on elsewhere. In its backlog, that is as a page comes.
@@ -159,7 +159,7 @@ impl Follower {
         tally.regroup(cx.host.group(start.topic));
         let outage = self.outage.take();
         let was_absent = outage.is_some_and(|(_, since)| cx.now - since > LONG_ABSENCE);
-        let cursor = tally.cursor().clone();
+        let cursor = tally.cursor.clone();
         let gap = match self.stage {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
@@ -206,7 +206,7 @@ impl Follower {
                 tally.on_live(arrived, cx.host.now().wall);
             }
             if tally.take(cx.now, batch, false).is_ok() {
-                if self.watch.lacks_witnesses(cx.now, &tally.cursor().marks) {
+                if self.watch.lacks_witnesses(cx.now, &tally.cursor.marks) {
                     let (arrived, due) = (Stamp::MAX, cx.now);
                     self.suspect(Lack { print: None, arrived, due, is_certain: false });
                 }
@@ -361,7 +361,7 @@ impl Follower {
         if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.give_up()
         {
-            tally.go_back(cursor);
+            tally.cursor = cursor;
             return self.go_live(cx, queue);
         }
         let (page, is_last) = match page {
@@ -422,7 +422,7 @@ impl Follower {
             if cx.now - std::mem::replace(&mut self.moved, cx.now) >= QUIET {
                 tally.forget_recent();
             }
-            cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(tally.cursor().clone()))));
+            cx.out.reply(self.call, Reply::Subscribed(Ok(Box::new(tally.cursor.clone()))));
         }
     }
 
@@ -476,7 +476,7 @@ impl Follower {
         };
         let is_idle = sweep.weight == 0 && self.told.is_none();
         let Some(cursor) = is_idle.then(|| sweep.give_up()).flatten() else { return false };
-        tally.go_back(cursor);
+        tally.cursor = cursor;
         self.stage = Stage::Live;
         true
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Now, Refusal, Stamp, Topic, TopicId};
+use base::{Bucket, Instant, Key, Map, Now, Rate, Refusal, Stamp, Topic, TopicId};
 
 use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
@@ -32,8 +32,8 @@ use crate::wire::frame::{Latest, Print, Report, Start};
 const MAX_SWEEPS: usize = 64;
 /// One that has proved large counts as this many, which keeps what they reserve within our credit.
 const LARGE_SWEEP: usize = 32;
-/// Under strain they would add to the queues that make them slow.
-const STRAINED_SWEEPS: usize = 4;
+/// Under strain they would add to the queues that make them slow. One that is large goes on.
+const STRAINED_SWEEPS: Rate = Rate::new(1.0, 4.0);
 /// The weight of the live messages that all sweeps together hold back.
 const MAX_ALL_HELD: usize = 64 << 20;
 
@@ -78,6 +78,7 @@ pub struct Queue {
     /// The urgent, and the rest.
     waiting: [VecDeque<Call>; 2],
     held: usize,
+    strained: Bucket,
 }
 
 impl Queue {
@@ -234,8 +235,10 @@ impl Followers {
         let Some(waiting) = self.queue.waiting.iter_mut().find(|it| !it.is_empty()) else {
             return false;
         };
-        let room = if cx.host.is_strained() { STRAINED_SWEEPS } else { MAX_SWEEPS };
-        let has_room = self.reading.values().sum::<usize>() < room;
+        let is_strained = cx.host.is_strained();
+        let has_room = self.reading.values().sum::<usize>()
+            < if is_strained { LARGE_SWEEP } else { MAX_SWEEPS }
+            && (!is_strained || self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0);
         let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
         if let Some(follower) = self.all.get_mut(&call)
             && let (Stage::Sweeping(sweep), Some(tally)) =
@@ -244,6 +247,7 @@ impl Followers {
         {
             sweep.turn = Turn::Parked;
             if let Some(keepers) = keepers(follower.topic.id()) {
+                self.queue.strained.take(cx.now, STRAINED_SWEEPS, (!sweep.large).into());
                 self.tickets += 1;
                 self.reading.insert(self.tickets, if sweep.large { LARGE_SWEEP } else { 1 });
                 sweep.turn = Turn::Reading(self.tickets);

@@ -132,7 +132,7 @@ impl Sweep {
         if std::mem::take(&mut self.is_stale) {
             tally.expect(&keepers);
         }
-        let (cursor, is_checked) = (tally.cursor(), tally.are_enough(&keepers));
+        let (cursor, is_checked) = (&tally.cursor, tally.are_enough(&keepers));
         let has_failed = self.failures % 2 == 1 || cursor.lap.is_some() && self.failures > 0;
         match self.cut {
             Some(cut) if self.failures == 0 => Way::Wide(cut),
@@ -156,7 +156,7 @@ impl Sweep {
     /// Takes in a page that `tally` has yet to get. Returns whether it is the last.
     pub fn on_page(&mut self, now: Now, tally: &mut Tally, more: bool, cut: Option<Cut>) -> bool {
         // A lap that was under way may have marks from before the sweep.
-        let late_enough = !self.is_stale && (self.cut.is_some() || tally.cursor().lap.is_none());
+        let late_enough = !self.is_stale && (self.cut.is_some() || tally.cursor.lap.is_none());
         let large = more && !self.is_throttled;
         (self.cut, self.large) = (cut.filter(|_| late_enough && large), large);
         self.failures = if more { self.failures % 2 } else { 0 };

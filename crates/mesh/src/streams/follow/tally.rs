@@ -43,12 +43,12 @@ pub enum Gap {
 
 pub struct Tally {
     /// Everything behind it has been given.
-    cursor: Cursor,
+    pub cursor: Cursor,
     had: Recent,
     /// Where a stream from now began at each keeper, while a read could look back past that.
     outset: Option<Box<Marks>>,
     panel: Panel,
-    /// Keepers without a mark, and how far back and on the reports of each have joined up.
+    /// Keepers whose marks have been left behind, and how far back and on the reports of each have joined up.
     joining: Vec<(Name, Stamp, Stamp)>,
     pub given: Given,
     /// A message that may have been given and forgotten is given. Otherwise it ends the stream.
@@ -135,10 +135,6 @@ impl Tally {
         read_quorum(self.panel.size.into())
     }
 
-    pub fn cursor(&self) -> &Cursor {
-        &self.cursor
-    }
-
     /// The events for the user, and whether the stream must end after them.
     pub fn take_events(&mut self) -> (Vec<Reply>, Result<(), Refusal>) {
         let outcome = if self.is_too_late { Err(Refusal::TooLate) } else { Ok(()) };
@@ -188,11 +184,6 @@ impl Tally {
         self.had.clear();
     }
 
-    /// Returns to a cursor that it had earlier.
-    pub fn go_back(&mut self, cursor: Cursor) {
-        self.cursor = cursor;
-    }
-
     /// Checks the reports that a stream starts with.
     pub fn rejoin(&mut self, now: Instant, reports: &[Report]) -> Result<(), Gap> {
         let (nothing, keep) = (Map::default(), self.keep());
@@ -220,17 +211,14 @@ impl Tally {
     /// just been read.
     pub fn take(&mut self, now: Instant, batch: &Opened, regardless: bool) -> Result<(), Gap> {
         for report in &batch.reports {
-            let outcome = match self.cursor.marks.get(report.keeper) {
-                None if report.from > self.cursor.marks.since(report.keeper) => {
-                    self.join(now, report, &batch.messages, regardless)
-                }
-                _ => self.follow(now, report, &batch.messages, regardless),
-            };
-            outcome?;
+            match report.from > self.cursor.marks.since(report.keeper) {
+                true => self.join(now, report, &batch.messages, regardless)?,
+                false => self.follow(now, report, &batch.messages, regardless)?,
+            }
         }
         self.cursor.marks.trim(self.keep());
         if !regardless && !self.joining.is_empty() {
-            self.joining.retain(|it| self.cursor.marks.get(it.0).is_none());
+            self.joining.retain(|it| self.cursor.marks.get(it.0) < Some(it.2));
             self.joining.shrink_to_fit();
         }
         self.had.forget(self.cursor.marks.covered());
@@ -246,7 +234,7 @@ impl Tally {
         self.joining.extend(new.into_iter().map(|(name, to)| (name, to, to)));
     }
 
-    /// A keeper gets a mark once the others have covered what came before its first report. If they
+    /// A keeper's mark moves once the others have covered what came before its first report. If they
     /// do not, [`Watch`](super::watch::Watch) notices.
     fn join(
         &mut self,
