@@ -35,6 +35,8 @@ const SLOWEST_TIP: Duration = Duration::from_secs(24);
 const BEAT_SPACING: Duration = Duration::from_millis(1500);
 const QUICKEST_BEAT: Duration = Duration::from_secs(1);
 const SLOWEST_BEAT: Duration = Duration::from_secs(60);
+/// For a shortcut, whose store an entry watches. A node may have 64, so each takes up to a minute more.
+const WATCHED_BEAT: Duration = Duration::from_secs(200);
 /// For a link that brings only tips, which are seldom needed.
 const INFORMANTS_BEAT: Duration = Duration::from_secs(40);
 /// A silence of this many usual gaps is worth a beat. One in twenty is that long by chance.
@@ -50,6 +52,8 @@ pub struct Outbox {
     /// Links that have just brought a lone delivery.
     prompt: Vec<LinkId>,
     next_alarm: Instant,
+    /// How many of the links are shortcuts that feed us, as of the last tick.
+    pub shortcuts: usize,
 }
 
 /// Exists while a link feeds a stream, brings tips from afar or has something waiting.
@@ -66,6 +70,7 @@ struct Lane {
     deadline: Instant,
     sources: usize,
     informants: usize,
+    is_shortcut: bool,
     heard: Instant,
     sent: Instant,
     /// The usual time between its items.
@@ -80,7 +85,8 @@ impl Lane {
 
     fn next_beat(&self, slowest: Duration) -> Instant {
         let silence = self.sent - self.heard;
-        let wait = (UNUSUAL * self.gap).max(UNUSUAL * silence).clamp(QUICKEST_BEAT, slowest);
+        let usual = if UNUSUAL * self.gap < SLOWEST_BEAT { self.gap } else { slowest };
+        let wait = (UNUSUAL * usual.max(silence)).clamp(QUICKEST_BEAT, slowest);
         match (self.sources, self.informants) {
             (0, 0) => Instant::MAX,
             (0, _) => self.sent.max(self.heard) + INFORMANTS_BEAT,
@@ -219,9 +225,10 @@ impl Outbox {
         )
     }
 
-    pub fn add_source(&mut self, now: Instant, link: LinkId) {
+    pub fn add_source(&mut self, now: Instant, link: LinkId, is_shortcut: bool) {
         if link != LOCAL {
-            self.links.entry(link).or_insert_with(|| Lane::new(now)).sources += 1;
+            let lane = self.lane(now, link);
+            (lane.sources, lane.is_shortcut) = (lane.sources + 1, is_shortcut);
         }
     }
 
@@ -231,7 +238,11 @@ impl Outbox {
 
     /// The entry at `link` passes one more topic's tips on.
     pub fn add_informant(&mut self, now: Instant, link: LinkId) {
-        self.links.entry(link).or_insert_with(|| Lane::new(now)).informants += 1;
+        self.lane(now, link).informants += 1;
+    }
+
+    fn lane(&mut self, now: Instant, link: LinkId) -> &mut Lane {
+        self.links.entry(link).or_insert_with(|| Lane::new(now))
     }
 
     pub fn remove_informant(&mut self, link: LinkId) {
@@ -255,11 +266,20 @@ impl Outbox {
     pub fn alarm(&mut self, now: Instant) {
         if now >= self.next_alarm {
             self.next_alarm = now + ALARM_PAUSE;
-            let silent = |lane: &Lane| now - lane.heard.max(lane.sent) > QUICKEST_BEAT;
-            for (&link, lane) in self.links.iter_mut().filter(|it| it.1.sources > 0 && silent(it.1))
-            {
-                lane.flush(now, link, &mut self.actions);
-            }
+            self.links
+                .keys()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|it| self.beat(now, it, QUICKEST_BEAT));
+        }
+    }
+
+    /// Tries a link that feeds us, unless it has had a shorter `silence`.
+    pub fn beat(&mut self, now: Instant, link: LinkId, silence: Duration) {
+        let is_silent = |it: &&mut Lane| it.sources > 0 && now - it.heard.max(it.sent) > silence;
+        if let Some(lane) = self.links.get_mut(&link).filter(is_silent) {
+            lane.flush(now, link, &mut self.actions);
         }
     }
 
@@ -270,9 +290,13 @@ impl Outbox {
     pub fn tick(&mut self, now: Instant) {
         let busy = self.links.values().filter(|lane| lane.is_busy()).count();
         let slowest = (BEAT_SPACING * (busy as u32 + 1)).min(SLOWEST_BEAT);
+        self.shortcuts = self.links.values().filter(|it| it.is_shortcut && it.sources > 0).count();
         let tip_wait = (TIP_SPACING * self.links.len() as u32).min(SLOWEST_TIP);
         self.links.retain(|&link, lane| {
             let is_tip_due = !lane.tips.is_empty() && now - lane.first_tip >= tip_wait;
+            let is_watched = lane.is_shortcut && slowest == SLOWEST_BEAT;
+            let watched = WATCHED_BEAT + SLOWEST_BEAT / 61 * (link.0 % 61) as u32;
+            let slowest = if is_watched { watched } else { slowest };
             if is_tip_due || lane.deadline.min(lane.next_beat(slowest)) <= now {
                 lane.flush(now, link, &mut self.actions);
             }
@@ -303,16 +327,24 @@ mod tests {
     fn a_quiet_node_beats_less_than_once_a_second_and_leaves_no_link_out() {
         for links in [1, 5, 45] {
             let (mut out, mut now) = (Outbox::default(), Instant(0));
-            (1..=links).for_each(|link| out.add_source(now, LinkId(link)));
+            (1..=links).for_each(|link| out.add_source(now, LinkId(link), false));
             let beats = run(&mut out, &mut now, 600).len() as u64;
             assert!((10 * links..=450).contains(&beats), "{beats} on {links} links");
         }
     }
 
     #[test]
+    fn a_node_with_many_shortcuts_tries_each_within_five_minutes_and_not_all_at_once() {
+        let (mut out, mut now) = (Outbox::default(), Instant(0));
+        (1..=64).for_each(|link| out.add_source(now, LinkId(link), true));
+        let beats = run(&mut out, &mut now, 300);
+        assert!(beats.len() == 64 && beats[63] - beats[0] > SLOWEST_BEAT / 2);
+    }
+
+    #[test]
     fn a_busy_link_that_falls_silent_is_tried_at_once_and_then_ever_more_rarely() {
         let (mut out, mut now) = (Outbox::default(), Instant(0));
-        (1..=45).for_each(|link| out.add_source(now, LinkId(link)));
+        (1..=45).for_each(|link| out.add_source(now, LinkId(link), false));
         for _ in 0..50 {
             now = now + TICK / 5;
             out.on_message(now, LinkId(1));
@@ -338,7 +370,7 @@ mod tests {
     #[test]
     fn the_receipts_of_a_lone_delivery_leave_together_and_at_once() {
         let (mut out, link) = (Outbox::default(), LinkId(1));
-        out.add_source(Instant(0), link);
+        out.add_source(Instant(0), link, false);
         let mut deliver = |ms: u64| {
             let now = Instant(1000 * ms);
             out.on_message(now, link);

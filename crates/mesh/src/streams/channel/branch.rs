@@ -16,6 +16,8 @@ use crate::wire::frame::{Batch, Delivery, Item, Report, Start};
 
 /// The arrivals of one message at its keepers are seldom further apart.
 const USUAL_SPREAD: Duration = Duration::from_secs(3);
+/// A channel with a message this lately goes before the idle ones.
+const ACTIVE: Duration = Duration::from_secs(60);
 /// A newcomer to a topic that is busier than this reads history once.
 const MAX_PASSED: usize = 16 << 10;
 
@@ -41,6 +43,10 @@ pub struct Branch {
 impl Branch {
     pub fn is_unused(&self) -> bool {
         self.sinks.is_empty() && self.waiting.is_empty() && !self.is_followed
+    }
+
+    pub fn is_active(&self, now: Instant) -> bool {
+        self.last_message.is_some_and(|at| now - at < ACTIVE)
     }
 
     /// Whether a sink waits for it to start.

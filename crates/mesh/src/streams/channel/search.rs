@@ -17,8 +17,6 @@ use crate::wire::frame::Upstream;
 
 /// Channels that may wait for an answer at one time. A lost neighbour can move a million.
 const BUDGET: usize = 1024;
-/// A channel with a message this lately goes before the idle ones.
-const ACTIVE: Duration = Duration::from_secs(60);
 /// How long each node on the way may take to start a stream.
 const START_PATIENCE: Duration = Duration::from_millis(700);
 /// Tries with other sources that follow a failure at once.
@@ -216,8 +214,7 @@ impl Channel {
     }
 
     fn seek_again(&mut self, now: Instant, agenda: &mut Agenda) {
-        let is_active = self.branch.last_message.is_some_and(|at| now - at < ACTIVE);
-        self.seek(agenda, is_active || self.branch.is_awaited());
+        self.seek(agenda, self.branch.is_active(now) || self.branch.is_awaited());
     }
 
     pub(super) fn end_pause(&mut self, now: Instant, agenda: &mut Agenda) {

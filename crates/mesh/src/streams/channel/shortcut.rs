@@ -18,6 +18,8 @@ use crate::wire::frame::Upstream;
 /// so each pause is twice the last.
 const PAUSE: Duration = Duration::from_secs(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// A node with so many dials more only for active topics, or quiet ones would oust each other for ever.
+const QUIET_SHORTCUTS: usize = 48;
 
 #[derive(Default)]
 pub struct Shortcut {
@@ -63,7 +65,10 @@ impl Channel {
             return;
         };
         let Some(link) = cx.host.feed_from(&store) else {
-            return cx.out.push(Action::Shortcut(store));
+            if is_sent || self.branch.is_active(cx.now) || cx.out.shortcuts < QUIET_SHORTCUTS {
+                cx.out.push(Action::Shortcut(store));
+            }
+            return;
         };
         if !cx.host.is_doubtful(link) && self.branch.links().all(|sink| sink != link) {
             self.shortcut.redirect(None);

@@ -54,7 +54,7 @@ impl Channel {
         self.sources.reserve_exact(1);
         let (started, has_ended, inbox) = Default::default();
         self.sources.push(Source { link, stream, role, started, has_ended, inbox });
-        cx.out.add_source(cx.now, link);
+        cx.out.add_source(cx.now, link, cx.host.shortcut_peer(link).is_some());
         let (relayed, pleads) =
             (!self.branch.is_followed, self.branch.pleads(cx, self.search.lacks_room()));
         cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads });
@@ -153,8 +153,11 @@ impl Channel {
             report.arrivals.iter().for_each(|it| self.branch.recent.confirm(it.1, report.keeper));
         }
         cx.out.on_message(cx.now, link);
+        let was_active = self.branch.is_active(cx.now);
         self.pass(cx, agenda, (reports, retired), parcels);
-        self.cut_short(cx, agenda);
+        if was_active {
+            self.cut_short(cx, agenda);
+        }
         Ok(())
     }
 

@@ -34,6 +34,8 @@ const PAUSE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// One that has brought others within this time gets as long, since a read would hold those up.
 const FED_PATIENCE: Duration = Duration::from_secs(3);
+/// A source that lacks a message may be dead. Its link is tried if it has been silent for so long.
+const SUSPECTS_BEAT: Duration = Duration::from_secs(8);
 /// Timers that are in no hurry are rounded up to this, so that those of many followers share a wake-up.
 const TOGETHER_US: u64 = 500_000;
 
@@ -306,7 +308,9 @@ impl Follower {
         let is_certain = lacks.iter().any(|lack| lack.is_certain);
         if lacks.is_empty() {
             return;
-        } else if !is_live || !is_certain && !cx.may_check(self.source) {
+        }
+        cx.out.beat(cx.now, self.source, SUSPECTS_BEAT);
+        if !is_live || !is_certain && !cx.may_check(self.source) {
             return suspicion.put_off(cx.now);
         }
         suspicion.on_read(cx.now);
