@@ -79,3 +79,5 @@ Its cursors carry no note of such a copy, so it starts from where a read has cle
 | Deliver it when this node acknowledges the retry. | The sender may use any node, as it did above. |
 | Never share a stream that has given a message within 10 minutes. | That is every busy topic. |
 | Let the core pass on a retry, marked with when the stream first gave it, for the listeners who came since. | This removes the cause. It changes the core's events and the tail, and was not built. |
+
+It [has been since](a-retry-for-late-joiners.md).
