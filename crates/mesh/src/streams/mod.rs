@@ -107,7 +107,8 @@ impl Streams {
             Frame::Silent(store) => self.lookout.on_silent(cx, store),
             Frame::Overhear { topic, interest } => {
                 interest.feeder.into_iter().for_each(|it| self.lookout.on_watch(cx, link, it));
-                let lately = self.feeds.lately(cx, topic, interest.lookback());
+                let back = if interest.recalls { tips::RECALLED } else { tips::LATELY };
+                let lately = self.feeds.lately(cx, topic, back);
                 self.tips.on_overhear(cx, link, (topic, interest), lately);
             }
             Frame::Tip(all) => all.into_iter().for_each(|it| self.tips.on_tip(cx, link, it)),
@@ -281,7 +282,7 @@ impl Streams {
                 return Some(action);
             }
             if !self.step(host) && !self.shared.out.send_prompt_receipts() {
-                let frame = self.shared.out.pop_local()?;
+                let frame = self.shared.out.to_self.pop_front()?;
                 self.handle_frame(host, LOCAL, frame);
             }
         }
@@ -299,7 +300,7 @@ impl Streams {
                 }
                 News::Failed(topic, reason) => self.followers.on_failure(cx, topic, reason),
             }
-        } else if let Some(wish) = self.followers.next_wish() {
+        } else if let Some(wish) = self.followers.wishes.pop_front() {
             match wish {
                 Wish::Follow(topic, call) => match self.channels.follow(cx, topic) {
                     Ok(start) => started = start.map(|start| (start, Some(call))),
@@ -311,7 +312,7 @@ impl Streams {
                 }
                 Wish::Doubt(topic) => self.channels.doubt(cx, topic),
             }
-        } else if let Some(latest) = self.tips.next_news() {
+        } else if let Some(latest) = self.tips.news.pop_front() {
             self.followers.on_tip(cx, &latest);
         } else {
             return self.feeds.step(cx)

@@ -47,7 +47,8 @@ const ALARM_PAUSE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Outbox {
     actions: VecDeque<Action>,
-    to_self: VecDeque<Frame>,
+    /// From this node's feed to its own channel, or back.
+    pub to_self: VecDeque<Frame>,
     links: Map<LinkId, Lane>,
     /// Links that have just brought a lone delivery.
     prompt: Vec<LinkId>,
@@ -138,11 +139,6 @@ impl Outbox {
             lane.flush(lane.heard, link, &mut self.actions);
         }
         true
-    }
-
-    /// A frame from this node's feed to its own channel, or back.
-    pub fn pop_local(&mut self) -> Option<Frame> {
-        self.to_self.pop_front()
     }
 
     pub fn reply(&mut self, call: Call, reply: Reply) {

@@ -18,9 +18,9 @@ use crate::timers::Timers;
 use crate::wire::frame::{Frame, Interest, Latest, MAX_PRINTS, Print};
 
 /// How far back a keeper tells a new listener of its messages, and of how many.
-const LATELY: (Duration, usize) = (Duration::from_secs(1), MAX_PRINTS);
+pub const LATELY: (Duration, usize) = (Duration::from_secs(1), MAX_PRINTS);
 /// The same for one that has lost its entry. Any more would be older than a busy stream remembers.
-const RECALLED: (Duration, usize) = (Duration::from_secs(90), 8);
+pub const RECALLED: (Duration, usize) = (Duration::from_secs(90), 8);
 /// An ear that has nobody to ask tries again after this time.
 const RETRY: Duration = Duration::from_secs(10);
 /// The most ears that are moved in one tick. A lost neighbour can move a million.
@@ -39,7 +39,7 @@ pub struct Tips {
     stored: Map<TopicId, Vec<(Stamp, Print)>>,
     numbers: u64,
     /// For this node's followers.
-    news: VecDeque<Latest>,
+    pub news: VecDeque<Latest>,
 }
 
 /// Where the messages of this node's followers come from.
@@ -120,10 +120,6 @@ impl Tips {
         if self.ears.contains_key(&topic) {
             self.stored.entry(topic).or_default().push(arrival);
         }
-    }
-
-    pub fn next_news(&mut self) -> Option<Latest> {
-        self.news.pop_front()
     }
 
     /// Returns whether there was anything to tell.
@@ -217,12 +213,6 @@ impl Tips {
         } else if is_short {
             ear.unsettle(&mut self.unsettled, cx.now + RETRY, topic);
         }
-    }
-}
-
-impl Interest {
-    pub(super) fn lookback(self) -> (Duration, usize) {
-        if self.recalls { RECALLED } else { LATELY }
     }
 }
 

@@ -46,8 +46,9 @@ pub struct Root {
     witnesses: Map<LinkId, Witness>,
     /// How far each has reported.
     marks: Marks,
-    unsent: Vec<Report>,
-    retired: Vec<Name>,
+    /// The reports, and the keepers that have been dismissed, that have yet to go down.
+    pub unsent: Vec<Report>,
+    pub retired: Vec<Name>,
     /// The newest message in our log when it first reported. Wrong clocks can put it after our time.
     pub newest: Option<Key>,
     /// It has been live, so what it gathers goes down.
@@ -88,11 +89,6 @@ impl Root {
         if !self.retired.contains(&name) {
             self.retired.push(name);
         }
-    }
-
-    /// The keepers that have been dismissed, and the reports, that have yet to go down.
-    pub fn unsent(&self) -> (&[Name], &[Report]) {
-        (&self.retired, &self.unsent)
     }
 
     fn take_unsent(&mut self) -> (Vec<Report>, Vec<Name>) {

@@ -47,17 +47,13 @@ pub struct Agenda {
     /// A channel is live that had been failing for a while.
     has_recovery: bool,
     next_recovery: Instant,
-    streams: u64,
+    /// The number of the last stream that was asked for.
+    pub streams: u64,
     /// The weight of each link's items that wait for earlier ones.
     early: Map<LinkId, usize>,
 }
 
 impl Agenda {
-    pub fn new_stream(&mut self) -> u64 {
-        self.streams += 1;
-        self.streams
-    }
-
     pub fn next_turn(&mut self) -> Option<TopicId> {
         let has_room = self.asking < BUDGET;
         self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|_| has_room))

@@ -50,7 +50,8 @@ impl Channel {
     }
 
     pub(super) fn ask(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, role: Upstream) {
-        let (topic, stream) = (self.topic, agenda.new_stream());
+        agenda.streams += 1;
+        let (topic, stream) = (self.topic, agenda.streams);
         self.sources.reserve_exact(1);
         let (started, has_ended, inbox) = Default::default();
         self.sources.push(Source { link, stream, role, started, has_ended, inbox });
@@ -176,7 +177,8 @@ impl Channel {
 
     /// Where a newcomer to a live channel starts.
     pub(super) fn start(&self, cx: &Cx) -> Start {
-        let (retired, later) = self.root.as_deref().map(|root| root.unsent()).unwrap_or_default();
+        let (retired, later) =
+            self.root.as_ref().map(|it| (&it.retired[..], &it.unsent[..])).unwrap_or_default();
         Start { feeder: self.feeder(cx), ..self.branch.start(cx.now, self.topic, retired, later) }
     }
 

@@ -287,7 +287,7 @@ impl Follower {
 
     /// Its [`Watch`] is due.
     pub fn check(&mut self, cx: &mut Cx, queue: &mut Queue, usual: Duration) -> Verdict {
-        let is_routine = !self.watch.is_in_doubt() && !cx.host.is_strained();
+        let is_routine = self.watch.interval.is_none() && !cx.host.is_strained();
         let verdict = self.watch.on_due(cx.now, cx.patience(self.source, QUICKEST_CHECK), usual);
         let is_wanted = verdict != Verdict::Nothing && self.is_live();
         if is_wanted && (is_routine || cx.may_check(self.source)) {
@@ -363,7 +363,7 @@ impl Follower {
                 || !page.messages.iter().any(|message| tally.is_unsure(message))
         };
         if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
-            && let Some(cursor) = sweep.give_up()
+            && let Some(cursor) = sweep.before.take()
         {
             tally.cursor = cursor;
             return self.go_live(cx, queue);
@@ -479,7 +479,7 @@ impl Follower {
             return false;
         };
         let is_idle = sweep.weight == 0 && self.told.is_none();
-        let Some(cursor) = is_idle.then(|| sweep.give_up()).flatten() else { return false };
+        let Some(cursor) = is_idle.then(|| sweep.before.take()).flatten() else { return false };
         tally.cursor = cursor;
         self.stage = Stage::Live;
         true

@@ -59,7 +59,7 @@ pub struct Followers {
     all: Map<Call, Box<Follower>>,
     /// Those that are past their backlog.
     audiences: Map<TopicId, Vec<Call>>,
-    wishes: VecDeque<Wish>,
+    pub wishes: VecDeque<Wish>,
     timers: Timers<Call>,
     queue: Queue,
     /// What each sweep's read counts as, by its ticket.
@@ -100,10 +100,6 @@ impl Followers {
     pub fn recall(&self, call: Call, key: Key, published: Stamp) -> Memory {
         let tally = self.all.get(&call).and_then(|it| it.tally.as_ref());
         tally.map_or(Memory::None, |tally| tally.recall(key, published))
-    }
-
-    pub fn next_wish(&mut self) -> Option<Wish> {
-        self.wishes.pop_front()
     }
 
     pub fn add(&mut self, cx: &mut Cx, call: Call, topic: Topic, manner: Manner) {
@@ -235,10 +231,10 @@ impl Followers {
         let Some(waiting) = self.queue.waiting.iter_mut().find(|it| !it.is_empty()) else {
             return false;
         };
-        let is_strained = cx.host.is_strained();
-        let has_room = self.reading.values().sum::<usize>()
-            < if is_strained { LARGE_SWEEP } else { MAX_SWEEPS }
-            && (!is_strained || self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0);
+        let is_due = self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0;
+        let room =
+            if cx.host.is_strained() { LARGE_SWEEP * usize::from(is_due) } else { MAX_SWEEPS };
+        let has_room = self.reading.values().sum::<usize>() < room;
         let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
         if let Some(follower) = self.all.get_mut(&call)
             && let (Stage::Sweeping(sweep), Some(tally)) =

@@ -66,8 +66,8 @@ pub struct Sweep {
     pub listed: Vec<Report>,
     /// The messages that it is reading for, on a tip.
     pub sought: Vec<Print>,
-    /// Where a check began.
-    before: Option<Cursor>,
+    /// Where a check began, to go on from if it is given up.
+    pub before: Option<Cursor>,
     pub large: bool,
     /// It has been refused for debt. A large page would leave it refused for seconds more.
     is_throttled: bool,
@@ -120,11 +120,6 @@ impl Sweep {
         if reason.is_for_debt() {
             (self.is_throttled, self.large, self.cut) = (true, false, None);
         }
-    }
-
-    /// The cursor to go on from, if the sweep is not needed.
-    pub fn give_up(&mut self) -> Option<Cursor> {
-        self.before.take()
     }
 
     /// How to read the next page. Best are the `keepers` whose reports it must join up with.

@@ -27,7 +27,7 @@ pub const WITNESS_PATIENCE: Duration = Duration::from_secs(40);
 pub struct Watch {
     pub due: Instant,
     /// Between checks, while the source is in doubt.
-    interval: Option<Duration>,
+    pub interval: Option<Duration>,
     /// History has shown it, and the stream has not.
     awaited: Option<Print>,
     /// `due` is for that.
@@ -51,10 +51,6 @@ pub fn usual_interval(followers: usize) -> Duration {
 }
 
 impl Watch {
-    pub fn is_in_doubt(&self) -> bool {
-        self.interval.is_some()
-    }
-
     pub fn on_start(&mut self) {
         (self.awaited, self.unwitnessed) = (None, None);
     }
