@@ -29,9 +29,12 @@ const COPIES_LOST: f32 = 0.012;
 const COPIES_GAINED_A_SECOND: f32 = 0.02;
 /// The share rises past one, so that a stray loss costs no copy.
 const MOST_COPIES: f32 = 1.1;
-/// The packets that a node which waits for its CPU still spends on hiding losses. That is all that
+/// The packets that a node still spends on hiding losses where either end waits for its CPU. That is all that
 /// ordinary traffic needs, and little beside a flood of publishes.
 const SPARE_PACKETS: Rate = Rate::new(32.0, 32.0);
+/// The wait for proofs grows by a quarter and this much with each that misses it, and shrinks by a
+/// sixteenth and a third of this with each other. So it settles where about one in four misses it.
+const PROOF_STEP: Duration = Duration::from_millis(6);
 
 /// A running mean and mean deviation.
 #[derive(Clone, Copy, Default)]
@@ -97,6 +100,7 @@ pub struct Lateness {
     copy_share: f32,
     copy_earned: f32,
     spare_packets: Bucket,
+    wait_for_proofs: Fading,
     /// The late packets in a row, and since when they count.
     queued: (u8, Instant),
     sampled: Instant,
@@ -117,6 +121,7 @@ impl Default for Lateness {
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
             spare_packets: Bucket::default(),
+            wait_for_proofs: Fading::default(),
             queued,
             sampled,
         }
@@ -157,6 +162,23 @@ impl Lateness {
         if self.voices.counts_loss(voice) {
             self.copy_share = (self.copy_share - COPIES_LOST).max(0.0);
         }
+    }
+
+    /// A peer has acknowledged a request to store. If that packet `is_bare`, the proof was too late
+    /// for it, and will need an acknowledgement too.
+    pub fn on_publish_acknowledged(&mut self, now: Instant, voice: Voice, is_bare: bool) {
+        let wait = self.wait_for_proofs.at(now);
+        let wait = match is_bare {
+            true if self.is_at_ease(now) || !self.voices.counts_late_proof(voice) => return,
+            true => (wait + wait / 4 + PROOF_STEP).min(LATEST),
+            false => wait.saturating_sub(wait / 16 + PROOF_STEP / 3),
+        };
+        self.wait_for_proofs = Fading::new(now, wait);
+    }
+
+    /// What to allow a proof for queues that no round trip shows: at a disk, or beyond a relay.
+    pub fn wait_for_proofs(&self, now: Instant) -> Duration {
+        if self.is_at_ease(now) { Duration::ZERO } else { self.wait_for_proofs.at(now) }
     }
 
     pub fn on_link_down(&mut self, link: LinkId) {
@@ -216,8 +238,8 @@ impl Lateness {
     }
 
     /// Whether a packet may be spent on hiding a loss.
-    pub fn grant_packet(&mut self, now: Instant) -> bool {
-        let is_free = self.wait < QUEUE && QUEUE + self.crowding(now) <= CROWDED;
+    pub fn grant_packet(&mut self, now: Instant, is_peer_busy: bool) -> bool {
+        let is_free = !is_peer_busy && self.wait < QUEUE && QUEUE + self.crowding(now) <= CROWDED;
         is_free || !self.is_crowded(now) && self.spare_packets.take(now, SPARE_PACKETS, 1.0)
     }
 
@@ -298,7 +320,8 @@ mod tests {
     fn waiting_for_the_cpu_ends_ease_and_then_rations_copies_though_one_pause_does_not() {
         let (mut node, now, ms) = (Lateness::default(), Instant(1), Duration::from_millis);
         node.on_wait(now, ms(500));
-        let granted = |node: &mut Lateness| (0..100).filter(|_| node.grant_packet(now)).count();
+        let granted =
+            |node: &mut Lateness| (0..100).filter(|_| node.grant_packet(now, false)).count();
         assert_eq!(granted(&mut node), 100);
         for (wait, at_ease, copies) in [(1, true, 100), (3, false, 100), (9, false, 32)] {
             (0..50).for_each(|_| node.on_wait(now, ms(wait)));

@@ -45,6 +45,8 @@ pub struct Voices {
     heard: ArrayVec<(Voice, Instant, Sample), LINKS>,
     /// The family whose loss was counted last.
     lost: Option<u64>,
+    /// The same for a late proof.
+    late: Option<u64>,
 }
 
 impl Voices {
@@ -75,6 +77,11 @@ impl Voices {
     /// Whether a loss counts. A family's losses do not, until another has had one.
     pub fn counts_loss(&mut self, voice: Voice) -> bool {
         self.lost.replace(voice.family) != Some(voice.family) || self.is_alone(voice)
+    }
+
+    /// The same for a proof that came after its acknowledgement.
+    pub fn counts_late_proof(&mut self, voice: Voice) -> bool {
+        self.late.replace(voice.family) != Some(voice.family) || self.is_alone(voice)
     }
 
     pub fn forget(&mut self, link: LinkId) {

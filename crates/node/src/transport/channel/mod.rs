@@ -28,7 +28,7 @@ use mesh::frame::Purpose;
 
 use self::arrivals::Arrivals;
 use self::congestion::Congestion;
-use self::contents::{Ack, Delay, SEGMENT_OVERHEAD, Segment, Timing};
+use self::contents::{Ack, Delay, LONGEST_UNANSWERED, SEGMENT_OVERHEAD, Segment, Timing};
 pub use self::contents::{Contents, Flow};
 use self::deference::Deference;
 use self::flight::Flight;
@@ -63,7 +63,7 @@ const BLOCKED_PING: Duration = Duration::from_millis(500);
 /// A later acknowledgement says nothing of the round trip.
 const OLDEST_SAMPLE: Duration = Duration::from_secs(1);
 
-/// From this backlog at either end there are no second copies. Below it, finding a loss would cost more time than they do.
+/// From this backlog at the peer, or half of it here, there are no second copies. Below it, finding a loss would cost more time than they do.
 const SATURATED: Duration = Duration::from_millis(200);
 
 /// Why a link must end.
@@ -281,7 +281,10 @@ impl Channel {
         let backlog = self.trip.backlog(stamp);
         let is_peer_busy = backlog >= BUSY;
         let longer = backlog.max(node.backlog(stamp));
-        let may_add = may_copy && self.is_lossy() && longer < SATURATED;
+        let may_add = may_copy
+            && self.is_lossy()
+            && backlog < SATURATED
+            && node.backlog(stamp) < SATURATED / 2;
         let has_room = self.congestion.has_room_to_copy(bytes);
         let unasked = self.arrivals.is_awaited() && bytes <= MAX_UNASKED;
         let slowness = node.slowness().max(timeouts.slowness);
@@ -291,16 +294,21 @@ impl Channel {
             if needs.copy && node.is_at_ease(stamp) && !is_peer_busy {
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
-            let deserving = needs.copy && may_add && node.grant_packet(stamp);
+            let is_publish = needs.purpose == Purpose::Publish;
+            let wait = if is_publish { node.wait_for_proofs(stamp) } else { Duration::ZERO };
+            let deserving = needs.copy && may_add && node.grant_packet(stamp, is_peer_busy);
             needs.copy = deserving && has_room && node.grant_copy();
             self.tail = !needs.copy && (self.tail || deserving);
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
-                true => Timing::WithAnswer((slowness + needs.ack_within.into()).into()),
+                true => Timing::WithAnswer((slowness + wait + needs.ack_within.into()).into()),
                 false if unasked => Timing::Never,
                 false if needs.is_patient() => {
                     self.thrift.timing(stamp, (needs.ack_within, followed), longer, timeouts)
+                }
+                false if needs.copy && longer >= BUSY => {
+                    Timing::WhenQuiet(LONGEST_UNANSWERED.into())
                 }
                 false => Timing::Within(needs.ack_within),
             }
@@ -327,6 +335,7 @@ impl Channel {
             ack.iter().for_each(|ack| self.trip.set_backlog(now, ack.backlog.into()));
         }
         let timeouts = self.trip.timeouts(now, node);
+        let is_bare = segment.is_none();
         let asked_again = newest && segment.as_ref().is_some_and(|it| it.timing == Timing::Overdue);
         if let Some(Segment { number, timing, chunks }) = segment
             && self.arrivals.on_segment(now, number, timing)?
@@ -336,7 +345,7 @@ impl Channel {
         }
         if let Some(ack) = ack {
             self.arrivals.on_sent(now, ack.sent, 0, timeouts);
-            self.on_ack(now, &ack, node)?;
+            self.on_ack(now, &ack, is_bare, node)?;
         }
         if asked_again {
             // What we have sent since the peer asked has crossed its question, and is not lost.
@@ -347,14 +356,24 @@ impl Channel {
         Ok(())
     }
 
-    fn on_ack(&mut self, now: Instant, ack: &Ack, node: &mut Lateness) -> Result<(), Broken> {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        ack: &Ack,
+        is_bare: bool,
+        node: &mut Lateness,
+    ) -> Result<(), Broken> {
         if ack.newest > self.stamp {
             return Err("an acknowledgement names what was never sent");
         }
-        let before = self.flight.bytes();
+        let (before, mut awaits_proof) = (self.flight.bytes(), false);
         self.flight.on_ack(ack, |sent| {
             self.clean_segments = self.clean_segments.saturating_add((!sent.needs.copy).into());
+            awaits_proof |= sent.needs.request && sent.needs.purpose == Purpose::Publish;
         })?;
+        if awaits_proof && let Some(voice) = self.voice {
+            node.on_publish_acknowledged(now, voice, is_bare);
+        }
         self.outbox.on_read(ack.read);
         let (acked, age) = (before - self.flight.bytes(), Duration::from_micros(ack.age_us.into()));
         self.congestion.on_acked(acked);

@@ -423,6 +423,27 @@ fn where_everything_is_late_an_exchange_still_takes_two_packets() {
 }
 
 #[test]
+fn a_busy_node_learns_to_let_slow_proofs_carry_their_acknowledgements() {
+    let mut pair = Pair::new(|_| false);
+    (0..100).for_each(|_| pair.ends[0].node.on_wait(pair.now, 3 * MS));
+    let publish = Handling { purpose: Purpose::Publish, ..request() };
+    let mut exchanges_of_four_packets = |count| {
+        let exchange = |&number: &u32| {
+            pair.send(0, publish, number, 100);
+            pair.run(200 * MS);
+            let is_acknowledged = pair.ends[0].channel.is_flushed();
+            pair.send(1, plain(Wait::No), number, 100);
+            pair.run(100 * MS);
+            is_acknowledged
+        };
+        (0..count).filter(exchange).count()
+    };
+    assert_eq!(exchanges_of_four_packets(5), 5);
+    let late = exchanges_of_four_packets(100);
+    assert!(late < 40, "{late} of 100");
+}
+
+#[test]
 fn a_node_whose_packets_are_all_late_copies_nothing_and_calls_nobody_overdue() {
     let mut pair = Pair::new(|_| true);
     (0..3).for_each(|_| {
