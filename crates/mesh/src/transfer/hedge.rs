@@ -46,6 +46,10 @@ impl Pace {
             + LATE_TRIPS * self.lateness * u32::from(relays + 1)
     }
 
+    pub fn lateness(&self) -> Duration {
+        self.lateness
+    }
+
     pub fn set_lateness(&mut self, lateness: Duration) {
         self.lateness = lateness;
     }

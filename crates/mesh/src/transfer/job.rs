@@ -277,7 +277,9 @@ impl Transfer {
             idle.sort_by_key(|leg| {
                 let doubted = self.doubts(net.links, net.ledger, leg.keeper);
                 let is_slow = Some(leg.slot) == slowest;
-                (blocked(leg).is_some(), doubted && pardoned >> leg.slot & 1 == 0, is_slow)
+                let is_swamped = link_to(leg).is_some_and(|it| self.is_swamped(net.now, it));
+                let shunned = doubted && pardoned >> leg.slot & 1 == 0;
+                (blocked(leg).is_some(), shunned, is_swamped, is_slow)
             });
         }
         let chosen = &idle[..short.min(idle.len())];

@@ -17,6 +17,9 @@ const INTRODUCTION: Duration = Duration::from_millis(500);
 /// How long a keeper that failed is asked last.
 const DOUBT: Duration = Duration::from_secs(2);
 const MAX_DOUBTED: usize = 256;
+/// A neighbour is *swamped* if it is this much slower than twice the usual one. Proofs would then
+/// hardly come within their life, so new work takes any other way.
+const SWAMPED: Duration = Duration::from_millis(400);
 
 // What makes a neighbour a worse next hop, counted in hops.
 const ALWAYS_FAILS: f32 = 2.5;
@@ -24,6 +27,8 @@ const STALLED: f32 = 5.0;
 const A_SECOND_SLOWER: f32 = 20.0;
 /// But little in all, since a longer way, or a relay that is no keeper, would be more work.
 const SLOW: f32 = 0.45;
+/// More than a longer way.
+const IS_SWAMPED: f32 = 1.5;
 const NO_CREDIT: f32 = 2.5;
 const JUST_MET: f32 = 1.0;
 /// More than the noise, so that users' requests keep to entries that have been tried out.
@@ -72,6 +77,10 @@ impl Transfer {
             || links.to(keeper).is_some_and(|(id, link)| {
                 self.is_full(id) || self.is_stalled(id) || !ledger.trusted(link.account)
             })
+    }
+
+    pub(super) fn is_swamped(&self, now: Instant, link: LinkId) -> bool {
+        self.slowness(now, link) > SWAMPED + 2 * self.pace.lateness()
     }
 
     pub fn is_stalled(&self, link: LinkId) -> bool {
@@ -141,6 +150,7 @@ impl Transfer {
         ALWAYS_FAILS * failures
             + flag(stalled, STALLED)
             + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER).min(SLOW)
+            + flag(self.is_swamped(now, id), IS_SWAMPED)
             + flag(never_served, NEVER_SERVED)
             + flag(never_served && failures > 0.0, ONLY_FAILED)
             + NO_CREDIT * spent * spent

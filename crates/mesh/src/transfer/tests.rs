@@ -401,3 +401,15 @@ fn a_creditors_read_passes_those_that_wait_for_the_disk() {
         assert!(order[..40].contains(&creditor));
     });
 }
+
+#[test]
+fn two_swamped_homes_are_both_passed_over_unless_all_round_trips_are_as_late() {
+    for (lateness, asked) in [(0, [Ask(2), Ask(3), Ask(4)]), (1, [Ask(0), Ask(2), Ask(3)])] {
+        let (mut relay, second) = (Relay::new(), Duration::from_secs(1));
+        relay.transfer.handle_lateness(lateness * second);
+        for link in [LinkId(1), LinkId(2)] {
+            relay.run(|transfer, net| transfer.handle_slow(net, link, second));
+        }
+        assert_eq!(relay.request(), asked);
+    }
+}

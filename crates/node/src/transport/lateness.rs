@@ -140,10 +140,14 @@ impl Lateness {
     ) {
         let excess = (trip - shortest).min(LATEST);
         let middle = self.voices.hear(now, voice, Sample { shortest, excess });
+        let elapsed = now - std::mem::replace(&mut self.sampled, now);
+        if elapsed >= FRESH {
+            // Or a quiet node would be as late as it last was, for its next sixteen round trips.
+            (self.excess, self.spread) = Default::default();
+        }
         self.excess.add(middle.excess, 16);
         self.spread.add(excess.min(2 * middle.excess + QUEUE), 16);
         self.usual_trip.add(middle.shortest, 16);
-        let elapsed = now - std::mem::replace(&mut self.sampled, now);
         let (late, since) = self.queued;
         let is_timely = |it: Sample| it.excess < it.shortest / 8 + QUEUE + for_cpu;
         if is_timely(Sample { shortest, excess }) {
@@ -291,6 +295,13 @@ mod tests {
         }
         let (node, now) = beside_late_families(3, false);
         assert!(node.crowding(now) > 800 * MS);
+    }
+
+    #[test]
+    fn a_timely_round_trip_after_a_quiet_spell_revives_no_old_lateness() {
+        let (mut node, now) = beside_late_families(3, false);
+        node.on_trip(now + FRESH, voice(4, 4), 41 * MS, 40 * MS, Duration::ZERO);
+        assert_eq!(node.crowding(now + FRESH), Duration::ZERO);
     }
 
     /// Of the last hundred copies, when the packets that `late` picks meet a queue.
