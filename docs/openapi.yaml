@@ -1408,8 +1408,8 @@ components:
         banned: { type: boolean }
         held_up: { type: [string, "null"] }
         read: { type: integer, description: "The position up to which the room has been read." }
-        unread: { type: integer, minimum: 0, maximum: 9999 }
-        mentions: { type: integer, minimum: 0, maximum: 9999 }
+        unread: { type: integer, minimum: 0, maximum: 999 }
+        mentions: { type: integer, minimum: 0, maximum: 999 }
 
     Unread:
       type: object
@@ -1417,8 +1417,8 @@ components:
       required: [read, unread, mentions]
       properties:
         read: { type: integer, description: "The position up to which the room has been read." }
-        unread: { type: integer, minimum: 0, maximum: 9999 }
-        mentions: { type: integer, minimum: 0, maximum: 9999 }
+        unread: { type: integer, minimum: 0, maximum: 999 }
+        mentions: { type: integer, minimum: 0, maximum: 999 }
 
     RoomUnread:
       type: object
@@ -1427,8 +1427,8 @@ components:
       properties:
         room: { $ref: "#/components/schemas/MessageId" }
         read: { type: integer, description: "The position up to which the room has been read." }
-        unread: { type: integer, minimum: 0, maximum: 9999 }
-        mentions: { type: integer, minimum: 0, maximum: 9999 }
+        unread: { type: integer, minimum: 0, maximum: 999 }
+        mentions: { type: integer, minimum: 0, maximum: 999 }
 
     Invitation:
       type: object

@@ -7,7 +7,7 @@
 Thirty-three calls through REST paths, WebSocket frames, subcommands and IRC verbs would be four copies of each. They are one
 enum instead, which serde reads from JSON and clap from words. HTTP is `POST /v1/chat/CALL`, the WebSocket takes the same
 objects, and the command line and IRC's `RoomServ` share the words and their help. A new call reaches all four at once.
-The price is an HTTP API that is not REST, and is described in `docs/rooms.md` but not in `openapi.yaml`.
+The price is an HTTP API that is not REST.
 
 Flags such as `ban`, `purge`, `undo` and `partial` belong to one call. Each takes more or gives less than the plain call,
 and so is never the default.
@@ -79,13 +79,11 @@ is now [kept in the network too](rooms-three-wrong-answers.md).
 
 | | |
 |---|---|
-| order | Pages are by the senders' clocks, so rows can still move. The numbers for a fixed order are there. |
-| unread counts, read marks, mentions, search, replies, edits, reactions | None. The page only marks a room that has had a message while it was open. `Content` and `Post` can grow. |
 | files | None. A topic for pieces can be derived as `Address::messages` is. |
-| IRC | `NAMES`, `TOPIC`, `INVITE`, `KICK`, `MODE`, `CHATHISTORY`, `NOTICE` and `PRIVMSG` to a nick do not reach rooms. All but `NOTICE` have a call to map to. |
+| IRC | `NAMES`, `TOPIC`, `INVITE`, `KICK`, `MODE`, `CHATHISTORY`, `NOTICE` and `PRIVMSG` to a nick do not reach rooms. All but `NOTICE` have a call to map to. Replies and reactions are text, with no tags, and a redaction does not take an edit's line. |
 | being cut off | `held_up` tells of a stream that is interrupted, but not of one that has yet to open. `messages` is refused then. |
 | notifications, and clients as packages | None. |
 | a stolen account key | It cannot be replaced. |
 | floods of a log | Each batch of changes judges the whole room again, on the one thread. Records that need no right are bounded at 64 MB a room, which no test reaches. Those of a modified moderator, or of a link's holder, are bounded only by their quota. |
 | large rooms | The list of a public room's members is in memory, and is sorted for each call of `members`. Grants and removals are never forgotten. |
-| 200 rooms and a million messages | Not measured. |
+| search | A phrase of many very common words reads all their entries, and can miss 300 ms. See [daily use](rooms-daily-use.md). |

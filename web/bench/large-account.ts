@@ -84,7 +84,10 @@ async function report(name: string, run: () => Promise<number | void>): Promise<
   const times: number[] = [];
   for (let index = 0; index < RUNS; index++) {
     const start = performance.now();
-    times.push(Math.round((await run()) ?? performance.now() - start));
+    const ms = (await run()) ?? performance.now() - start;
+    times.push(Math.round(ms));
+    // An account's long reads get an eighth of the node's time.
+    await sleep(4 * ms);
   }
   console.log(`${name}: ${times.join(", ")} ms`);
 }
@@ -106,6 +109,7 @@ async function time(): Promise<void> {
       "a phrase of the eight commonest words",
       { text: `"${[7, 6, 5, 4, 3, 2, 1, 0].map(word).join(" ")}"` },
     ],
+    ["a phrase of the three commonest words", { text: `"${[2, 1, 0].map(word).join(" ")}"` }],
     ["mentions", { mentions: true }, 50],
   ];
   for (const [name, query, expected] of searches) {
@@ -128,12 +132,12 @@ async function time(): Promise<void> {
   await page.goto(`${url}/#token=${token}`);
   await page.getByRole("button", { name: "Room 0." }).click();
   await page.evaluate("opened");
-  await report("opening the page", async () => {
-    // A change to the account makes the node count anew, as it does after a start.
-    await bob.call("rename", { name: "bob" });
-    await page.reload();
-    return page.evaluate<number>("opened");
-  });
+  const open = () => page.reload().then(() => page.evaluate<number>("opened"));
+  await report("opening the page", open);
+  // A change to the account makes the node count anew, as it does after a start.
+  await report("the same, with all rooms to count", () =>
+    bob.call("rename", { name: "bob" }).then(open),
+  );
   await browser.close();
 }
 

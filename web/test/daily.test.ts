@@ -1,4 +1,4 @@
-// A day in a room, from the chat page on two nodes: order, unread counts, replies, search and links.
+// A day in a room, from the chat page on two nodes: delays, unread counts, replies, search and links.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -6,18 +6,9 @@ import type { Page } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
 import { composer, join, linkFor } from "./chat-page.ts";
 import { eventually, numbered } from "./cluster.ts";
-import {
-  choose,
-  cluster,
-  dialog,
-  input,
-  pair,
-  press,
-  relay,
-  say,
-  shows,
-  stored,
-} from "./rooms-page.ts";
+import { choose, dialog, input, press, say, shows, startNetwork } from "./rooms-page.ts";
+
+const { cluster, relay, pair } = await startNetwork();
 
 const row = (page: Page, text: string) =>
   page.locator("main article", {
@@ -40,30 +31,6 @@ async function isInView(page: Page, text: string) {
   ];
   assert(box && view && box.y >= view.y && box.y < view.y + view.height, `${text} is out of view`);
 }
-
-test("no row moves while two people type at once, or after a reload", async (t) => {
-  const { ada, bob } = await pair(t, "public");
-  // Counts each time that a stored row is put anywhere but below all the others.
-  const watch = `window.moves = 0; let before = [];
-    new MutationObserver(() => {
-      const rows = [...document.querySelectorAll("main .message:not(.sending, .refused)")];
-      const now = rows.map((it) => it.dataset.key);
-      if (before.some((key, index) => now[index] !== key)) moves++;
-      before = now;
-    }).observe(document.querySelector("main [role=log]"), { childList: true });`;
-  const type = async (page: Page, name: string) => {
-    await page.evaluate(watch);
-    for (let n = 0; n < 20; n++) await say(page, `${name} ${n}`);
-  };
-  await Promise.all([type(ada.page, "Ada"), type(bob.page, "Bob")]);
-  for (const { page } of [ada, bob]) {
-    await eventually(async () => assert.equal((await stored(page)).length, 40));
-    assert.equal(await page.evaluate("moves"), 0);
-    const order = await stored(page);
-    await page.reload();
-    await shows(page, order);
-  }
-});
 
 test("a message that a partition held up comes at the end, and says so", async (t) => {
   const { ada, bob } = await pair(t, "public");

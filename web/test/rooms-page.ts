@@ -8,10 +8,6 @@ import { visit } from "./browser.ts";
 import { composer, linkFor, reaches } from "./chat-page.ts";
 import { eventually, startCluster, type Node } from "./cluster.ts";
 
-export const cluster = await startCluster();
-export const { relay, store } = cluster;
-let users = 0;
-
 export const dialog = (page: Page) => page.locator("dialog[open]");
 export const press = (page: Page, name: string) =>
   dialog(page).getByRole("button", { name, exact: true }).click();
@@ -44,28 +40,31 @@ export async function connect(t: TestContext, endpoint: Endpoint) {
   return rooms;
 }
 
-export async function person(
-  t: TestContext,
-  node: Node,
-  name: string,
-  options?: BrowserContextOptions,
-) {
-  const user = await cluster.addUser(node, { name: `user${++users}`, rate: 1000 });
-  const api = await connect(t, user);
-  await api.call("rename", { name });
-  const page = await visit(t, linkFor(user), options);
-  await reaches(page, "Live");
-  return { page, api, user, id: (await api.call("me", {})).account };
-}
+export async function startNetwork(...flags: string[]) {
+  const cluster = await startCluster(...flags);
+  const { relay, store } = cluster;
+  let users = 0;
 
-/** Ada owns the room and Bob is in it, on another node. Both have it on the screen. */
-export async function pair(t: TestContext, kind: RoomKind, options?: BrowserContextOptions) {
-  const [ada, bob] = [await person(t, relay, "Ada", options), await person(t, store, "Bob")];
-  const { room } = await ada.api.call("create", { name: "Garden", kind });
-  await bob.api.call("join", await ada.api.call("link", { room }));
-  for (const { page } of [ada, bob]) {
-    await choose(page, "Garden");
-    await page.getByRole("heading", { name: "Garden" }).waitFor();
+  async function person(t: TestContext, node: Node, name: string, options?: BrowserContextOptions) {
+    const user = await cluster.addUser(node, { name: `user${++users}`, rate: 1000 });
+    const api = await connect(t, user);
+    await api.call("rename", { name });
+    const page = await visit(t, linkFor(user), options);
+    await reaches(page, "Live");
+    return { page, api, user, id: (await api.call("me", {})).account };
   }
-  return { ada, bob, room };
+
+  /** Ada owns the room and Bob is in it, on another node. Both have it on the screen. */
+  async function pair(t: TestContext, kind: RoomKind, options?: BrowserContextOptions) {
+    const [ada, bob] = [await person(t, relay, "Ada", options), await person(t, store, "Bob")];
+    const { room } = await ada.api.call("create", { name: "Garden", kind });
+    await bob.api.call("join", await ada.api.call("link", { room }));
+    for (const { page } of [ada, bob]) {
+      await choose(page, "Garden");
+      await page.getByRole("heading", { name: "Garden" }).waitFor();
+    }
+    return { ada, bob, room };
+  }
+
+  return { cluster, relay, store, person, pair };
 }

@@ -8,19 +8,17 @@ import { eventually, numbered } from "./cluster.ts";
 import {
   choose,
   closed,
-  cluster,
   dialog,
   input,
-  pair,
-  person,
   press,
-  relay,
   roomMenu,
   say,
   shows,
-  store,
+  startNetwork,
   stored,
 } from "./rooms-page.ts";
+
+const { cluster, relay, store, person, pair } = await startNetwork();
 
 test("an organiser on a phone makes a private room, invites, deletes and bans", async (t) => {
   const [{ page }, bob] = [await person(t, relay, "Ada", PHONE), await person(t, store, "ボブ")];

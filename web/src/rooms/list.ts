@@ -9,7 +9,7 @@ import { showSearch } from "./search.ts";
 import { showAddRoom, showInvitation, titleOf } from "./settings.ts";
 
 /** The node counts no further. */
-const MAX_UNREAD = 9999;
+const MAX_UNREAD = 999;
 
 export const unreadText = (unread: number) => count(unread) + (unread === MAX_UNREAD ? "+" : "");
 

@@ -52,6 +52,7 @@ async fn an_irc_client_is_put_in_its_rooms_and_hears_of_deletions_and_of_its_rem
     assert_eq!([modern.after(" JOIN ").await, old.after(" JOIN ").await], [&*channel; 2]);
 
     modern.ask(&format!("PRIVMSG {channel} :from IRC"), ":from IRC").await;
+    ada.sees(&room, &["from IRC"]).await;
     ada.call("rename", json!({ "name": "bob :KICK" })).await;
     let id = ada.say(&room, "one\r\nQUIT").await;
     ada.sees(&room, &["from IRC", "one\r\nQUIT"]).await;

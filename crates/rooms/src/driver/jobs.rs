@@ -21,6 +21,8 @@ use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
 
 /// A job that has published nothing by then is refused.
 const PATIENCE: Duration = Duration::from_secs(8);
+/// A private send starts the next read so long before the last one lapses, so a busy room never waits.
+const READ_AHEAD: Duration = Duration::from_secs(1);
 /// Of one account in one room.
 const MAX_JOBS: usize = 256;
 
@@ -263,6 +265,9 @@ impl<E: Clone> Space<E> {
             _ => (Need::New, job.scope().map(|_| Need::New)),
         };
         let mut is_read = self.log.require(cx, job.number, log).map_err(Error::Network)?;
+        if is_read && is_private && matches!(job.task, Task::Act(Action::Send { .. })) {
+            _ = self.log.require(cx, job.number, Need::Within(FRESH - READ_AHEAD));
+        }
         if let Some(need) =
             messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
         {

@@ -162,3 +162,16 @@ fn a_removal_keeps_a_message_sent_under_a_key_that_a_third_member_kept_from_the_
     world.act(ada, room, remove(bob));
     world.all_see(&[mal], room, &["acknowledged"]);
 }
+
+#[test]
+fn no_send_in_a_busy_private_room_waits_for_a_read() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Private, &[ada]);
+    world.act(ada, room, Action::Typing);
+    let waits = (0..100).map(|_| {
+        let start = world.now;
+        world.say(ada, room, "hello");
+        world.now - start
+    });
+    assert_eq!(waits.collect::<std::collections::BTreeSet<_>>().len(), 1);
+}

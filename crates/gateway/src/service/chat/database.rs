@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Params, Row};
 
 const FORMAT: u32 = 1;
@@ -22,6 +23,8 @@ impl Database {
             }
             let connection = Connection::open(path)?;
             connection.set_prepared_statement_cache_capacity(64);
+            // It would otherwise compile a statement again for each new value of a range.
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
             let format: u32 =
                 connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
             ensure!(format <= FORMAT, "a later release has written it");

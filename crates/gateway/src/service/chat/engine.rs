@@ -3,7 +3,7 @@
 //! Each round takes what has come, carries out what the driver then asks, commits, and only then
 //! answers. If the disk fails, all that is in memory is dropped and loaded again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
@@ -34,6 +34,8 @@ const TICK: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(600);
 const ERRANDS_A_ROUND: usize = 256;
+/// A round takes in one page of more messages than this, so that calls are answered while rooms are read.
+const SMALL_PAGE: usize = 16;
 
 pub struct Engine {
     pub service: Arc<Service>,
@@ -41,6 +43,8 @@ pub struct Engine {
     pub registry: Registry,
     pub timeline: Timeline,
     pub uplink: Uplink,
+    /// The large pages that await their rounds, by the numbers of their calls.
+    pages: VecDeque<(u64, mesh::Reply)>,
     /// Each with its user, once that has been looked up.
     owners: HashMap<AccountId, (Owner, Option<Arc<User>>)>,
     /// By the keys of their users.
@@ -107,6 +111,7 @@ impl Engine {
             service,
             registry,
             timeline,
+            pages: VecDeque::new(),
             owners: HashMap::new(),
             accounts: HashMap::new(),
             room_changes: HashMap::new(),
@@ -156,6 +161,11 @@ impl Engine {
             batch.drain(..).try_for_each(|errand| self.dispatch(errand))?;
             self.drain()?;
             self.commit()?;
+            if let Some((number, page)) = self.pages.pop_front() {
+                self.on_reply(number, page);
+                self.drain()?;
+                self.commit()?;
+            }
             let mailbox = self.uplink.line.mailbox.clone();
             tokio::select! {
                 mail = mailbox.take() => self.read(mail?),
@@ -163,6 +173,7 @@ impl Engine {
                     return Ok(());
                 },
                 () = tokio::time::sleep_until(next_tick) => {}
+                () = tokio::task::yield_now(), if !self.pages.is_empty() => {}
             }
         }
     }
@@ -217,9 +228,18 @@ impl Engine {
 
     fn read(&mut self, mail: Mail) {
         for (number, reply) in mail.replies() {
-            let readers = self.uplink.ticket(number).map(|it| self.readers(it)).unwrap_or_default();
-            self.uplink.on_reply(&mut self.driver, number, &readers, reply);
+            match &reply {
+                mesh::Reply::Page(Ok(page)) if page.messages.len() > SMALL_PAGE => {
+                    self.pages.push_back((number, reply));
+                }
+                _ => self.on_reply(number, reply),
+            }
         }
+    }
+
+    fn on_reply(&mut self, number: u64, reply: mesh::Reply) {
+        let readers = self.uplink.ticket(number).map(|it| self.readers(it)).unwrap_or_default();
+        self.uplink.on_reply(&mut self.driver, number, &readers, reply);
     }
 
     fn user(&self, account: AccountId) -> Option<Arc<User>> {

@@ -9,10 +9,10 @@ use rooms::{AccountId, Error, RoomId};
 use super::answer::Unread;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::{Direction, Query};
+use super::timeline::Query;
 
 /// Counting stops here, which bounds what one room can cost.
-pub const MAX_UNREAD: u32 = 9999;
+pub const MAX_UNREAD: u32 = 999;
 
 /// One account's, by room. They are dropped whenever the account changes.
 pub type Tallies = HashMap<RoomId, Tally>;
@@ -61,19 +61,16 @@ impl Engine {
                 true => (last.counts, last.end.max(none.read)),
                 false => (none, none.read),
             };
-        let add = |count: &mut u32, author| {
-            let is_counted = author != asker.account && !account.ignored.contains(&author);
-            *count = MAX_UNREAD.min(*count + u32::from(is_counted));
-            *count < MAX_UNREAD
-        };
         if counted < room.end {
-            let (rest, mentions) =
-                (counted + 1..u64::MAX, Mention::of(asker.account, &account.name));
-            self.timeline
-                .walk(id, rest.clone(), Direction::Newer, |_, it| add(&mut counts.unread, it))?;
-            let mut query = Query::default();
-            query.mentions = mentions;
-            self.timeline.search(id, &query, rest, |_, it| add(&mut counts.mentions, it))?;
+            let except: Vec<_> = account.ignored.iter().copied().chain([asker.account]).collect();
+            counts.unread +=
+                self.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
+            let query = Query::mentioning(Mention::of(asker.account, &account.name));
+            self.timeline.search(id, &query, counted + 1..u64::MAX, |_, author| {
+                counts.mentions =
+                    MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));
+                counts.mentions < MAX_UNREAD
+            })?;
         }
         let tally = Tally { counts, revision: room.revision, end: room.end, ..last };
         self.tallies.entry(asker.account).or_default().insert(id, tally);

@@ -43,6 +43,10 @@ impl Query {
         Self { phrases, ..Self::default() }
     }
 
+    pub fn mentioning(mentions: BTreeSet<Mention>) -> Self {
+        Self { mentions, ..Self::default() }
+    }
+
     pub fn words(&self) -> usize {
         self.phrases.iter().map(|(words, _)| words.len()).sum()
     }

@@ -1,0 +1,91 @@
+# Rooms in daily use
+
+Pages went by the senders' clocks. With two people typing at 80 ms, rows moved 14 times in 80 messages, and a message that a partition had held
+up appeared far above the view. There were no counts, no search, and no replies, edits or reactions. Options without numbers were dropped on paper.
+
+## The order of rows
+
+| option | why not |
+|---|---|
+| by time, with a sign for a late message | Rows still move whenever two messages cross. |
+| by arrival alone | A private room has a topic for each move, and a newcomer's node reads them side by side. History would be shuffled. |
+| one order for all nodes | There is no agreed order, and one that is worked out from the records changes as they come. |
+| **history by time, and all that follows by arrival** | chosen. Two nodes can differ on messages that crossed. |
+
+A node that was off while the room moved also reads several topics at once. So what comes during such a read waits, and is then placed by its times.
+A read that has failed holds nothing back. Without the wait, the test of that case fails.
+
+A position is close to a time in microseconds, and not a count. So a read mark starts at the time of joining, survives a rebuilt timeline, and goes along
+with an export. It is also unique in the file, so it is the key of the search index and orders results across rooms.
+
+My first browser test for this passed with positions by time too: on loopback no two messages crossed. It now has 80 ms between the nodes, and fails that way.
+
+The page had a race of its own. The answer to `send` could come before the update with an earlier message, which was then put above it. A sent row now waits for its update.
+
+## No repeats
+
+An edit could give its message a new number. But a message with the number 10, edited at 50, is then in no answer that ends at 20, and the next answer
+cannot tell that it is new. So edits and reactions are rows with numbers of their own, and an answer tells of each as it now stands.
+
+A rebuilt timeline gave every old message a new number, so each client, even one that had just connected, got the month again as news. History from
+before the file is now numbered by its time, and so lies before any new cursor. An old cursor waits until the rooms are read, gets all from a minute before its own time,
+and is told `rebuilt`. No repeats at all would need the node to know what it had shown, which is what it has lost.
+
+## Read marks
+
+| option | why not |
+|---|---|
+| in the account's backup on the network | A publish a minute from each of a million readers is more than all their messages. |
+| in `accounts.db` at once | Several syncs on the one thread, each time that anybody reads. |
+| **in `rooms.db` at once, and in `accounts.db` each minute** | chosen. A lost data folder costs a minute's marks. |
+
+## Mentions
+
+If the sender's node looked names up and signed the ids, a retry after somebody joined would be another message. If the reader's node matched each of its accounts,
+one who joins or is renamed later would have none. So the index has the names as written, and an account asks for those that it answers to.
+
+## Search
+
+FTS5 has the index, and the words are split in `rooms::text`. Its own `unicode61` takes a Chinese sentence for one word, and `trigram` cannot find a word of two characters.
+Each term begins with its room's key. With one list for a word, a search would read through other people's rooms, and its time would tell what they say.
+The price is a look-up for each room: 10 to 20 ms for 200.
+
+One thread serves all rooms, and a search can take 400 ms of it. So an account's long reads get an eighth of its time.
+
+## A million messages
+
+`web/bench/large-account.ts`, as `docs/rooms.md` describes it. The times are in ms, the least and the most of five. The machine was shared, and the same build's times
+differ by a quarter from one run to another, so only the large steps mean much.
+
+| | first `me` after a start | opening the page, with all rooms to count | no such word | phrase of the eight commonest words |
+|---|---|---|---|---|
+| first version: rows walked in Rust, up to 9,999 a room | 269 and 343 | 299 to 449 | 18 to 31 | 424 to 554 |
+| counted by SQLite | 226 | 317 to 339 | 19 to 28 | 395 to 436 |
+| and no statement compiled twice | 165 | 303 to 400 | 10 to 23 | 364 to 411 |
+| and counts that stop at 999 | 121 | 222 to 269 | 12 to 19 | 373 to 417 |
+| the same, on a quieter machine | 105 | 178 to 199 | 10 to 11 | 290 to 310 |
+
+I expected counting in SQL to be five times as fast as walking the rows. It was about a fifth faster. The profile also showed a tenth of the time in
+the SQL parser, since the bundled SQLite compiles a statement again for each new value of a range. The lower cap is what met the target, and it holds however the messages are spread.
+A count goes on from the last one while a room only grows, so a later `me` takes 3 ms.
+
+The phrase misses 300 ms more often than not. It reads all entries of the eight commonest words. An index of pairs of words would about double
+the index, and reading rooms on several threads helps no node with one core. Neither was built.
+
+Sending the million took 693 s on a busy machine, with a third of the thread's time in signatures.
+
+## What else the measurements found
+
+**A rebuild stopped all rooms.** Up to 64 pages of 500 messages were taken in at once, and four of twelve searches meanwhile got no answer in 9 s. A round now takes one large page.
+The worst of 16 searches then took 0.49 s, and the rebuild 153 s against 166.
+
+**A busy private room waited for a read each 5 s.** A send now starts the next read a second before the last one lapses. Five stores and two relays, 40 ms round trips and 2% loss; 1,000
+messages of 250 B at 66 a second, with the three kinds in turn, three times:
+
+| | packets a message, all nodes | p99 before, ms | p99 after, ms |
+|---|---|---|---|
+| topic | 12.9 | 44.7, 44.7, 44.8 | 45.8, 44.6, 43.5 |
+| public room | 12.9 to 13.0 | 46.7, 46.8, 48.9 | 47.5, 44.6, 46.6 |
+| busy private room | 13.0 | 56.4, 73.7, 57.2 | 48.1, 44.6, 45.0 |
+
+A quiet private room, with no `typing`, took 85 to 87 ms, and once 161.
