@@ -65,7 +65,8 @@ impl Plan {
 
     /// A store that we still hear is not going to be voted out.
     fn is_active(&self, cx: &Context) -> bool {
-        let is_alive = |id: NodeId| id == cx.me || cx.fellows.beat(&id).is_some();
+        let is_alive =
+            |id: NodeId| id == cx.me || (cx.fellows.beat(&id).is_some() && !cx.is_silent(&id));
         self.heard_at == cx.now.instant && !self.change.target().is_some_and(is_alive)
     }
 }
@@ -73,19 +74,22 @@ impl Plan {
 impl Plans {
     /// Returns whether to make `change` now. If not, call again at each tick for as long as it is meant.
     pub fn propose(&mut self, cx: &mut Context, shares: &[Share], change: &Change) -> bool {
-        self.own.retain(|it| it.0 != *change);
-        self.own.push((change.clone(), cx.now.instant));
+        match self.own.iter().position(|it| it.0 == *change) {
+            Some(at) => self.own[at].1 = cx.now.instant,
+            None if self.own.len() < MAX_PLANS => self.own.push((change.clone(), cx.now.instant)),
+            None => return false,
+        }
         self.review(cx, shares);
         let plan = self.known.iter().find(|it| it.author == cx.me && it.change == *change);
         let is_complete = plan.iter().flat_map(|it| &it.prospects).all(|prospect| {
             self.rehearsal(&prospect.epoch).is_some_and(|it| it.is_complete(cx, shares))
         });
-        self.own.pop_if(|_| is_complete);
+        self.own.retain(|it| !is_complete || it.0 != *change);
         is_complete
     }
 
     pub fn own(&self) -> impl Iterator<Item = &Change> {
-        self.own.iter().map(|it| &it.0).take(MAX_PLANS)
+        self.own.iter().map(|it| &it.0)
     }
 
     /// Whether we are level, for each group that we are a partner of.
@@ -193,7 +197,7 @@ impl Plans {
             for prospect in &plan.prospects {
                 let epoch = prospect.epoch;
                 if first.iter().all(|it| *it.1 >= plan.subject() || !it.0.overlaps(&epoch.span)) {
-                    turns.insert(epoch.view);
+                    turns.insert((epoch.span, epoch.view));
                 }
                 match self.rehearsals.iter_mut().find(|it| it.prospect.epoch == epoch) {
                     Some(known) => known.on_planned(now, prospect),
@@ -207,7 +211,8 @@ impl Plans {
         cx.wants_changed |= !self.known.is_empty();
         self.rehearsals.retain(|it| now - it.planned_at <= LINGER);
         for rehearsal in &mut self.rehearsals {
-            rehearsal.review(cx, shares, !turns.contains(&rehearsal.prospect.epoch.view));
+            let Epoch { span, view, .. } = rehearsal.prospect.epoch;
+            rehearsal.review(cx, shares, !turns.contains(&(span, view)));
         }
         if !self.spans(cx.me).eq(spans) {
             cx.port.actions.push_back(Action::Changed);
