@@ -256,6 +256,29 @@ fn nothing_is_refused_while_two_stores_take_others_places_at_once() {
     assert_no_outage(Change::TwoDisplace);
 }
 
+#[test]
+fn a_slow_keeper_keeps_no_store_from_joining() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut run = Run::begin(seed, Change::Displace, MESSAGES / 4);
+        run.world.set_frame_time(Node(1 + seed as u32), SECOND / 20);
+        run.assert_whole();
+    });
+}
+
+/// Its plan may have come first, and other changes of those spans wait for that one.
+#[test]
+fn a_store_that_dies_before_it_has_joined_keeps_no_other_from_joining() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut run = Run::begin(seed, Change::TwoDisplace, MESSAGES / 4);
+        (0..20).for_each(|_| run.step());
+        run.subjects.sort_by_key(|store| run.world.id(*store));
+        let dead = run.subjects.remove(0);
+        run.world.kill(dead);
+        run.assert_whole();
+        assert!(run.directory().ever_listed(&run.world.id(dead)).is_none() && run.refused == 0);
+    });
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,
