@@ -327,7 +327,7 @@ impl CatchUp {
             });
             let named = self.named(cx, memory);
             let merge = Merge::new(cx, memory.epoch, sources).trusting(|id| named.contains(id));
-            let merge = self.quorum(cx, memory).empanel(merge.with_expired());
+            let merge = self.quorum(cx, memory).empanel(merge.with_expired().for_catch_up());
             let mut merge = match self.aim {
                 Aim::All if has_lost_data(cx, memory) => merge.after_loss(),
                 Aim::All if self.rehearsed.is_some() => merge.incremental(),

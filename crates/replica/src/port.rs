@@ -134,12 +134,21 @@ impl Saves {
     }
 }
 
+/// What a copy is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// A keeper refuses work until it has it.
+    CatchUp,
+    Background,
+}
+
 /// A cap on bytes a second. Work starts while it is open, and is charged once its size is known.
+/// The background pays for catch-ups too, and they not for it, so they never wait for it.
 #[derive(Debug)]
 pub(crate) struct Throttle {
     rate: u64,
-    /// When what has been charged will be paid for.
-    paid_at: Instant,
+    /// By [`Need`]: when what has been charged will be paid for.
+    paid_at: [Instant; 2],
 }
 
 impl Throttle {
@@ -147,14 +156,16 @@ impl Throttle {
     const BURST_MICROS: u64 = 1_000_000;
 
     pub fn new(rate: u64) -> Self {
-        Self { rate: rate.max(1), paid_at: Instant(0) }
+        Self { rate: rate.max(1), paid_at: [Instant(0); 2] }
     }
 
-    pub fn is_open(&self, now: Instant) -> bool {
-        self.paid_at.0 < now.0.saturating_add(Self::BURST_MICROS)
+    pub fn is_open(&self, now: Instant, need: Need) -> bool {
+        self.paid_at[need as usize].0 < now.0.saturating_add(Self::BURST_MICROS)
     }
 
-    pub fn charge(&mut self, now: Instant, bytes: usize) {
-        self.paid_at = Instant(self.paid_at.max(now).0 + bytes as u64 * 1_000_000 / self.rate);
+    pub fn charge(&mut self, now: Instant, need: Need, bytes: usize) {
+        for paid_at in &mut self.paid_at[need as usize..] {
+            *paid_at = Instant((*paid_at).max(now).0 + bytes as u64 * 1_000_000 / self.rate);
+        }
     }
 }

@@ -11,9 +11,9 @@ use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::note::{
     Aged, Body, Brief, COARSE, LogEnd, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_FETCH_BYTES,
-    MAX_RANGES, Question, Reply, Standing,
+    MAX_RANGES, Question, Reply, Role, Standing,
 };
-use crate::port::{Throttle, weigh};
+use crate::port::{Need, Throttle, weigh};
 
 /// Questions that one peer may have waiting.
 const MAX_WAITING: usize = 512;
@@ -33,11 +33,12 @@ const LEAST_RATE: f64 = (128 << 10) as f64;
 /// Who asked, and the id that they gave the question.
 type Asker = (NodeId, u64);
 
-/// How a list is to be sent.
+/// How a list is to be sent, or what records are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Form {
     Whole,
     Brief,
+    Records(Need),
 }
 
 #[derive(Debug)]
@@ -52,7 +53,7 @@ pub(crate) struct Server {
     held: VecDeque<(u64, Asker, Standing, u64)>,
     /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
     comparisons: VecDeque<(Asker, Query, Form)>,
-    fetches: VecDeque<(Asker, Query, Instant)>,
+    fetches: VecDeque<(Asker, Query, Instant, Need)>,
     /// By ticket. `None` once the asker has gone.
     running: Map<u64, Option<(Asker, Form)>>,
     throttle: Throttle,
@@ -103,7 +104,11 @@ impl Server {
         let form = if is_brief { Form::Brief } else { Form::Whole };
         match query(span, self.process, question) {
             Some(query @ Query::Fetch { .. }) => {
-                self.fetches.push_back((asker, query, cx.now.instant))
+                let mut statuses =
+                    cx.fellows.beat(&asker.0).into_iter().flat_map(|it| &it.news.statuses);
+                let waits = statuses.any(|it| it.epoch.span == span && it.role == Role::CatchingUp);
+                let need = if waits { Need::CatchUp } else { Need::Background };
+                self.fetches.push_back((asker, query, cx.now.instant, need))
             }
             Some(query) => self.comparisons.push_back((asker, query, form)),
             None => self.reply(cx, asker, Reply::Failed),
@@ -144,8 +149,8 @@ impl Server {
                 };
                 let entries: Vec<_> = entries.into_iter().map(shown).collect();
                 match form {
-                    Form::Whole => Reply::Entries { entries, more },
                     Form::Brief => Reply::Brief { brief: Brief::of(&entries), more },
+                    _ => Reply::Entries { entries, more },
                 }
             }
             Ok(Answer::Records { records, more }) => {
@@ -155,7 +160,8 @@ impl Server {
                     Aged::of(stored, clock, is_settled)
                 });
                 let records: Vec<_> = aged.collect();
-                self.throttle.charge(cx.now.instant, weigh(&records));
+                let need = if let Form::Records(need) = form { need } else { Need::Background };
+                self.throttle.charge(cx.now.instant, need, weigh(&records));
                 let (now, rate) = (cx.now.instant, self.for_each);
                 self.fetched.retain(|_, bucket| !bucket.is_full(now, rate));
                 self.fetched.entry(asker.0).or_default().spend(now, rate, weigh(&records) as f64);
@@ -177,12 +183,12 @@ impl Server {
             let standing = Standing { is_saved: !self.failed, ..standing };
             cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing.into()) });
         }
-        let open = self.throttle.is_open(cx.now.instant);
         while self.running.len() < MAX_RUNNING
             && let Some((asker, query, form)) = self
                 .comparisons
                 .pop_front()
-                .or_else(|| open.then(|| self.next_fetch(cx.now.instant)).flatten())
+                .or_else(|| self.next_fetch(cx.now.instant, Need::CatchUp))
+                .or_else(|| self.next_fetch(cx.now.instant, Need::Background))
         {
             self.running.insert(cx.port.query(query), Some((asker, form)));
         }
@@ -194,11 +200,15 @@ impl Server {
     }
 
     /// The oldest of a peer that is within its budget.
-    fn next_fetch(&mut self, now: Instant) -> Option<(Asker, Query, Form)> {
+    fn next_fetch(&mut self, now: Instant, need: Need) -> Option<(Asker, Query, Form)> {
+        if !self.throttle.is_open(now, need) {
+            return None;
+        }
         let may_fetch =
             |peer| self.fetched.get(peer).is_none_or(|it| it.left(now, self.for_each) > 0.0);
-        let at = self.fetches.iter().position(|((peer, _), ..)| may_fetch(peer))?;
-        self.fetches.remove(at).map(|it| (it.0, it.1, Form::Whole))
+        let at =
+            self.fetches.iter().position(|((peer, _), .., it)| *it == need && may_fetch(peer))?;
+        self.fetches.remove(at).map(|it| (it.0, it.1, Form::Records(need)))
     }
 }
 

@@ -29,7 +29,7 @@ use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_RANGES, Question, Reply};
-use crate::port::weigh;
+use crate::port::{Need, weigh};
 use crate::retries::Doubt;
 use claims::Claims;
 pub(crate) use claims::Contents;
@@ -93,6 +93,7 @@ pub(crate) struct Merge {
     review: Option<Stamp>,
     /// See [`Merge::after_loss`].
     checks_dates: bool,
+    need: Need,
     /// About the messages that we hold, and that a source has had published later.
     pub doubt: Option<Doubt>,
     /// Where the logs ended when it began, if it is [incremental](Merge::incremental).
@@ -162,11 +163,17 @@ impl Merge {
             recount: None,
             review: None,
             checks_dates: false,
+            need: Need::Background,
             doubt: None,
             positions: None,
             settled_since: None,
             left: Vec::new(),
         }
+    }
+
+    /// Its copies go before those of the background.
+    pub fn for_catch_up(self) -> Self {
+        Self { need: Need::CatchUp, ..self }
     }
 
     /// Has it end by asking what the sources have let expire, before the merge or during it.
@@ -255,7 +262,7 @@ impl Merge {
             cx.port.actions.push_back(Action::Expired(self.epoch.span, outline.clone()));
         }
         if let Reply::Records { records, .. } = &reply {
-            cx.intake.charge(cx.now.instant, weigh(records));
+            cx.intake.charge(cx.now.instant, self.need, weigh(records));
             if self.claims.by.contains(at) && self.claims.revoked.is_none() {
                 cx.credit_hold(weigh(records));
             }

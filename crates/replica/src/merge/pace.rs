@@ -32,7 +32,7 @@ impl Merge {
         let comparing = count(|it| !matches!(it, Step::Fetch { .. } | Step::Store { .. }));
         let may_fetch = fetching < MAX_FETCHING
             && cx.port.unfinished_batches() < MAX_UNWRITTEN
-            && cx.intake.is_open(cx.now.instant);
+            && cx.intake.is_open(cx.now.instant, self.need);
         let mut full = None;
         for (&turn, step) in self.queue.iter().take(MAX_AHEAD) {
             let holders = self.choice(step);
