@@ -178,6 +178,10 @@ impl Memory {
         old().for_each(|old| forebears.extend(&old.forebears));
         let served = old().filter(|old| same.is_none() && old.stage == Stage::Settled);
         served.for_each(|old| forebears.add(&old.keepers));
+        // One that has become a keeper meanwhile may be too slow for the catch-up, and is still needed.
+        let ahead = same.into_iter().flat_map(|same| &same.ahead);
+        let ahead =
+            ahead.chain(old().flat_map(|old| &old.ahead).filter(|id| group.keepers.contains(id)));
         let mut memory = Self {
             epoch,
             keepers: group.keepers.to_vec(),
@@ -189,7 +193,7 @@ impl Memory {
             settled: same.map(|same| same.settled).unwrap_or_default(),
             unheard: unheard.into_iter().collect(),
             brings: old().any(|old| old.brings || (same.is_none() && old.stage == Stage::Settled)),
-            ahead: same.map(|same| same.ahead.clone()).unwrap_or_default(),
+            ahead: ahead.copied().collect::<Set<_>>().into_iter().collect(),
             forebears,
             whole: same.map(|same| same.whole).or(whole).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)

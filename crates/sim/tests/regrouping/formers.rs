@@ -394,7 +394,10 @@ fn no_page_is_served_though_that_copying_takes_minutes() {
 /// One store of the island meets the rest, with 2 MB of a topic that it still keeps. With `restarts`
 /// every store then crashes, while they copy. Returns whether a page lacks any of that.
 fn page_is_short_beside_a_restored_keeper(seed: u64, restarts: bool) -> Option<bool> {
-    let mut settings = lossy(seed, 3);
+    page_is_short_beside_one(lossy(seed, 3), restarts)
+}
+
+fn page_is_short_beside_one(mut settings: Settings, restarts: bool) -> Option<bool> {
     settings.replica.repair_rate = 200_000;
     let (mut world, cut) = with_an_island(settings);
     let (directory, joined) = (provision(&world, &world.stores()), joined(&world));
@@ -431,6 +434,16 @@ fn no_page_is_served_while_homes_copy_from_a_restored_store_that_is_still_a_keep
 #[test]
 fn nor_after_all_have_crashed_in_the_midst_of_that() {
     assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, true));
+}
+
+/// It hands over as a former keeper first, and lists itself again in the midst of that.
+#[test]
+fn nor_if_that_restored_keeper_had_been_voted_out() {
+    assert_none(4, |seed| {
+        let mut settings = lossy(seed, 3);
+        settings.replica.vote_out_after = VOTED_OUT.0;
+        page_is_short_beside_one(settings, false)
+    });
 }
 
 fn run_until_keepers_copy(world: &mut World) {
