@@ -55,6 +55,8 @@ what confirms them nearly 30, as most travel alone. Acknowledging three times la
 Beside a drowned machine the others refuse 3% of their publishes, and all packets grow by a quarter. About one group in a hundred has three keepers there, and quiet links that never heard of its backlog still end after 2 s.
 That was only simulated: real processes at that cost did not start in the script's 150 s.
 
+[A later entry](who-shows-a-loss.md) has the floors, and replaces the lazy acknowledgements and the rule for copies.
+
 ## Tried and dropped
 
 | | |

@@ -13,6 +13,9 @@ use super::trip::Timeouts;
 
 /// From this backlog a node is short of CPU.
 pub const BUSY: Duration = Duration::from_millis(12);
+/// From this one, even a segment that nothing follows is acknowledged late. A lower one saves more
+/// packets, but makes over one delivery in a hundred late: see `journal/who-shows-a-loss.md`.
+const LAZY: Duration = Duration::from_millis(30);
 /// Packets leave further apart by so many times what the backlog is above this, up to the longest.
 const MERGING_BACKLOGS: u32 = 8;
 const MERGING_FROM: Duration = Duration::from_millis(50);
@@ -53,7 +56,7 @@ impl Thrift {
         } else if quiet_for > LONGEST_UNANSWERED && merging.is_zero() {
             // Nothing is likely to share an acknowledgement, so waiting would only cost a wake-up.
             Timing::Within(Delay::default())
-        } else if follows || backlog >= BUSY {
+        } else if follows || backlog >= LAZY {
             Timing::WhenQuiet(LONGEST_UNANSWERED.max(merging + LONGEST_UNANSWERED / 2).into())
         } else {
             Timing::WhenQuiet(within)
