@@ -19,7 +19,7 @@ pub struct Recent {
     /// lists it.
     arrivals: Map<Print, (Stamp, Option<Name>)>,
     /// Those that have such a keeper.
-    lone: Digest,
+    pub lone: Digest,
     /// How many were left when it last forgot.
     kept: usize,
 }
@@ -42,10 +42,6 @@ impl Recent {
     /// When its last try first arrived.
     pub fn first(&self, print: Print) -> Option<Stamp> {
         self.arrivals.get(&print).map(|it| it.0)
-    }
-
-    pub fn lone(&self) -> Digest {
-        self.lone
     }
 
     /// Notes an arrival, with the keeper that lists it. Returns the first one, if this is not it.
@@ -140,6 +136,6 @@ mod tests {
         }
         assert_eq!(recent.add(print(190), second(199), Some(a)), Some(second(190)));
         (0..199).for_each(|n| recent.confirm(print(n), b));
-        assert!(!recent.lone().is_empty() && recent.lone().without([print(199)]).is_empty());
+        assert!(!recent.lone.is_empty() && recent.lone.without([print(199)]).is_empty());
     }
 }

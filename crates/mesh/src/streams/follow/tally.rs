@@ -73,7 +73,7 @@ impl Tally {
         let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
         start.passed.iter().for_each(|&(print, by)| _ = tally.had.add(print, newest, by));
-        tally.cursor.lone = tally.had.lone();
+        tally.cursor.lone = tally.had.lone;
         tally.outset = Some(Box::new(tally.cursor.marks.clone()));
         tally
     }
@@ -314,14 +314,14 @@ impl Tally {
         }
         if gap.is_none() && report.to > since {
             self.advance(report.keeper, since, report.to);
-            self.cursor.lone = self.had.lone();
+            self.cursor.lone = self.had.lone;
         }
         Ok(())
     }
 
     fn give_live(&mut self, now: Instant, message: &Message) {
         self.cursor.through = self.cursor.through.max(message.key);
-        self.cursor.lone = self.had.lone();
+        self.cursor.lone = self.had.lone;
         self.give(now, message);
     }
 
