@@ -100,7 +100,7 @@ pub enum Input {
     Sent {
         bytes: u64,
     },
-    /// This much of the next [`Input::Sent`] was second copies of publishes.
+    /// This much of the next [`Input::Sent`] was second copies.
     Copied {
         bytes: u64,
     },

@@ -95,6 +95,10 @@ pub struct Lateness {
     waits: Delays,
     /// That of the packets which are being read.
     pub last_wait: Duration,
+    /// Whether it runs on more than one core. Then it sends reads twice too, while it is at ease: at 2% loss
+    /// that takes a fifth off a page's p99, for a quarter more packets. A one-core machine cannot afford
+    /// those, and often seems at ease all the same. See journal/a-page-in-one-round.md.
+    pub has_cores: bool,
     /// The share of the packets that deserve a second copy which get one, and the part of the next
     /// copy that has been earned.
     copy_share: f32,
@@ -118,6 +122,7 @@ impl Default for Lateness {
             wait: Duration::ZERO,
             waits,
             last_wait: Duration::ZERO,
+            has_cores: false,
             copy_share: MOST_COPIES,
             copy_earned: 0.0,
             spare_packets: Bucket::default(),

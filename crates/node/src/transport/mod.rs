@@ -97,7 +97,9 @@ impl Transport {
     pub fn bind(options: Options, registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
         let mut socket = Socket::bind(options.listen, options.impairment.clone(), options.clock)?;
         socket.register(registry, token)?;
-        Ok(Self::over(Box::new(socket), options))
+        let mut transport = Self::over(Box::new(socket), options);
+        transport.lateness.has_cores = std::thread::available_parallelism()?.get() > 1;
+        Ok(transport)
     }
 
     pub fn over(socket: Box<dyn Wire>, options: Options) -> Self {

@@ -291,7 +291,11 @@ impl Channel {
         let pressed = 2 * bytes >= self.congestion.size();
         let followed = self.flight.has_more();
         self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
-            if needs.copy && node.is_at_ease(stamp) && !is_peer_busy {
+            // The loss of any other packet of a page is shown by the next.
+            let ends_read = needs.purpose == Purpose::History && (needs.request || !followed);
+            let wants_copy = needs.copy || ends_read && may_add && node.has_cores;
+            if wants_copy && node.is_at_ease(stamp) && !is_peer_busy {
+                needs.copy = true;
                 needs.ack_within = needs.ack_within.min(ACK_DELAY.into());
             }
             let is_publish = needs.purpose == Purpose::Publish;

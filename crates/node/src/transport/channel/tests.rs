@@ -217,6 +217,18 @@ fn a_second_copy_hides_a_loss_until_the_link_has_proved_clean() {
 }
 
 #[test]
+fn a_read_is_asked_twice_only_by_a_node_with_cpu_to_spare() {
+    for (has_cores, wait_ms, packets) in [(true, 0, 2), (true, 3, 1), (false, 0, 1)] {
+        let mut pair = Pair::new(|_| false);
+        pair.ends[0].node.has_cores = has_cores;
+        (0..50).for_each(|_| pair.ends[0].node.on_wait(pair.now, wait_ms * MS));
+        pair.send(0, request(), 0, 100);
+        pair.run(MS);
+        assert_eq!(pair.packets, packets);
+    }
+}
+
+#[test]
 fn a_stream_shares_packets_and_acknowledgements() {
     let mut pair = Pair::new(|_| false);
     for number in 0..250 {
