@@ -89,3 +89,18 @@ messages of 250 B at 66 a second, with the three kinds in turn, three times:
 | busy private room | 13.0 | 56.4, 73.7, 57.2 | 48.1, 44.6, 45.0 |
 
 A quiet private room, with no `typing`, took 85 to 87 ms, and once 161.
+
+## What a fresh tester found
+
+Each had a script that failed against real nodes.
+
+| fault | cause | mend |
+|---|---|---|
+| After a rebuild or a move, 15 unread mentions were read. With the clock set back an hour, new ones never counted. | A position was the time of arrival, by this node's clock, and a rebuilt one the time of sending. | A position is the time of sending, or the next above the room's end and its read marks. The node's clock has no part. |
+| One who left and returned, or whose `accounts.db` was restored, got messages again and out of order, with no `rebuilt`. | The node had dropped the room and forgotten that. History was numbered as each topic brought it. | It remembers where the room ended, and numbers history after the same wait as later messages. |
+| A node that was cut off and had lost `rooms.db` said "You have been removed". | No grant was taken for a removal. | Until the log is read that is unknown, and gets `503`. |
+| What came with a request for direct messages was never unread. | The mark began at joining. | In a direct room it begins at the start. |
+| A room opened at the reader's own messages. | Sending moves no mark. | It opens at the first by another. |
+| `STRASSE` missed `Straße`, and `@田中さん` reached nobody. | NFKD leaves some letters whole, and a name ended only at a space. | A short table; where a script has no spaces, a name may end at any character. |
+
+Left as they are: a `delete` that got `503` and took effect gets `404` at its retry, and `RoomServ` splits words as a shell does, so a search of two words needs quotes.

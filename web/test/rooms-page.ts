@@ -46,7 +46,7 @@ export async function startNetwork(...flags: string[]) {
   let users = 0;
 
   async function person(t: TestContext, node: Node, name: string, options?: BrowserContextOptions) {
-    const user = await cluster.addUser(node, { name: `user${++users}`, rate: 1000 });
+    const user = await cluster.addUser(node, { name: `user${++users}` });
     const api = await connect(t, user);
     await api.call("rename", { name });
     const page = await visit(t, linkFor(user), options);

@@ -40,7 +40,7 @@ pub struct Joined {
     pub address: Address,
     /// The room's when they joined. One who is removed learns no later one.
     pub name: String,
-    /// When they joined, by their node's clock.
+    /// When they joined, by their node's clock. Zero for a direct room, all of which is news.
     pub at: Stamp,
     /// Their removals until then. After any other they must join again.
     pub(crate) after: Ids,

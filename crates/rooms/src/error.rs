@@ -47,6 +47,8 @@ pub enum Error<E> {
     Busy,
     #[error("the room could not be read in time, so nothing was sent; retry")]
     Stale,
+    #[error("the node has yet to read this room from the network")]
+    Unread,
     /// If it was a publish that failed, it may have taken effect.
     #[error("{0}")]
     Network(E),

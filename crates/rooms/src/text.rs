@@ -15,6 +15,10 @@ const MAX_MENTIONS: usize = 50;
 /// So many characters count of one word.
 const MAX_WORD: usize = 40;
 
+/// Where no space ends a name, it may end after any of so many characters.
+const MAX_UNSPACED_NAME: usize = 12;
+const APOSTROPHES: [char; 2] = ['\'', '’'];
+
 /// A way to call on somebody. Anybody can take a name, so several may answer to it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mention {
@@ -27,8 +31,12 @@ pub enum Mention {
 /// is a word, so a phrase finds any part of a sentence.
 pub fn words(text: &str) -> Vec<String> {
     let (mut words, mut length) = (Vec::<String>::new(), 0);
-    for char in text.nfkd().flat_map(char::to_lowercase).filter(|it| !is_accent(*it)) {
-        let char = if char == 'ς' { 'σ' } else { char };
+    // A sign such as ™ would otherwise become letters of the word before it.
+    let letters =
+        text.chars().map(|it| if it.is_alphanumeric() || is_xid_continue(it) { it } else { ' ' });
+    for char in
+        letters.nfkd().flat_map(char::to_lowercase).filter(|it| !is_accent(*it)).flat_map(plain)
+    {
         if is_unspaced(char) {
             words.extend(is_xid_continue(char).then(|| char.into()));
             length = 0;
@@ -43,6 +51,27 @@ pub fn words(text: &str) -> Vec<String> {
         }
     }
     words
+}
+
+/// The letters that stand for one whose accent or case Unicode does not take apart.
+fn plain(char: char) -> impl Iterator<Item = char> {
+    let letters = match char {
+        'ς' => "σ",
+        'ß' => "ss",
+        'ı' => "i",
+        'ł' => "l",
+        'ø' => "o",
+        'đ' | 'ð' => "d",
+        'ħ' => "h",
+        'æ' => "ae",
+        'œ' => "oe",
+        _ => "",
+    };
+    letters.chars().chain(letters.is_empty().then_some(char))
+}
+
+fn is_in_name(char: char) -> bool {
+    is_xid_continue(char) || APOSTROPHES.contains(&char)
 }
 
 /// The marks that Latin, Greek and Cyrillic letters take.
@@ -64,25 +93,31 @@ pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
         let is_id = digits.len() == SHORT_ID && digits.bytes().all(|it| it.is_ascii_hexdigit());
         is_id.then(|| Mention::ShortId(digits.to_ascii_lowercase()))
     };
-    let written = text.match_indices(['@', '|']).filter_map(|(at, sign)| {
-        let (before, rest) = (&text[..at], &text[at + 1..]);
+    let written = text.match_indices(['@', '＠', '|']).filter_map(|(at, sign)| {
+        let (before, rest) = (&text[..at], &text[at + sign.len()..]);
         if sign == "|" {
-            return short_id(rest).filter(|_| before.ends_with(is_xid_continue));
+            return Some(vec![short_id(rest).filter(|_| before.ends_with(is_xid_continue))?]);
         }
-        let (name, rest) =
-            rest.split_at(rest.find(|it| !is_xid_continue(it)).unwrap_or(rest.len()));
-        let is_address = before.ends_with(|it: char| it.is_ascii_alphanumeric() || it == '/');
-        let exact = rest.strip_prefix(['-', '|']).and_then(short_id);
-        exact.or_else(|| Mention::name(name)).filter(|_| !is_address)
+        if before.ends_with(|it: char| it.is_ascii_alphanumeric() || it == '/') {
+            return None;
+        }
+        let (name, rest) = rest.split_at(rest.find(|it| !is_in_name(it)).unwrap_or(rest.len()));
+        if let Some(exact) = rest.strip_prefix(['-', '|']).and_then(short_id) {
+            return Some(vec![exact]);
+        }
+        let ends = name.char_indices().take(MAX_UNSPACED_NAME + 1).filter(|it| is_unspaced(it.1));
+        let owner = name.strip_suffix('s').and_then(|it| it.strip_suffix(APOSTROPHES));
+        let names = ends.map(|(end, _)| &name[..end]).chain(owner).chain([name]);
+        Some(names.filter_map(Mention::name).collect())
     });
     let replied = if let Content::Reply { author, .. } = content { Some(*author) } else { None };
-    written.take(MAX_MENTIONS).chain(replied.map(Mention::id)).collect()
+    written.take(MAX_MENTIONS).flatten().chain(replied.map(Mention::id)).collect()
 }
 
 impl Mention {
     /// Those that an account answers to: its id, its name, and the first part of that.
     pub fn of(account: AccountId, name: &str) -> BTreeSet<Self> {
-        let first = name.split(|it| !is_xid_continue(it)).find_map(Self::name);
+        let first = name.split(|it| !is_in_name(it)).find_map(Self::name);
         Self::name(name).into_iter().chain(first).chain([Self::id(account)]).collect()
     }
 
@@ -126,6 +161,7 @@ mod tests {
             ["cafe", "cafe", "au", "lait", "οδοσ", "οδοσ"]
         );
         assert_eq!(words("去Tokyo東京。लक्ष्मी"), ["去", "tokyo", "東", "京", "लक्ष्मी"]);
+        assert_eq!(words("Straße ışık Łódź Đà Acme™"), words("STRASSE IŞIK lodz da acme"));
         assert_eq!(words(&"a".repeat(99)), ["a".repeat(MAX_WORD)]);
     }
 
@@ -135,15 +171,30 @@ mod tests {
         let calls = |text| {
             !mentions(&Content::Unknown, text).is_disjoint(&Mention::of(ADA, "Ada Lovelace"))
         };
-        for text in ["@ada?", "hi @Ada_Lovelace", "你好@Ada", "(@x-1F1F1F1F)", "Ada|1f1f1f1f: hi"]
-        {
+        for text in [
+            "@ada?",
+            "@Ada's",
+            "＠Ada你好",
+            "hi @Ada_Lovelace",
+            "你好@Ada",
+            "(@x-1F1F1F1F)",
+            "Ada|1f1f1f1f: hi",
+        ] {
             assert!(calls(text), "{text}");
         }
-        for text in
-            ["Ada", "@Adam", "bob@ada.org", "x.org/@ada", "@Ada-2e2e2e2e", "@", "| 1f1f1f1f"]
-        {
+        for text in [
+            "Ada",
+            "@Adam",
+            "@Ada'Neil",
+            "bob@ada.org",
+            "x.org/@ada",
+            "@Ada-2e2e2e2e",
+            "@",
+            "| 1f1f1f1f",
+        ] {
             assert!(!calls(text), "{text}");
         }
+        assert!(mentions(&Content::Unknown, "@田中さん").contains(&Mention::Name("田中".into())));
         assert_eq!([mention(ADA, "Ada L."), mention(ADA, "🦀")], ["@Ada_L", "@x-1f1f1f1f"]);
     }
 

@@ -83,7 +83,7 @@ export class Account {
     } else if (!isOpen) {
       // A token that cannot move the mark would always start at the same place.
       const hasNew = room.unread > 0 && !this.me?.device?.read_only;
-      this.timeline = new Timeline(this, id, hasNew ? { after: room.read } : {});
+      this.timeline = new Timeline(this, id, hasNew ? { unread: true } : {});
       [this.wanted, this.linked, this.isLinkDead] = [hasNew ? "new" : undefined, undefined, false];
     }
     this.changed();

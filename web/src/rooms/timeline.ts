@@ -31,9 +31,9 @@ export class Timeline {
   constructor(
     private readonly account: Account,
     readonly room: string,
-    readonly start: Pick<RoomQuery, "after" | "around"> = {},
+    readonly start: Pick<RoomQuery, "unread" | "around"> = {},
   ) {
-    this.isAtEnd = start.after === undefined && start.around === undefined;
+    this.isAtEnd = !start.unread && !start.around;
   }
 
   take(updates: Updates): void {

@@ -237,3 +237,53 @@ async fn a_page_around_a_link_leads_both_ways_to_all_the_rest() {
     let both = json!({ "room": room, "before": 1, "after": 1 });
     assert_eq!(ada.refusal("messages", both).await, Some(Code::Invalid));
 }
+
+#[tokio::test]
+async fn what_came_in_a_catch_up_and_was_not_read_is_still_unread_on_another_node() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    bob.texts(&room).await;
+    cluster.kill(RELAYS[1]);
+    let first = ada.say(&room, "read").await;
+    ada.say(&room, "unread").await;
+    cluster.restart(RELAYS[1]).unwrap();
+    bob.sees(&room, &["read", "unread"]).await;
+    bob.call("mark_read", json!({ "room": room, "message": first })).await;
+    let moved = Person::new(&cluster.nodes()[0], "bob").await;
+    moved.call("import", bob.call("export", json!({})).await).await;
+    moved.sees(&room, &["read", "unread"]).await;
+    assert_eq!(moved.counts().await, [1, 0]);
+}
+
+#[tokio::test]
+async fn one_who_leaves_and_returns_gets_the_room_in_order_and_is_told_that_it_repeats() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    ada.say(&room, "before").await;
+    bob.sees(&room, &["before"]).await;
+    bob.call("leave", json!({ "room": room })).await;
+    let after = bob.me().await["cursor"].take();
+    tokio::time::sleep(rooms::FRESH).await;
+    ada.say(&room, "meanwhile").await;
+    bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+    bob.sees(&room, &["before", "meanwhile"]).await;
+    let updates = bob.call("updates", json!({ "after": after })).await;
+    assert_eq!(each(&updates["messages"], "text"), ["before", "meanwhile"]);
+    assert_eq!(updates["rebuilt"], true);
+}
+
+#[tokio::test]
+async fn what_came_with_a_request_is_unread_and_an_unread_page_starts_after_ones_own_messages() {
+    let (cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let bob = Person::new(&cluster.nodes()[RELAYS[1]], "bob").await;
+    let room = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    ada.say(&room, "urgent").await;
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    bob.sees(&room, &["urgent"]).await;
+    assert_eq!(bob.counts().await, [1, 0]);
+    bob.say(&room, "answer").await;
+    ada.sees(&room, &["urgent", "answer"]).await;
+    let page = ada.call("messages", json!({ "room": room, "unread": true })).await;
+    assert_eq!(each(&page["messages"], "text"), ["answer"]);
+}

@@ -116,15 +116,23 @@ impl<E: Clone> Driver<E> {
 
     /// `None` if the room is not on the account's list.
     pub fn standing(&self, id: AccountId, room: RoomId) -> Option<Standing> {
-        self.account(id)?.standing(&self.spaces.get(&room)?.room)
+        let (account, Space { room, log, .. }) = (self.account(id)?, self.spaces.get(&room)?);
+        let standing = account.standing(room)?;
+        let is_expelled =
+            || !room.roster.person(id).expulsions().is_subset(&account.rooms[&room.id].after);
+        let is_unknown = standing == Standing::Removed && !log.has_been_read() && !is_expelled();
+        Some(if is_unknown { Standing::Unknown } else { standing })
     }
 
     /// The room, for one who is in it. Ask this before showing any message: another account of this
     /// node may still get what one who was removed must not.
     pub fn room(&self, id: AccountId, room: RoomId) -> Result<&Room, Error<E>> {
-        let account = self.account(id).ok_or(Error::NoAccount)?;
-        let room = self.spaces.get(&room).map(|space| &space.room);
-        room.filter(|room| account.is_in(room)).ok_or(Error::NotMember)
+        self.account(id).ok_or(Error::NoAccount)?;
+        match self.standing(id, room) {
+            Some(Standing::In(_)) => Ok(&self.spaces[&room].room),
+            Some(Standing::Unknown) => Err(Error::Unread),
+            _ => Err(Error::NotMember),
+        }
     }
 
     pub(super) fn seat(&mut self, account: Account) {

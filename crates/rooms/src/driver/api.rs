@@ -74,6 +74,8 @@ pub enum Standing {
     In(Role),
     Removed,
     Banned,
+    /// The node has yet to read the room's log, and has neither their grant nor a removal.
+    Unknown,
 }
 
 /// What a node's operator keeps from its users.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use base::Identity;
+use base::{Identity, Stamp};
 
 use super::api::{Action, Done, Source};
 use super::draft::{Draft, Publish};
@@ -161,11 +161,14 @@ impl<'a, E> Draft<'a, E> {
         let after = self.person(self.account.id()).expulsions();
         self.prepare();
         self.presence(true, &after, true);
+        // What comes with a request for direct messages is written to the one who accepts it.
+        let start =
+            if self.room.address.kind == Kind::Direct { Stamp(0) } else { self.cx.now.wall };
         let since = self.account.rooms.get(&self.room.id).filter(|_| self.account.is_in(self.room));
         Ok(Outcome::Joined(self.back_up(Some(Joined {
             address: self.room.address,
             name: about.name.clone(),
-            at: since.map_or(self.cx.now.wall, |joined| joined.at),
+            at: since.map_or(start, |joined| joined.at),
             after,
         }))))
     }

@@ -126,3 +126,16 @@ fn a_node_that_restarts_while_cut_off_knows_its_rooms_and_refuses_at_once() {
     assert_eq!(world.names(bob, room), ["Ada", "Bob"]);
     assert_eq!(world.try_to(bob, room, send("hello")), Err(Error::Network("unavailable")));
 }
+
+#[test]
+fn a_node_that_has_lost_a_room_and_is_cut_off_tells_nobody_that_they_were_removed() {
+    let (mut world, all @ [_, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &all);
+    let Node { disk, lasting, is_cut_off, .. } = &mut world.nodes[bob.node];
+    disk.retain(|key, _| lasting.contains(key));
+    *is_cut_off = true;
+    world.restart(bob.node);
+    world.run(SECOND);
+    assert_eq!(world.standing(bob, room), Some(Standing::Unknown));
+    assert_eq!(world.nodes[bob.node].driver.room(bob.id, room).err(), Some(Error::Unread));
+}

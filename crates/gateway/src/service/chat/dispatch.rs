@@ -66,7 +66,7 @@ impl From<Error<Refusal>> for Failure {
             }
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Stale => Code::Unavailable,
+            Stale | Unread => Code::Unavailable,
         };
         Refusal::new(code, error.to_string()).into()
     }
@@ -107,7 +107,7 @@ impl Engine {
             self.driver.account(asker.account).ok_or(Error::NoAccount)?;
             Ok(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
-                    self.timeline.place(room)?;
+                    self.place(room)?;
                     self.timed(&asker, |it| it.page(&asker, room, &query))?
                 }
                 (Done::Sent(id), _, Some(room)) => json!(self.posted(&asker, room, id)?),

@@ -272,7 +272,16 @@ impl Engine {
         }
         // The topics of a room that has moved are read side by side, and must not be shown so.
         let ready = self.timeline.unplaced.iter().filter(|it| !self.driver.is_catching_up(**it));
-        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.timeline.place(it))
+        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))
+    }
+
+    /// What comes now is unread for all, whatever the clocks say.
+    pub fn place(&mut self, room: RoomId) -> Result<()> {
+        if !self.timeline.unplaced.contains(&room) {
+            return Ok(());
+        }
+        let accounts = self.driver.joined(room).filter_map(|id| self.driver.account(id));
+        self.timeline.place(room, accounts.map(|it| it.mark(room)).max().unwrap_or(0))
     }
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use client::Refusal;
 use rooms::text::Mention;
-use rooms::{Error, RoomId};
+use rooms::{Error, RoomId, Standing};
 
 use super::answer::{Found, Message, Page};
 use super::call::{PageQuery, Search};
@@ -29,7 +29,7 @@ impl Engine {
         let (split, older) = match (query.before, query.after, around, query.unread) {
             (before, None, None, false) => (before.unwrap_or(u64::MAX), limit),
             (None, Some(after), None, false) => (after.saturating_add(1), 0),
-            (None, None, None, true) => (self.account(asker).mark(room).saturating_add(1), 0),
+            (None, None, None, true) => (self.first_unread(asker, room)?, 0),
             (None, None, Some(name), false) => {
                 let message = self.visible(asker, room, self.find_message(room, name)?)?;
                 (message.and_then(|it| it.position).ok_or(Error::NoMessage)?, limit / 2)
@@ -49,6 +49,18 @@ impl Engine {
                 .then(|| messages.last().map_or(split.saturating_sub(1), |it| it.position)),
             messages,
         })
+    }
+
+    /// Its position, or one past the room's end.
+    fn first_unread(&self, asker: &Asker, room: RoomId) -> anyhow::Result<u64> {
+        let (account, mut first) = (self.account(asker), self.timeline.room(room).end + 1);
+        let rest = account.mark(room).saturating_add(1)..u64::MAX;
+        self.timeline.walk(room, rest, Direction::Newer, |position, author| {
+            let is_unread = author != asker.account && !account.ignored.contains(&author);
+            first = if is_unread { position } else { first };
+            !is_unread
+        })?;
+        Ok(first)
     }
 
     /// Also returns whether the range has more.
@@ -109,7 +121,11 @@ impl Engine {
             Some(name) => vec![self.driver.room(asker.account, self.find_room(asker, name)?)?.id],
             None => self.open_rooms(asker).collect(),
         };
-        let complete = !account.is_catching_up && rooms.iter().all(|room| self.is_live(*room));
+        let is_unknown =
+            |room| self.driver.standing(asker.account, room) == Some(Standing::Unknown);
+        let is_list_whole = !account.is_catching_up && !self.rooms_of(asker).any(is_unknown);
+        let complete = (is_list_whole || search.room.is_some())
+            && rooms.iter().all(|room| self.is_live(*room));
         rooms.sort_by_key(|room| Reverse(self.timeline.room(*room).end));
 
         // One more than the page holds shows that there are more.

@@ -66,7 +66,7 @@ impl Engine {
         room: RoomId,
         id: RecordId,
     ) -> Result<Message, Failure> {
-        self.timeline.place(room)?;
+        self.place(room)?;
         let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
         let target = post.message.post.body.content.amendment().map(|it| it.message);
         let target = target.map(|it| self.visible(asker, room, it)).transpose()?;

@@ -1,7 +1,8 @@
 //! The calls that look at an account and at a room's members.
 
 use client::Refusal;
-use rooms::{Account, RoomId, Standing, text};
+use rooms::record::Role;
+use rooms::{Account, Error, RoomId, Standing, text};
 
 use super::answer::{self, Invitation, Me, Members, Person, Unread};
 use super::dispatch::{Asker, Failure};
@@ -87,9 +88,16 @@ impl Engine {
             description: about.map(|it| it.description.clone()).unwrap_or_default(),
             open: about.is_some_and(|it| it.open),
             peer,
-            role: if let Some(Standing::In(role)) = standing { Some(role) } else { None },
+            role: match standing {
+                Some(Standing::In(role)) => Some(role),
+                Some(Standing::Unknown) => Some(Role::Member),
+                _ => None,
+            },
             banned: standing == Some(Standing::Banned),
-            held_up: self.uplink.hold_up(id).map(|reason| reason.to_string()),
+            held_up: match standing {
+                Some(Standing::Unknown) => Some(Error::<Refusal>::Unread.to_string()),
+                _ => self.uplink.hold_up(id).map(|reason| reason.to_string()),
+            },
             counts,
         }
     }

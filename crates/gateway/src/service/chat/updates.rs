@@ -100,6 +100,7 @@ impl Engine {
             return Ok(0);
         }
         let Some(Amendment { message, emoji, .. }) = amendment else {
+            updates.rebuilt |= kept.position <= Some(self.timeline.room(room).dropped);
             return Ok(push(&mut updates.messages, self.view(asker, kept)?));
         };
         let target = self.visible(asker, room, message)?;

@@ -47,8 +47,10 @@ impl Query {
         Self { mentions, ..Self::default() }
     }
 
+    /// Four of one character count as one, since a script without spaces has only such.
     pub fn words(&self) -> usize {
-        self.phrases.iter().map(|(words, _)| words.len()).sum()
+        let all = self.phrases.iter().flat_map(|(words, _)| words);
+        all.map(|it| if it.chars().count() == 1 { 1 } else { 4 }).sum::<usize>().div_ceil(4)
     }
 
     pub fn is_empty(&self) -> bool {

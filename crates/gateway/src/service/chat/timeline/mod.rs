@@ -38,7 +38,8 @@ const SCHEMA: &str = "
     PRAGMA cache_size = -32000;
     CREATE TABLE IF NOT EXISTS rooms (
         key INTEGER PRIMARY KEY, id BLOB NOT NULL,
-        has_history INTEGER NOT NULL DEFAULT 0, last_position INTEGER NOT NULL DEFAULT 0
+        has_history INTEGER NOT NULL DEFAULT 0, last_position INTEGER NOT NULL DEFAULT 0,
+        dropped INTEGER NOT NULL DEFAULT 0
     );
     CREATE TABLE IF NOT EXISTS posts (
         room INTEGER NOT NULL, id BLOB NOT NULL, author BLOB NOT NULL, origin BLOB NOT NULL,
@@ -64,6 +65,8 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs (first INTEGER PRIMARY KEY, last INTEGER NOT NULL);
 ";
+/// In place of a number, for history that is to get one in its order.
+const AWAITED: u64 = i64::MAX as u64;
 const COLUMNS: &str = "rowid, origin, sent_at, shown, number, position, late, record";
 
 pub struct Timeline {
@@ -76,7 +79,7 @@ pub struct Timeline {
     /// The number at this start, and that at the file's first.
     pub first: u64,
     pub born: u64,
-    /// The rooms with messages that await a position.
+    /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
     /// Those that have given out a number, until the engine has told their members.
     pub news: BTreeSet<RoomId>,
@@ -90,6 +93,8 @@ pub struct Room {
     pub has_history: bool,
     /// The highest position that it has given out.
     pub end: u64,
+    /// Its end when the node last dropped it. Clients may have been told of what lies up to there.
+    pub dropped: u64,
     /// The latest time of a message that it has placed.
     time: Stamp,
     /// The last number that it has given out, or that of the start.
@@ -123,13 +128,18 @@ impl Timeline {
             last_position, (SELECT max(sent_at) FROM posts WHERE room = key),
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
-            FROM rooms";
+                OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
+            dropped FROM rooms";
         let (mut rooms, mut unplaced) = (HashMap::new(), BTreeSet::new());
-        database.scan(sql, [], |row| {
+        database.scan(sql, [integer(AWAITED)], |row| {
             let (id, key, has_history) = (RoomId(MessageId(row.get(0)?)), row.get(1)?, row.get(2)?);
             let end = unsigned(row, 3)?.unwrap_or(0);
-            let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(end));
-            rooms.insert(id, Room { key, has_history, end, time, number: first, revision: 0 });
+            let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
+            let dropped = unsigned(row, 6)?.unwrap_or(0);
+            rooms.insert(
+                id,
+                Room { key, has_history, end, dropped, time, number: first, revision: 0 },
+            );
             unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
             Ok(true)
         })?;
@@ -161,9 +171,10 @@ impl Timeline {
 
     pub fn commit(&mut self) -> Result<()> {
         while let Some(id) = self.unsaved.pop_first() {
-            let Room { key, has_history, end, .. } = self.room(id);
-            let sql = "UPDATE rooms SET has_history = ?, last_position = ? WHERE key = ?";
-            self.database.write(sql, (has_history, integer(end), key))?;
+            let Room { key, has_history, end, dropped, .. } = self.room(id);
+            let sql =
+                "UPDATE rooms SET has_history = ?, last_position = ?, dropped = ? WHERE key = ?";
+            self.database.write(sql, (has_history, integer(end), integer(dropped), key))?;
         }
         if std::mem::replace(&mut self.saved, self.number) != self.number {
             let run = (integer(self.first), integer(self.number));

@@ -75,7 +75,7 @@ fn in_any_order_only_the_authors_latest_shown_edit_and_only_emoji_count() {
                 timeline.end_history(ROOM).unwrap();
             }
             timeline.keep(ROOM, message.clone(), true, true).unwrap();
-            timeline.place(ROOM).unwrap();
+            timeline.place(ROOM, 0).unwrap();
         }
         timeline.review(ROOM, Scope::All, |it| it.post.id != voided.post.id).unwrap();
         let kept = timeline.message(ROOM, id).unwrap().unwrap();

@@ -8,7 +8,7 @@ use base::Stamp;
 use rooms::record::{Amendment, Content};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
 
-use super::{COLUMNS, Kept, Room, Timeline, integer, kept};
+use super::{AWAITED, COLUMNS, Kept, Room, Timeline, integer, kept};
 use crate::service::clock;
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
@@ -56,6 +56,10 @@ impl Timeline {
             // Only a cursor from before this file can have missed it.
             Some(number) if is_shown && number < self.born => self.set_number(row, number),
             None if is_shown => self.tell(&kept),
+            Some(_) if is_shown && is_told => {
+                self.unplaced.insert(id);
+                self.set_number(row, AWAITED)
+            }
             _ if is_told => self.tell(&kept),
             _ => Ok(()),
         }
@@ -95,19 +99,26 @@ impl Timeline {
         Ok(())
     }
 
-    /// Puts the messages that have come since the last time at the end of the room, by their times.
-    pub fn place(&mut self, id: RoomId) -> Result<()> {
+    /// Numbers the history that has come since the last time, and puts the later messages at the end of
+    /// the room and above the read marks' `floor`. Both go by their times, and never by this node's clock.
+    pub fn place(&mut self, id: RoomId, floor: u64) -> Result<()> {
         if !self.unplaced.remove(&id) {
             return Ok(());
+        }
+        let sql = "SELECT rowid FROM posts WHERE room = ? AND number = ? ORDER BY position";
+        for row in
+            self.database.all(sql, (self.room(id).key, integer(AWAITED)), |row| Ok(row.get(0)?))?
+        {
+            let number = self.number_in(id)?;
+            self.set_number(row, number)?;
         }
         let sql = "SELECT rowid FROM posts INDEXED BY in_order
             WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id";
         for row in self.database.all(sql, [self.room(id).key], |row| Ok(row.get(0)?))? {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
             let sent_at = kept.message.sent_at;
-            // Stores bound a message's time, and nothing bounds this node's clock.
-            let now = clock::wall_clock().min(sent_at + mesh::MAX_AHEAD);
-            let position = self.take_position(id, now.0.max(room.end + 1), sent_at)?;
+            let position =
+                self.take_position(id, sent_at.0.max(room.end.max(floor) + 1), sent_at)?;
             kept.position = Some(position);
             let values =
                 (integer(position), sent_at + LATE < room.time, integer(self.number_in(id)?), row);
@@ -120,7 +131,7 @@ impl Timeline {
         Ok(())
     }
 
-    /// Drops what was sent `before` that time, and with [`Stamp::MAX`] the room itself.
+    /// Drops what was sent `before` that time, and with [`Stamp::MAX`] all that the room has had.
     pub fn expire(&mut self, id: RoomId, before: Stamp) -> Result<()> {
         let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
         let range = (room.key, integer(before.0));
@@ -129,8 +140,9 @@ impl Timeline {
         self.database.write("DELETE FROM posts WHERE room = ? AND sent_at < ?", range)?;
         self.database.write("DELETE FROM tries WHERE room = ? AND sent_at < ?", range)?;
         if before == Stamp::MAX {
-            self.database.write("DELETE FROM rooms WHERE key = ?", [room.key])?;
-            self.rooms.remove(&id);
+            (room.dropped, room.end, room.time) = (room.dropped.max(room.end), 0, Stamp(0));
+            room.has_history = false;
+            self.unsaved.insert(id);
         }
         Ok(())
     }
@@ -206,7 +218,7 @@ impl Timeline {
         }
         let room = self.room_mut(id)?;
         room.end = room.end.max(position);
-        room.time = room.time.max(sent_at.min(Stamp(position)));
+        room.time = room.time.max(sent_at.min(clock::wall_clock()));
         self.unsaved.insert(id);
         Ok(position)
     }
