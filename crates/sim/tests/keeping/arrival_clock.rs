@@ -352,7 +352,7 @@ impl Filter for Spent {
 
 #[test]
 fn a_network_whose_arrival_clock_was_used_up_goes_on() {
-    for end in [World::stop, World::kill, World::power_cut] {
+    for end in [World::stop, World::shut_down, World::kill, World::power_cut] {
         let mut world = World::new(Settings { relays: 1, ..Settings::default() });
         let (stores, relay) = (world.stores(), world.relays()[0]);
         stores.iter().for_each(|&store| world.set_build(store, filtered(|| Spent)));

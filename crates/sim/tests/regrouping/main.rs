@@ -414,12 +414,24 @@ fn stores_that_were_stopped_cleanly_do_not_wait_for_a_dead_one_after_a_change_of
     });
 }
 
+fn three_of_four_wait(mut world: World) -> bool {
+    (1..4).for_each(|store| world.start(Node(store)));
+    world.settle(30 * SECOND).is_err() || world.publish(Node(1), &topic(0), b"m").is_err()
+}
+
 #[test]
 fn three_of_four_that_were_stopped_cleanly_do_not_wait_for_the_dead_one() {
+    assert_none(5, |seed| Some(three_of_four_wait(stopped_beside_a_dead_one(seed, 4))));
+}
+
+/// Their folders may be old copies, which two fellows cannot rule out. See the next test.
+#[test]
+#[should_panic(expected = "5 of 5 seeds")]
+fn three_of_four_that_were_rebooted_cleanly_do_not_wait_for_the_dead_one() {
     assert_none(5, |seed| {
         let mut world = stopped_beside_a_dead_one(seed, 4);
-        (1..4).for_each(|store| world.start(Node(store)));
-        Some(world.settle(30 * SECOND).is_err() || world.publish(Node(1), &topic(0), b"m").is_err())
+        (1..4).for_each(|store| world.mark_stopped(Node(store)));
+        Some(three_of_four_wait(world))
     });
 }
 
@@ -540,7 +552,7 @@ fn a_revoked_store_hands_over_though_it_has_a_listing_that_nobody_takes() {
 fn a_store_that_names_an_endless_generation_stops_no_change_of_group() {
     assert_none(4, |seed| {
         let (mut world, liar) = (filled(lossy(seed, 6)), Node(5));
-        world.stop(liar);
+        world.shut_down(liar);
         let mut disk = world.disk(liar).snapshot();
         let saved = disk.saved.get_mut(&b"r"[..])?;
         let age = codec::encode(&(6 * 3 * 256u64));

@@ -18,7 +18,7 @@ fn a_store_does_not_resume_from_the_folder_of_another() {
         let (home, spare) = (group[0], group[4]);
         world.kill(home);
         (0..TOPICS).for_each(|n| _ = world.publish(relay, &self::topic(n), b"m").unwrap());
-        world.stop(spare);
+        world.shut_down(spare);
         world.swap_disk(home, world.disk(spare).snapshot());
         world.start(spare);
         world.run_for(SECOND);

@@ -49,7 +49,7 @@ impl Readers {
 /// One store after another comes back on the disk that `disk` makes of its own.
 fn replace_each_disk(world: &mut World, mut disk: impl FnMut(Disk) -> Disk) {
     for store in world.stores() {
-        world.stop(store);
+        world.shut_down(store);
         let new = disk(world.disk(store).snapshot());
         world.swap_disk(store, new);
         world.start(store);
@@ -136,7 +136,7 @@ fn what_expired_before_stores_kept_notes_is_told_and_later_cursors_are_cleared()
     let readers = Readers::outlast_two_messages(&mut world);
     let recent = latest(&mut world);
     for store in world.stores() {
-        world.stop(store);
+        world.shut_down(store);
         let old = without_notes(world.disk(store).snapshot());
         world.swap_disk(store, old);
     }

@@ -36,10 +36,19 @@ fn bereaved(seed: u64, stores: usize) -> (World, Vec<Vec<MessageId>>, Vec<Node>)
 
 #[test]
 fn clean_restarts_beside_a_dead_store_are_served_again_within_10_s() {
+    assert_served_again_within_10_s(World::stop);
+}
+
+#[test]
+fn clean_reboots_beside_a_dead_store_are_served_again_within_10_s() {
+    assert_served_again_within_10_s(World::shut_down);
+}
+
+fn assert_served_again_within_10_s(stop: fn(&mut World, Node)) {
     for (seed, (after_s, count)) in (0..8).zip([(15, 2), (0, 2), (0, 4), (8, 3)].repeat(2)) {
         let (mut world, mut sent, stores) = bereaved(seed, 5);
         world.run_for(after_s * SECOND);
-        stores[..count].iter().for_each(|&store| world.shut_down(store));
+        stores[..count].iter().for_each(|&store| stop(&mut world, store));
         stores[..count].iter().for_each(|&store| world.start(store));
         world.settle(10 * SECOND).unwrap();
         publish_to_all(&mut world, &mut sent);
@@ -133,11 +142,20 @@ fn a_power_cut_20_s_after_a_death_needs_no_operator() {
 
 #[test]
 fn one_of_three_takes_writes_within_a_second_of_a_clean_start() {
+    assert_one_of_three_takes_writes_within_a_second(World::stop);
+}
+
+#[test]
+fn one_of_three_takes_writes_within_a_second_of_a_clean_reboot() {
+    assert_one_of_three_takes_writes_within_a_second(World::shut_down);
+}
+
+fn assert_one_of_three_takes_writes_within_a_second(stop: fn(&mut World, Node)) {
     for seed in 0..9 {
         let (mut world, mut sent) = (World::running(lossy(seed, 3, 1)), [Vec::new()]);
         publish_to_all(&mut world, &mut sent);
         let store = Node(seed as u32 % 3);
-        world.stop(store);
+        stop(&mut world, store);
         world.run_for(seed as u32 * Duration::from_millis(700));
         world.start(store);
         let started = world.now();
