@@ -153,16 +153,32 @@ fn a_taker_gets_under_five_percent_of_any_nodes_traffic() {
             world.publish(Node(number as u32 % 3), &topic(number % 20), &[7; 1_000]).unwrap();
         }
         let before: Vec<_> = world.nodes().map(|node| world.traffic(node).bytes).collect();
-        let ends = flood(&mut world, &[taker], 120, read);
+        let assert_takes_little = |world: &World| {
+            for (node, old) in world.nodes().zip(&before) {
+                // Others give it 1% for history and 1% for relaying. Its own node sends the requests.
+                let percent = if node == taker { 5 } else { 2 };
+                let sent = world.traffic(node).bytes - old;
+                assert!(sent < TRAFFIC / 5 * percent / 100, "{stores}: {node:?} sent {sent}");
+            }
+        };
+        let mut ends = flood(&mut world, &[taker], 120, read);
         assert!(
             ends.contains(&Ok(())) && ends.contains(&Err(Refusal::NearAllowance)),
             "{stores}: {:?}",
             runs(&ends)
         );
-        assert!(ends.ends_with(&[Err(Refusal::OverAllowance); 500]), "{stores}: {:?}", runs(&ends));
-        let sent = world.nodes().zip(before).map(|(node, old)| world.traffic(node).bytes - old);
-        let most = sent.max().unwrap();
-        assert!(most < TRAFFIC / 5 / 20, "{most}");
+        // An allowance is in bytes, so the cheaper a page, the longer it lasts.
+        while ends[ends.len() - 500..].contains(&Ok(())) {
+            assert_takes_little(&world);
+            ends.extend(flood(&mut world, &[taker], 10, read));
+        }
+        ends.extend(flood(&mut world, &[taker], 120, read));
+        assert!(
+            ends.ends_with(&[Err(Refusal::OverAllowance); 500 + 6_000]),
+            "{stores}: {:?}",
+            runs(&ends)
+        );
+        assert_takes_little(&world);
         world.publish(taker, &topic(0), b"it may still write").unwrap();
         assert_others_go_on(&mut world, &[taker]);
     }
