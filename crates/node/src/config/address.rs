@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn an_address_needs_a_host_and_a_port() {
-        for good in ["chat.example:7701", "127.0.0.1:1", "[::1]:7701", "node7:1"] {
+        for good in ["chat.example:7701", "127.0.0.1:1", "[::1]:7701", "store7:1"] {
             assert!(good.parse::<Address>().is_ok(), "{good}");
         }
         for bad in [
