@@ -32,6 +32,10 @@ The first row gained by the wider window: eight steps of any kind at a time coul
 **A wrong guess.** I first compared only the present delays. But the fast source ran into its own `repair_rate`, its queue grew to half a second, and the slow one seemed no worse:
 55% of the rate. A source must now also be near the best in its *quickest* large reply.
 
+**With real nodes** the 30 MB took 3 to 7 s, of which 3 s is the compulsory wait. But in 3 runs of 15 the store still copied at the slow one's pace, while its status said that it waited for the fast one.
+I first suspected the new windows. But the fast one was no source any more: a merge goes on without a source whose link has dropped, even if it can then never make the store ready.
+I infer that the link was replaced just after the start; a partition of 4 s gives the same status in simulation. Such a merge now begins again once the link is back.
+
 ## Small differences were listed whole
 
 **How it showed.** In a leave, one keeper went through 6.7 million entries to copy 1,100. There were two causes. A bucket of up to 8,192 was listed however little it differed.

@@ -13,6 +13,8 @@ use crate::quorum::Quorum;
 
 /// How long a merge waits for revoked stores that it could do without.
 const REVOKED_TURN: Duration = Duration::from_secs(30);
+/// How long a merge that can no longer make us ready goes on, in case it is about to end.
+const LEAST_TURN: Duration = Duration::from_secs(2);
 
 impl CatchUp {
     /// A keeper that holds the merge up, and that we can do without. A store that is short of room
@@ -24,9 +26,23 @@ impl CatchUp {
         rest.awaited(Access::Write).is_none().then_some(laggard)
     }
 
-    /// The revoked sources that have had their turn, and that we can do without. They are left to
+    /// Whether the merge has lost its link to a source that we need, and that is back. Another must then
+    /// follow anyway, and those that are left may be far slower.
+    fn should_begin_again(&self, cx: &Context, memory: &Memory) -> bool {
+        let Some((merge, began)) = &self.merge else { return false };
+        let is_back = |id| !self.probes.contains_key(id) && cx.fellows.linked.contains(id);
+        cx.now.instant - *began >= LEAST_TURN
+            && merge.dropped().any(is_back)
+            && merge.backlog() > 0
+            && self.without(cx, memory, merge, &[]).awaited(Access::Read).is_some()
+    }
+
+    /// All sources, if the merge should begin again. Otherwise the revoked sources that have had their turn, and that we can do without. They are left to
     /// [`relief`](crate::relief), as if they had come once we were ready.
     pub(super) fn overdue(&self, cx: &Context, memory: &Memory) -> Vec<NodeId> {
+        if self.should_begin_again(cx, memory) {
+            return self.standings().map(|it| it.0).collect();
+        }
         let is_due = |it: &&(Merge, _)| cx.now.instant - it.1 >= REVOKED_TURN;
         let Some((merge, _)) = self.merge.as_ref().filter(is_due) else { return Vec::new() };
         let mut revoked: Vec<_> = self.standings().map(|it| it.0).collect();

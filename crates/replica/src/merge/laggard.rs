@@ -40,6 +40,12 @@ impl Merge {
         (*self.delays.totals.get(&at)? >= patience).then(|| self.sources[at].id)
     }
 
+    /// The sources that it has gone on without.
+    pub fn dropped(&self) -> impl Iterator<Item = &NodeId> {
+        let gone = self.sources.iter().enumerate().filter(|(at, _)| !self.alive.contains(*at));
+        gone.map(|it| &it.1.id)
+    }
+
     pub fn has_source(&self, id: &NodeId) -> bool {
         self.alive.iter().any(|at| self.sources[at].id == *id)
     }

@@ -58,6 +58,26 @@ fn copying_keeps_to_its_rate() {
     world.until_ready(secs(40.0));
 }
 
+/// The other fellow would take five minutes.
+#[test]
+fn a_refill_turns_to_its_fast_fellow_again_once_their_link_is_back() {
+    let mut world = World::stopped(1, 3);
+    world.payload = 10_000;
+    for (host, rate) in [(0, 2_000_000), (1, 50_000), (2, 2_000_000)] {
+        world.config.repair_rate = rate;
+        world.start(host);
+    }
+    world.until_ready(secs(6.0));
+    world.load(400.0, secs(5.0));
+    world.wipe(0);
+    world.start(0);
+    world.until(secs(10.0), |world| world.report(0).copied_messages > 0);
+    world.partition(&[2]);
+    world.run(secs(4.0));
+    world.partition(&[]);
+    world.until_ready(secs(30.0));
+}
+
 #[test]
 fn a_short_outage_copies_nothing_to_the_spares() {
     for seed in 0..8 {
