@@ -34,7 +34,7 @@ The first row gained by the wider window: eight steps of any kind at a time coul
 
 **With real nodes** the 30 MB took 3 to 7 s, of which 3 s is the compulsory wait. But in 3 runs of 15 the store still copied at the slow one's pace, while its status said that it waited for the fast one.
 I first suspected the new windows. But the fast one was no source any more: a merge goes on without a source whose link has dropped, even if it can then never make the store ready.
-I infer that the link was replaced just after the start; a partition of 4 s gives the same status in simulation. Such a merge now begins again once the link is back.
+I infer that the link was replaced just after the start; a partition of 4 s gives the same status in simulation. Such a merge now begins again once the link is back. 24 runs of 24 then took 3 to 11 s, on a busy machine.
 
 ## Small differences were listed whole
 
