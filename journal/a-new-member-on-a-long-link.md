@@ -48,3 +48,29 @@ Most of the rest follow a lost packet of the handshake. Joining then takes 4 to 
 **Fix.** The cap holds only until the link's first sample. Test: `a_long_path_is_not_taken_for_a_queue`.
 
 **Cost.** A link that is made while its line holds a queue of over half a second takes all of that for its path, until one trip is shorter. Before, it did so with the first 500 ms.
+
+## Probation cost more than it lasted
+
+**Found by** the first test here, which failed for about a fifth of all sets of ten seeds, with a publish refused as `Unsettled`.
+
+**A wrong guess.** That the name was merely out of date. A trace of each attempt showed holds that were over in 0.1 to 2 s, and publishes that lost 4 s to them.
+
+| cause | fix, on links under 8 s old |
+|---|---|
+| A keeper's hold made the retry go by a relay. That takes two round trips, and the relay held the new member too. | The keeper is asked again itself. |
+| An attempt that two keepers had put off counted as merely late, for the third. With no budget for retries it then waited 4 s. | It is not late. |
+| Four holds counted as overload, so a few publishes were refused with time left. | They go on to their deadline, unless the node is strained. |
+
+| 600 ms and 2% loss | publishes refused | with time left |
+|---|---|---|
+| before, seeds 400 to 1399 | 289 | 7 |
+| the last two fixes, seeds 0 to 199 | 43 | 0 |
+| all three, the same seeds | 11 | 0 |
+| all but the second, the same seeds | 12 | 0 |
+| all three, 1,200 seeds | 24, in two seeds | 0 |
+
+The rows for 200 seeds also had at most 1 s between retries. That gained nothing beside the rest, and was dropped.
+Asking the keeper itself only once gave 17 in three of the 1,200 seeds, which is no different, so the simpler rule stayed.
+
+**The test was wrong too.** In both of those seeds the first publish is served after more than 6 s. Probation then truly is what the rest run out of time on, and no count of them holds for every seed.
+`at_600_ms_it_refuses_only_publishes_whose_time_runs_out…` counts from the first publish that is served. It allows `Unsettled`, but no longer `Backlogged`, nor any refusal before the deadline. It fails without these fixes.

@@ -94,6 +94,8 @@ pub struct Errand {
     trial: bool,
     /// The latest attempt is merely late: nothing has refused it, and its links are not silent.
     is_late: bool,
+    /// A new neighbour has put the latest attempt off. Such a probation ends within a few round trips.
+    is_held: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
     /// What the latest attempt's relay has shown, if it has proven nothing.
@@ -120,6 +122,7 @@ impl Errand {
             checks,
             trial,
             is_late: false,
+            is_held: false,
             avoid,
             failure,
             suspect,
@@ -210,7 +213,7 @@ impl Errand {
         let order =
             self.order(cx, &slots, Attempt { view: group.view, nonce: nonce.to_le_bytes() });
         (self.attempts, self.attempted) = (self.attempts.saturating_add(1), now);
-        self.failure = Some(Evidence::Dropped);
+        (self.failure, self.is_held) = (Some(Evidence::Dropped), false);
         self.traces.on_attempt();
         cx.transfer.order(&mut cx.net, Ticket { errand: number, view: group.view }, order);
         Next::Outcomes
@@ -343,8 +346,13 @@ impl Errand {
         if failed.reason == Refusal::Relinking {
             failed.reason = Refusal::Unreachable;
         }
+        let is_held = failed.reason == Refusal::Unsettled
+            && cx.net.links.get(failed.via).is_some_and(|it| cx.net.now - it.since < DEADLINE);
+        self.is_held |= is_held;
+        // A keeper's hold is mostly over before a detour would be, and relays hold a new member too.
+        let is_passing = is_held && failed.word == Word::FirstHand;
         // A detour to an overloaded keeper would only spend the relay's standing with it.
-        if is_of_the_way(failed.reason) {
+        if is_of_the_way(failed.reason) && !is_passing {
             self.shun(failed.via);
         }
         if failed.reason.is_unready() && failed.slots.is_power_of_two() {
@@ -371,7 +379,7 @@ impl Errand {
     pub fn on_over(&mut self, cx: &mut Context, over: Over, strained: bool) -> Next {
         let now = cx.net.now;
         self.traces.on_over(over);
-        self.is_late = over.late != 0 && !over.stalled;
+        self.is_late = over.late != 0 && !over.stalled && !self.is_held;
         self.quorum.take_late(over.late, over.relay.is_none());
         if !over.sent && self.spent > 0 && self.attempts > 1 {
             self.spent -= 1;
@@ -435,7 +443,7 @@ impl Errand {
             let has_other_ways = (is_of_the_way(cause) || self.quorum.is_all_hearsay())
                 && self.attempts <= QUICK_ATTEMPTS;
             let has_others = has_other_ways || self.quorum.could_do_without(is_rebuff);
-            cause.is_for_load() && !strained && has_others
+            cause.is_for_load() && !strained && (has_others || self.is_held)
         };
         self.quorum.cause().is_some_and(|cause| is_rebuff(cause) && !avoidable(cause))
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use base::{Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
@@ -160,8 +161,19 @@ fn an_honest_user_cut_off_with_adversaries_hears_of_no_debt() {
     assert!(debts.is_empty() && others.len() > 5_000, "{} and {}", debts.len(), others.len());
 }
 
+/// The time between a new member's publishes.
+const GAP: Duration = Duration::from_millis(50);
+
 /// How the publishes end of a member that is given them from its first start, so far from the stores.
-fn ends_of_a_new_member(mut settings: Settings, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
+fn ends_of_a_new_member(settings: Settings, rtt_ms: u32) -> Vec<Result<(), Refusal>> {
+    timed_ends_of_a_new_member(settings, rtt_ms).into_iter().map(|it| it.1).collect()
+}
+
+/// The same in the order of the publishes, each with the time since that start.
+fn timed_ends_of_a_new_member(
+    mut settings: Settings,
+    rtt_ms: u32,
+) -> Vec<(Duration, Result<(), Refusal>)> {
     let seed = settings.seed;
     settings.wires.rtt = SECOND * rtt_ms / 1000;
     let mut world = World::running(settings);
@@ -169,20 +181,50 @@ fn ends_of_a_new_member(mut settings: Settings, rtt_ms: u32) -> Vec<Result<(), R
     let node = world.add(Role::Relay);
     world.setup_mut(node).directory = Default::default();
     world.start(node);
-    offer(&mut world, &[node], 20, 6 * SECOND);
+    let started = world.now();
+    let publish = |number: usize| {
+        let (call, _) = world.send(node, &topic(number % 50), b"load");
+        world.run_for(GAP);
+        call
+    };
+    let calls: Vec<_> = (0..120).map(publish).collect();
     world.run_for(10 * SECOND);
-    outcomes(&mut world, node)
+    let replies = world.replies();
+    let end = |call| {
+        let mut own = replies.iter().filter(|it| it.node == node && it.call == call);
+        own.find_map(|it| match &it.reply {
+            mesh::Reply::Published(result) => Some((it.at - started, result.clone().map(drop))),
+            _ => None,
+        })
+    };
+    calls.into_iter().map(|call| end(call).expect("each is answered")).collect()
 }
 
 #[test]
 fn a_new_member_on_a_long_link_earns_its_standing_though_its_users_publish_at_once() {
     for seed in 0..10 {
         assert_eq!(ends_of_a_new_member(lossy(seed, 5, 0), 300), [Ok(()); 120], "seed {seed}");
-        // Joining takes most of the time that its first publishes have.
-        let ends = ends_of_a_new_member(lossy(seed, 5, 0), 600);
-        let refusals: Vec<_> = ends.into_iter().filter_map(Result::err).collect();
-        let is_late = |it: &Refusal| matches!(it, Refusal::Unreachable | Refusal::Backlogged);
-        assert!(refusals.len() < 20 && refusals.iter().all(is_late), "seed {seed}: {refusals:?}");
+    }
+}
+
+/// Lost handshakes can take any part of the time that its first publishes have. So this counts from
+/// the first that is served.
+#[test]
+fn at_600_ms_it_refuses_only_publishes_whose_time_runs_out_during_its_probation() {
+    for seed in 0..40 {
+        let ends = timed_ends_of_a_new_member(lossy(seed, 5, 0), 600);
+        let joined = ends.iter().filter(|it| it.1.is_ok()).map(|it| it.0).min().unwrap();
+        let refused = ends.iter().filter(|it| it.1.is_err()).count();
+        assert!(refused < 20 || joined > 6 * SECOND, "seed {seed}: {refused} are refused");
+        for (number, (at, result)) in (0_u32..).zip(ends) {
+            let Err(refusal) = result else { continue };
+            let is_late = matches!(refusal, Refusal::Unreachable | Refusal::Unsettled);
+            let has_had_its_time = at + GAP > GAP * number + mesh::DEADLINE;
+            assert!(
+                is_late && has_had_its_time && at < joined + 5 * SECOND,
+                "seed {seed}: publish {number} is {refusal:?} at {at:?}, having joined at {joined:?}"
+            );
+        }
     }
 }
 
