@@ -69,6 +69,22 @@ Four more frames after each start moved every simulated run onto other random nu
 For `a_new_member_on_a_long_link_earns_its_standing…`, 40 fresh sets of its seeds failed 7 times with the test on, and 9 times with it off. So that flaw was there before:
 a publish whose time runs out during probation is refused as unsettled. The other two, both about pages over chapters, passed again after other changes had moved the numbers once more. Their causes were not found.
 
+## Stores that move together
+
+**Found by** a tester, behind real NAT. One server and two homes got new addresses at the same moment, and neither home had followed after 120 s.
+Each needed the other as its second witness, and dialed it at the old address. A test that could not tell kept the verdict before it, so both said that the old address was open.
+
+| option | |
+|---|---|
+| take one witness's word when no second answers | Whoever can silence one store could then move another. Not built. |
+| ask relays to be witnesses | They may all be one operator's, and a small network may have none. Not built. |
+| **ask the witness that is left where it sees the lost stores, and dial there** | Its word costs a handshake, to a port from the directory. The second witness is still a store with its own key. |
+
+A verdict now lasts only until the next test, or until one is due and has no witness. A lone witness may say "closed", since that moves nothing.
+So a home that moves while one of two servers is off does not follow. It names both addresses and the remedy, and follows when that server is back.
+
+In the simulator two and four homes follow within 60 s, in eight seeds of eight. Each of the three new tests failed without the change.
+
 ## Left out
 
 Fellows that talk through a neighbour, and hole punching. A catch-up would cross the neighbour unpaid, by the gigabyte, so the ledger needs a rule for it first.

@@ -2,13 +2,15 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use base::Instant;
+use base::{Instant, NodeId};
 use membership::Directory;
 
+use super::dialer::Dial;
+use super::scope::may_name;
 use super::{Action, Context, Hearsay, Overlay, Whereabouts};
 use crate::link::{Link, Links};
 use crate::machine::{Addresses, LinkId, Output};
-use crate::wire::meeting::Note;
+use crate::wire::meeting::{Contact, Note};
 
 #[derive(Clone, Copy)]
 pub struct Told {
@@ -62,6 +64,33 @@ impl Overlay {
                 calls.into_iter().map(|(address, token)| Output::CallBack { address, token });
             self.actions.extend(calls.map(Action::Output));
             self.send(id, Note::Seen(reached_at));
+        }
+    }
+
+    pub(super) fn on_where(&mut self, cx: &Context, id: LinkId, store: NodeId) {
+        if cx.links[id].member
+            && let Some(listed) = cx.gossip.directory().live_store(&store)
+            && let Some((_, link)) = cx.links.to(&store)
+            && link.reached_at.ip() != listed.address.ip()
+            && may_name(cx.links[id].reached_at, link.reached_at)
+        {
+            self.send(id, Note::Sighted(store, link.reached_at.ip()));
+        }
+    }
+
+    /// One witness's word is worth one dial, which only the holder of the store's key can answer.
+    pub(super) fn on_sighted(&mut self, cx: &Context, id: LinkId, store: NodeId, ip: IpAddr) {
+        if self.whereabouts.take_question(id, store)
+            && cx.links.to(&store).is_none()
+            && !self.greetings.has(&store)
+            && let Some(listed) = cx.gossip.directory().live_store(&store)
+            && let address = SocketAddr::new(ip, listed.address.port())
+            && may_name(cx.links[id].reached_at, address)
+        {
+            self.dial(
+                cx,
+                vec![Dial { pressing: true, ..Dial::to(Contact { id: store, address }) }],
+            );
         }
     }
 

@@ -308,6 +308,8 @@ impl Overlay {
             Note::Recalled(_) => {}
             Note::Look(calls) => self.on_look(cx, id, &calls),
             Note::Seen(address) => self.whereabouts.on_seen(id, address),
+            Note::Where(store) => self.on_where(cx, id, store),
+            Note::Sighted(store, ip) => self.on_sighted(cx, id, store, ip),
             Note::Moved(address) => self.unsaved |= cx.links.set_address(id, address) && member,
             Note::Hear(store) if cx.links[id].is_neighbour() => {
                 let link = self.hearsay.on_question(cx.now.instant, cx.links, id, store);

@@ -3,11 +3,14 @@
 //! A *test* asks a few stores, of different operators, where they see this node and to call it back.
 //! Each sends a token from a port that this node has never sent to, so it gets past a router or a
 //! firewall only where a stranger's dial would. A store that is given no address takes one that passes.
+//!
+//! Stores that move together lose each other, and so their witnesses. One that is short of witnesses
+//! asks those that it has where they see the others.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use base::{Instant, Map, NodeId, codec};
+use base::{Instant, Map, NodeId, Set, codec};
 use membership::{Directory, MAX_ADDRESSES, Seat, Store};
 
 use super::plan::Plan;
@@ -45,6 +48,8 @@ struct Test {
     witnesses: Vec<Witness>,
     /// The calls that are awaited, with their witnesses.
     tokens: Map<u64, (usize, SocketAddr)>,
+    /// The lost stores that each witness has been asked about, and has not answered for.
+    questions: Set<(LinkId, NodeId)>,
     tries: u8,
 }
 
@@ -62,8 +67,10 @@ pub struct Whereabouts {
     /// What a store should list.
     listing: Vec<SocketAddr>,
     seen: Option<IpAddr>,
-    /// Whether each address was open, by the last test that could tell.
+    /// Whether each address was open, if the last test could tell.
     verdicts: Map<SocketAddr, bool>,
+    /// An address that this store would have taken, but for the want of a second witness.
+    unconfirmed: Option<SocketAddr>,
     test: Option<Box<Test>>,
     /// Of the next test, or the next step of this one.
     due: Instant,
@@ -95,6 +102,7 @@ impl Whereabouts {
             listing: Vec::new(),
             seen: None,
             verdicts: Map::default(),
+            unconfirmed: None,
             test: None,
             due: now + PAUSE,
             witnesses: Vec::new(),
@@ -184,6 +192,11 @@ impl Whereabouts {
         }
     }
 
+    /// Whether the witness on `link` was asked where `store` is. Each question takes one answer.
+    pub fn take_question(&mut self, link: LinkId, store: NodeId) -> bool {
+        self.test.as_mut().is_some_and(|it| it.questions.swap_remove(&(link, store)))
+    }
+
     /// Returns whether a test has ended.
     pub fn tick(
         &mut self,
@@ -228,7 +241,13 @@ impl Whereabouts {
             return true;
         }
         test.recruit(&outside, links);
-        if !test.witnesses.is_empty() {
+        if test.witnesses.is_empty() {
+            self.verdicts.clear();
+            self.unconfirmed = None;
+        } else {
+            if self.stores && test.answering().count() < needed {
+                self.ask_for_lost(&mut test, &outside, links, out);
+            }
             self.ask(&mut test, directory, out);
             self.witnesses.clear();
             (self.test, self.due) = (Some(test), now + TRY_TIME);
@@ -250,7 +269,7 @@ impl Whereabouts {
     fn candidates(&self, test: &Test) -> Vec<SocketAddr> {
         let seen = test.witnesses.iter().filter(|_| self.is_seeking()).filter_map(|it| it.sees);
         let forwarded = seen.clone().filter_map(|it| Some((it.ip(), self.local?.port()).into()));
-        let all: base::Set<_> = self.claimed().chain(forwarded).chain(seen).collect();
+        let all: Set<_> = self.claimed().chain(forwarded).chain(seen).collect();
         all.into_iter().take(CallBacks::new().capacity()).collect()
     }
 
@@ -283,15 +302,38 @@ impl Whereabouts {
         out.extend(frames);
     }
 
+    /// Asks where some of those `stores` are that it has no link to. They take turns, since any may be down.
+    fn ask_for_lost(
+        &self,
+        test: &mut Test,
+        stores: &[&Store],
+        links: &Links,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(link) = test.answering().next() else { return };
+        let lost: Set<_> =
+            stores.iter().map(|it| it.id).filter(|it| links.to(it).is_none()).collect();
+        let first = self.tests as usize * WITNESSES % lost.len().max(1);
+        for &store in lost.iter().cycle().skip(first).take(WITNESSES.min(lost.len())) {
+            test.questions.insert((link, store));
+            out.push(Output::Send { link, frame: Frame::Overlay(Box::new(Note::Where(store))) });
+        }
+    }
+
     fn conclude(&mut self, now: Instant, test: &Test, needed: usize) {
         let candidates = self.candidates(test);
         if self.is_seeking() {
-            let open = candidates.iter().find(|it| test.verdict(**it, needed) == Some(true));
-            self.found = open.copied().or(self.found);
+            let open = |needed| {
+                candidates.iter().copied().find(|it| test.verdict(*it, needed) == Some(true))
+            };
+            self.found = open(needed).or(self.found);
+            self.unconfirmed = open(1).filter(|it| Some(*it) != self.address());
         }
         let before = std::mem::take(&mut self.verdicts);
         for address in candidates {
-            let verdict = test.verdict(address, needed).or(before.get(&address).copied());
+            // A lone witness may say that an address is closed, since that only brings a warning.
+            let verdict =
+                test.verdict(address, needed).or(test.verdict(address, 1).filter(|it| !it));
             self.verdicts.extend(verdict.map(|it| (address, it)));
         }
         let has_passed = match self.address() {
@@ -314,6 +356,11 @@ impl Whereabouts {
     pub fn trouble(&self) -> Option<String> {
         let is_closed = |it: &SocketAddr| self.verdicts.get(it) == Some(&false);
         if self.is_seeking() {
+            if let Some((old, new)) = self.address().filter(is_closed).zip(self.unconfirmed) {
+                return Some(format!(
+                    "others cannot reach this store at its address {old}; one store reaches it at {new}, but a move takes the word of two operators' stores. Start those that are down, or set `address`"
+                ));
+            }
             let (&tried, _) = self.verdicts.iter().find(|(it, _)| Some(it.ip()) == self.seen)?;
             return self.address().map_or(is_closed(&tried), |it| is_closed(&it)).then(|| {
                 format!(
@@ -358,6 +405,11 @@ impl Test {
         }
     }
 
+    /// The links of the witnesses that have answered.
+    fn answering(&self) -> impl Iterator<Item = LinkId> {
+        self.witnesses.iter().filter(|it| it.sees.is_some()).map(|it| it.link)
+    }
+
     fn has_tried(&self, address: SocketAddr) -> bool {
         self.witnesses.iter().any(|it| it.calls.contains_key(&address))
     }
@@ -379,5 +431,5 @@ impl Test {
 }
 
 fn operators(stores: &[&Store]) -> usize {
-    stores.iter().map(|it| it.operator_seat()).collect::<base::Set<Seat>>().len()
+    stores.iter().map(|it| it.operator_seat()).collect::<Set<Seat>>().len()
 }

@@ -1,6 +1,6 @@
 //! What nodes say to find each other and to open a link.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use arrayvec::ArrayVec;
 use base::{NodeId, Stamp};
@@ -88,6 +88,10 @@ pub enum Note {
     Hear(NodeId),
     /// It does.
     Heard(NodeId),
+    /// Asks where the receiver sees this store, which the sender has lost.
+    Where(NodeId),
+    /// Its packets come from there, and not from where it is listed.
+    Sighted(NodeId, IpAddr),
 }
 
 /// Each with the token to send there.

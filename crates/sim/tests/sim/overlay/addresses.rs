@@ -22,6 +22,7 @@ const fn outside(number: u8) -> SocketAddr {
 }
 
 struct Router {
+    home: Node,
     address: SocketAddr,
     /// An earlier one, at which packets still come in.
     former: Option<SocketAddr>,
@@ -30,6 +31,13 @@ struct Router {
     liars: Vec<Node>,
     dials: Vec<SocketAddr>,
     knocks: Vec<SocketAddr>,
+}
+
+impl Router {
+    fn new(home: Node, address: SocketAddr) -> Self {
+        let (former, liars, dials, knocks) = Default::default();
+        Self { home, address, former, forwards: true, liars, dials, knocks }
+    }
 }
 
 type Shared = Arc<Mutex<Router>>;
@@ -50,17 +58,17 @@ impl Line {
 
 impl Filter for Line {
     fn on_input(&mut self, _: Now, mut input: Input, pass: &mut Pass) {
-        let outer = self.router.lock().unwrap().address;
+        let Router { home, address: outer, .. } = *self.router.lock().unwrap();
         match &mut input {
             Input::Frame { link, .. } | Input::LinkDown { link } if self.is_dead(*link) => return,
             Input::LinkUp { link, address, .. }
-                if self.node == HOME || *address == HOME.address() =>
+                if self.node == home || *address == home.address() =>
             {
                 self.links.insert(*link, outer);
-                *address = if self.node == HOME { *address } else { outer };
+                *address = if self.node == home { *address } else { outer };
             }
             Input::DialFailed { address } | Input::KnockAnswered { address }
-                if *address == HOME.address() =>
+                if *address == home.address() =>
             {
                 *address = outer
             }
@@ -77,12 +85,12 @@ impl Filter for Line {
             return pass.outward(Output::Close { link });
         }
         let router = &mut *self.router.lock().unwrap();
-        let lies = router.liars.contains(&self.node);
+        let (home, lies) = (router.home, router.liars.contains(&self.node));
         match &mut output {
             Output::Dial { address, .. } => router.dials.push(*address),
             Output::Knock { address, .. } => router.knocks.push(*address),
             Output::CallBack { address, .. } if lies && *address == LIE => {
-                *address = HOME.address()
+                *address = home.address()
             }
             Output::Send { frame: Frame::Overlay(note), .. }
                 if lies && matches!(**note, Note::Seen(_)) =>
@@ -97,17 +105,23 @@ impl Filter for Line {
             && router.forwards
             && (*address == router.address || Some(*address) == router.former)
         {
-            *address = HOME.address();
+            *address = home.address();
         }
         pass.outward(output);
     }
 }
 
 fn start(world: &mut World, node: Node, router: &Shared, given: Option<SocketAddr>) {
-    let router = router.clone();
+    start_among(world, node, std::slice::from_ref(router), given);
+}
+
+fn start_among(world: &mut World, node: Node, routers: &[Shared], given: Option<SocketAddr>) {
+    let routers = routers.to_vec();
     let build = move |setup: Setup, now| {
         let core = Core::new(Setup { address: given, ..setup }, now);
-        filter(Box::new(core), Line { node, router: router.clone(), links: Map::default() })
+        let line = |router: &Shared| Line { node, router: router.clone(), links: Map::default() };
+        let first = filter(Box::new(core), line(&routers[0]));
+        routers[1..].iter().fold(first, |inner, router| filter(inner, line(router)))
     };
     world.set_build(node, Arc::new(build));
     world.start(node);
@@ -119,9 +133,7 @@ fn with_home(
     given: Option<SocketAddr>,
     adjust: impl FnOnce(&mut Router),
 ) -> (World, Shared) {
-    let (liars, dials, knocks) = Default::default();
-    let mut router =
-        Router { address: outside(1), former: None, forwards: true, liars, dials, knocks };
+    let mut router = Router::new(HOME, outside(1));
     adjust(&mut router);
     let (mut world, router) = (World::new(lossy(seed, STORES, 1)), Arc::new(Mutex::new(router)));
     world.nodes().for_each(|node| start(&mut world, node, &router, Some(node.address())));
@@ -130,6 +142,31 @@ fn with_home(
     start(&mut world, HOME, &router, given);
     world.run_for(20 * SECOND);
     (world, router)
+}
+
+/// A network of nothing but stores, whose homes come last and have no `address`.
+fn with_homes(seed: u64, servers: u8, homes: u8) -> (World, Vec<Shared>) {
+    let mut world = World::new(lossy(seed, servers.into(), 0));
+    (0..homes).for_each(|_| _ = world.add(Role::Store));
+    let router = |it: u8| Arc::new(Mutex::new(Router::new(Node(it.into()), outside(it))));
+    let routers: Vec<_> = (servers..servers + homes).map(router).collect();
+    for number in 0..servers + homes {
+        let node = Node(number.into());
+        start_among(&mut world, node, &routers, (number < servers).then(|| node.address()));
+        world.run_for(20 * SECOND);
+    }
+    world.run_for(20 * SECOND);
+    routers.iter().for_each(|it| assert_has_followed(&mut world, it));
+    (world, routers)
+}
+
+#[track_caller]
+fn assert_has_followed(world: &mut World, router: &Shared) {
+    let Router { home, address, .. } = *router.lock().unwrap();
+    let listed = directory(world).live_store(&world.id(home)).map(|it| it.address);
+    let status = world.status(home);
+    assert_eq!((listed, status.address.reachable), (Some(address), Some(true)));
+    assert_eq!((status.not_ready, status.warning), (None, None));
 }
 
 fn directory(world: &mut World) -> Directory {
@@ -185,6 +222,40 @@ fn a_store_without_an_address_finds_it_and_follows_a_change_that_disturbs_no_gro
         }
         assert!(a_newcomer_links_to_the_home(&mut world, &router), "seed {seed}");
     }
+}
+
+#[test]
+fn stores_that_move_together_follow_though_they_are_each_others_witnesses() {
+    for (seed, homes) in (0..8).zip([2, 4].into_iter().cycle()) {
+        let (mut world, routers) = with_homes(seed, 1, homes);
+        (50..).zip(&routers).for_each(|(to, it)| it.lock().unwrap().address = outside(to));
+        world.run_for(60 * SECOND);
+        routers.iter().for_each(|it| assert_has_followed(&mut world, it));
+    }
+}
+
+#[test]
+fn a_store_that_moves_with_one_witness_up_says_so_and_follows_once_a_second_is_back() {
+    let (mut world, routers) = with_homes(1, 2, 1);
+    let home = Node(2);
+    world.kill(Node(1));
+    routers[0].lock().unwrap().address = outside(50);
+    world.run_for(40 * SECOND);
+    let status = world.status(home).address;
+    assert_eq!((status.given_out, status.reachable), (vec![outside(2)], Some(false)));
+    assert!(status.trouble.unwrap().contains("one store reaches it at 192.0.2.50:7701"));
+    world.start(Node(1));
+    world.run_for(45 * SECOND);
+    assert_has_followed(&mut world, &routers[0]);
+}
+
+#[test]
+fn a_store_with_no_witness_left_does_not_say_that_it_is_reachable() {
+    let (mut world, routers) = with_homes(1, 2, 1);
+    [Node(0), Node(1)].into_iter().for_each(|server| world.kill(server));
+    routers[0].lock().unwrap().address = outside(50);
+    world.run_for(40 * SECOND);
+    assert_eq!(world.status(Node(2)).address.reachable, None);
 }
 
 #[test]
