@@ -97,9 +97,14 @@ A store of 15 GB was not tried: the machine had no room for six.
 | Pages lacked what a voted-out store had acknowledged apart, on 4 of 9 seeds. It listed itself again while keepers copied from it, which ended their wait, and their catch-up left it out as slow. | [voting early](replacing-early.md), which made an old test meet that case | The wait outlasts a change of group, for a store that is a keeper in the new one. |
 | A store that was linked and silent could not be voted out, since a plan against one that has sent a beat is not heeded. | reading | Silence counts. |
 
+## Faults
+
+The simulator struck each of seven changes with a kill, a power cut, an empty disk and a partition: every 500 ms from 6 s before the switch, and every 50 ms around it. The victims took turns.
+In all 1,176 cases every acknowledged message was then in its pages, and on three keepers. Two runs of real processes, with 51 kills and cuts over a join, further places, a leave and a vote, lost nothing either.
+
 ## What is left
 
-- A store that vouched and dies in the last 2 s or so, before anybody has noticed, voids the positions. That switch compares everything: with real processes under kills, one leave had a p99 of 7 s, and one page refused.
+- A store that vouched and dies in the last 2 s or so, before anybody has noticed, voids the positions. That switch compares everything: with real processes under kills, one leave had a p99 of 7 s, and one page refused. That this was its cause is a guess.
   The model suggests that one which kept the span already need not answer again. That was not checked.
 - A revocation is not rehearsed.
 - A member's plan can hold other changes of a span up for one patience, which is four hours at 15 GB. It refuses nothing meanwhile.
