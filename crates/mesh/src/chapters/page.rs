@@ -117,7 +117,8 @@ impl Spanning {
         let is_early = self.contents.is_some_and(|it| it.is_early)
             || self.parts.values().any(|it| it.signs.is_early);
         match (result, self.fallback.take()) {
-            (Ok(page), None) if is_early && self.request.deadline - now > LAST_MOMENT => {
+            // One tick is for the reads, and one for noticing that they have failed.
+            (Ok(page), None) if is_early && self.request.deadline - now > 2 * TICK => {
                 self.fallback = Some(Box::new(page))
             }
             (Err(_), Some(page)) => return Some(Ok(*page)),
