@@ -75,7 +75,7 @@ On 50 real machines that load took 4.0 acknowledgements for 6.1 packets of publi
 So **the learnt wait is shown only by a test of two channels.** It settles where one proof in four misses it, and no one family can raise it.
 
 **A lateness that came back.** After an overload, reads on the idle network were refused as too many. A quiet node's mean lateness stood still, and its next round trip made that fresh again.
-It now starts anew after 3 s without one. Four runs of four had such refusals before, and none after.
+It now starts anew after 3 s without one. Four overloaded runs of four broke a check before, and none after. We read the breach, a refused reading back, only in other runs.
 
 ## A drowned machine
 
@@ -90,12 +90,24 @@ Packets are dearer at a low rate, so it can handle 850 a second, of 2,400. The b
 | hardly any resends, and links that last 8 s: an upper bound | 55 | 141 |
 | and merging for up to 12 s | 54 | 137 |
 | going round swamped neighbours | 57 | 153 |
-| and longer pauses before a delivery is sent again, which is kept, with longer timeouts | 53 | 148 |
+| and longer pauses before a delivery is sent again, of which half is kept, with longer timeouts | 53 | 148 |
 | at 650 µs | 52 | 138 |
 | the same, with one packet of deliveries in ten backlogs | **12** | 137 |
 
 The last is the way out, and is on the branch `rationed-deliveries`. It raised the delivery p99 from 12 s to 34, and its fixed ration would starve a busy link after one pause.
 It needs a ration in bytes that grows back, and streams that bear the wait. At 550 µs, a third too much, the others refused nothing.
+
+## Real processes, in turn
+
+Eight imitated machines, from before these changes to after them and the same day's changes to streams and pages. There was time for only two pairs, and the first met a busier host.
+
+| | publish p99, ms | delivery p99, ms | packets a publish | acknowledgements | copies |
+|---|---|---|---|---|---|
+| before | 238, 179 | 1,040, 632 | 100, 111 | 12.4, 20.2 | 6.7, 8.0 |
+| after | 186, 154 | 448, 412 | 112, 115 | 16.1, 18.0 | 8.9, 9.0 |
+
+A lone run of the same build had 205 and 532 ms. Deliveries take seven packets more, as roots no longer linger.
+At 175 µs the slowest machine was 98% busy, and 99.88% were acknowledged at a p99 of 616 ms. **That is no better than before.** The build with the steeper merging acknowledged 87%, on a very busy host.
 
 ## Wrong guesses
 
