@@ -10,8 +10,11 @@ export CARGO_TARGET_DIR=target/profiled
 counts=$(mktemp -d)
 trap 'rm -rf "$counts"' EXIT
 
-RUSTFLAGS="-C profile-generate=$counts" cargo build --quiet --profile dist --locked -p ledgerpost
+# RUSTFLAGS would replace the flags in .cargo/config.toml, where this adds to them.
+build() { cargo build --quiet --profile dist --locked -p ledgerpost --config "target.'cfg(all())'.rustflags=['$1']"; }
+
+build "-Cprofile-generate=$counts"
 $CARGO_TARGET_DIR/dist/ledgerpost bench workloads/main.toml --nodes 64 --duration-s 15
 $CARGO_TARGET_DIR/dist/ledgerpost bench workloads/throughput.toml --rate 30000 --duration-s 5
 "$profdata" merge -o "$counts/merged" "$counts"/*.profraw
-RUSTFLAGS="-C profile-use=$counts/merged" cargo build --quiet --profile dist --locked -p ledgerpost
+build "-Cprofile-use=$counts/merged"
