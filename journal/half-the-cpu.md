@@ -37,6 +37,20 @@ So we take the time to be misses: each turn starts with caches that other proces
 
 Syncs are 4% of the CPU, so that is 0.3%, for a log whose end must then be told from damage. It [failed before](lone-appends-and-reads.md), too. With a journal it may gain more: on real one-core machines all of the disk's work is 3.5% of the core.
 
+## The outcome
+
+At 24 nodes, all at once on the same cores, in node CPU seconds. Today's code has other changes too, and sends a sixth more packets.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| release 0.2.0, with fat LTO | 22.9 | 20.7 | 20.3 |
+| before these changes, with no LTO | 24.1 | 21.9 | 21.7 |
+| after, with no LTO | 20.9 | 19.2 | 18.7 |
+
+So it takes 0.87 of what it did, and 0.92 of 0.2.0's. Thin LTO took off another 4% in two such runs, and about a quarter in `throughput.toml`.
+
+That workload got no slower: 38,300, 30,500 and 35,500 publishes a CPU-second, against 33,900, 27,600 and 35,400 before. In the first two rounds the host was overloaded, and both refused some: 2% and 12%, against 6% and 31%.
+
 ## Counted, and not built
 
 **Timers that fire for nothing.** Of 210,000 turns, 74% took in a packet, 10% only sent what had waited for company, and 7% began with a command or the disk. The core was woken in vain in 2%, and 7% did nothing at all.

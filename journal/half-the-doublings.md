@@ -39,6 +39,6 @@ It is the same equation, so the verdict cannot differ; a test compares the two o
 
 At 64 nodes, checking fell from 21% of the profile to 14%. With 24 origins every key is frequent. Among 40,000 at the target's skew, about two thirds of the messages come from the busiest 4,096, by computation.
 
-The AVX-512 code is chosen at run time, but only a compiler flag builds it in. That is in `.cargo/config.toml`.
+The AVX-512 code is chosen at run time, but only a compiler flag builds it in. That is in `.cargo/config.toml`. The same program ran under QEMU as a Haswell, and as a processor with no AVX.
 
 **Wrong guess.** That AVX-512 alone would halve a check, as it had on another processor. Here it gained between a tenth and a third.
