@@ -215,10 +215,11 @@ fn at_600_ms_it_refuses_only_publishes_whose_time_runs_out_during_its_probation(
         let ends = timed_ends_of_a_new_member(lossy(seed, 5, 0), 600);
         let joined = ends.iter().filter(|it| it.1.is_ok()).map(|it| it.0).min().unwrap();
         let refused = ends.iter().filter(|it| it.1.is_err()).count();
-        assert!(refused < 20 || joined > 6 * SECOND, "seed {seed}: {refused} are refused");
+        assert!(refused < 20, "seed {seed}: {refused} are refused");
         for (number, (at, result)) in (0_u32..).zip(ends) {
             let Err(refusal) = result else { continue };
-            let is_late = matches!(refusal, Refusal::Unreachable | Refusal::Unsettled);
+            let is_late = refusal == Refusal::Unreachable
+                || refusal == Refusal::Unsettled && joined > 6 * SECOND;
             let has_had_its_time = at + GAP > GAP * number + mesh::DEADLINE;
             assert!(
                 is_late && has_had_its_time && at < joined + 5 * SECOND,
