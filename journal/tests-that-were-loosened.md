@@ -233,3 +233,24 @@ These are their author's findings, and were not run again.
 - `keepers_that_fail_in_the_middle…` failed for a while and passes unchanged, probably by chance: 1 run of 320 repeats a whole backlog. The cause is unknown.
 - The test of a burst allows 3 s, and one of three other seeds took 5.5.
 - Seed 38004253 is mended, and has no test.
+
+## A seventh review
+
+It covers e1a0f598 to 82edb626, and was made by a model that wrote none of those changes, by reading alone. The workloads, the trials' checks and the limit on packets did not change.
+
+**Found looser, and restored.**
+
+- A simulated stop [no longer marks the folder](a-stop-is-a-pause.md), so seven tests lost their case, most with no line changed. `a_store_does_not_resume_from_the_folder_of_another` no longer tried to resume.
+  Three of four that reboot beside a dead store still wait, and again have a test that is expected to fail.
+- The rooms' browser tests gave every user a higher rate than the default.
+- The test of a new member at 600 ms waived its bound of 20 refusals after a slow join, and allowed `Unsettled` in every run.
+
+| still looser | what had happened | verdict |
+|---|---|---|
+| `at_600_ms_it_refuses_only_publishes…` | It allows `Unsettled` where the first publish is served after 6 s. | Right: that [is then the cause](a-new-member-on-a-long-link.md#probation-cost-more-than-it-lasted). It has 40 seeds for 10, and allows no refusal before the deadline. |
+| `a_taker_gets_under_five_percent…` | The cut-off need no longer come within 120 s. | Right: [an allowance is in bytes](a-taker-that-was-cut-off-later.md). Other nodes may now send 2%, not 5%. |
+| `nor_while_the_entry_that_passes_tips_on_is_dead` | It is expected to fail. Its one seed began to pass, and it now runs four. | One failing seed is enough. Why that seed passes was not traced. |
+| `waiting_for_the_cpu_ends_ease…` | A node that waits for its CPU may send 32 copies a second, where it sent none. | It follows the design. |
+| `a_message_is_one_publish…` | 117 bytes, not 116 | It follows the format. |
+| `an_irc_client_is_put_in_its_rooms…` | It waits for the first message before it sends the second. | Right: a node now shows a room in the order of arrival. |
+| other simulated stops | Unless a test asks for the marker, its stores start from the note in memory. Half of the trials' stops are marked, and none of the turnover trial's. | That is what a real stop does now, but starts from a marker get fewer runs. |
