@@ -240,7 +240,7 @@ It covers e1a0f598 to 82edb626, and was made by a model that wrote none of those
 
 **Found looser, and restored.**
 
-- A simulated stop [no longer marks the folder](a-stop-is-a-pause.md), so seven tests lost their case, most with no line changed. `a_store_does_not_resume_from_the_folder_of_another` no longer tried to resume.
+- A simulated stop [no longer marks the folder](a-stop-is-a-pause.md), so at least eight tests lost a case, most with no line changed. `a_store_does_not_resume_from_the_folder_of_another` no longer tried to resume.
   Three of four that reboot beside a dead store still wait, and again have a test that is expected to fail.
 - The rooms' browser tests gave every user a higher rate than the default.
 - The test of a new member at 600 ms waived its bound of 20 refusals after a slow join, and allowed `Unsettled` in every run.
