@@ -3,3 +3,50 @@
 **The question.** Release 0.2.0 collapsed on 50 one-core machines. Today's code meets the gates on eight imitated ones. But the imitation only burns CPU for each datagram:
 it has no disk, no tunnel, no machine that loses power, and a sixth of the nodes. One machine cannot show whether 2,000 nodes hold the gates, nor which costs the imitation gets wrong.
 Fifty machines are the size at which the collapse was seen, and so the smallest that answers.
+
+## The runs
+
+2,000 nodes, with 40 ms, 2% loss and packets of 1,500 B. Each set of machines ran its rows in this order, and one network served all rows of a commit.
+
+| machines | commit | load | acknowledged | publish p99, ms | delivery p99, ms | packets a publish | median core |
+|---|---|---|---|---|---|---|---|
+| first | 2b37c2f | realistic | all | 232 | 580 | 115 | 60% |
+| | | faults | 89.2% | refused | 52,736 | 196 | 78% |
+| | | stress | 38.8% | refused | 16,384 | 12.6 | 100% |
+| | | aged | 97.6% | refused | 3,904 | 195 | 79% |
+| second | e737e50 | realistic | all | 376 | 1,136 | 116 | 58% |
+| | | realistic | 99.85% | 310 | 620 | 112 | 54% |
+| | | stress | 50.6% | refused | 13,696 | 13.4 | 99% |
+| | | faults | 78.5% | refused | 57,856 | 233 | 86% |
+| | 0.2.0 | realistic | 99.88% | 490 | 1,128 | 156 | 64% |
+
+**The answer is no.** The imitation passes its gates, and real machines miss them. 0.2.0 did not collapse on the second set, so one run does not show that the collapse is gone.
+
+**The later commit has the worse p99 and the worse faults.** The two never ran on the same machines, so this may be the machines or a regression. The changes between them, to acknowledgements, second copies and the root's wait,
+were tuned on the imitation. Running both on one set comes first next time.
+
+The faults' rows count the 40 machines that had none. In the second, 782 requests went unanswered; those that the report names were a sybil's, and the rest were not looked at. The first had its heal at another time than the check was told, so only the second shows that ledgers agree.
+
+## Where a real core goes
+
+One machine that was half busy, under the realistic load, in percent of the core:
+
+| the nodes' core threads | the machine's tunnel | the nodes' gateways | the machine's own reclaiming of memory | disk syncs | the driver |
+|---|---|---|---|---|---|
+| 24, of which 17.6 in our code and 3 of that signatures | 11 | 4 | 4 | 3.5 | 1.5 |
+
+The profile is flat, at about 200 µs of our code for each packet. Forty processes probably leave each other no cache. The imitation charges only for datagrams, so it does not show that.
+
+## What a fault costs
+
+| packets a publish | calm | with the faults, first set | second set |
+|---|---|---|---|
+| pages, with streams' sweeps | 18 to 21 | 39 | 51 |
+| subscriptions | 11 to 14 | 30 | 32 |
+| handshakes | 0.3 | 19 | 30 |
+| acknowledgements | 19 to 22 | 37 | 41 |
+| resends | 3 | 15 | 17 |
+
+Recovery doubles the work of machines that have less than half to spare. A machine that comes back needs 30 s of its core for its links alone, and is given requests meanwhile: one sent 56,000 handshake packets for some 6,700 links.
+Between the sets, [knocks](knock-before-redialing.md) replaced redials and sweeps got a rate. Both gained in the simulator, and **neither shows here**.
+The simulator fails nodes and not machines, and charges nothing for a handshake's arithmetic. It needs both before it can guide this.
