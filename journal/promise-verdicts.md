@@ -1,53 +1,71 @@
 # Verdicts on the promises
 
-## At commit 659128ea
+## At commit e737e50f
 
-**No run lost an acknowledged message, gave a page with a hole, or had a cursor or a stream skip one in silence. One breach is new since 04958a8:** while keepers are out of reach, a resumed stream can wait over 10 s for its answer (P44).
+**No run lost an acknowledged message, gave a page with a hole, or had a cursor or a stream skip one in silence.** P6 and P44, which the last check found broken, held.
+**One wrong answer is open:** a room's `edit` or `react` can get `404` for a message that exists (P81). One leave among four million messages refused pages (P79).
 The checker wrote none of the code. Each node was its own process, and the seeds were fresh.
 
-| commit | [runs under load and faults](#the-runs) | acknowledged | pages | live deliveries |
-|---|---|---|---|---|
-| bcc6e0c9, eed15ca8 and 340ea0de | 20 | 176,829 | 120,820 | 439,155 |
-| f9a03986 | 16 | 187,298 | 93,737 | 442,618 |
-| **659128ea** | 22, of 14 set-ups | 202,964 | 120,427 | 462,372 |
-| 04958a8, to compare | 6 | 48,693 | 27,644 | 112,817 |
+| commit | [runs](#the-runs) | acknowledged | pages | live deliveries | faults inside a change of group |
+|---|---|---|---|---|---|
+| b8fe588b | 21 | 187,025 | 180,008 | 475,011 | 36 |
+| 65c16864 | 19 | 181,574 | 160,493 | 449,629 | 28 |
+| **e737e50f** | 10 | 70,579 | 60,027 | 179,101 | 8 |
 
-The 58 runs on the new commits had 3 to 30 stores, 1,196,681 requests, 138,500 publishes that were sent again, and 18,114 checkpoints.
+They began with 3 to 14 stores. All but six first filled those with further messages, since a change is not rehearsed among empty stores. Seven runs had two or four million.
+Each page of those is known exactly and was compared, and at the end each was on three disks.
 
 | also ran | result |
 |---|---|
-| 69 cases of mended bugs, on bcc6e0c9 to f9a03986 | 68 passed. `resume_storm.py` failed on three shared cores, where 26% of a bystander's publishes were refused. On a later commit and 11 free cores it passed, with none refused. |
-| five scripts of open bugs and limits, on f9a03986 | All still fail: `clean_restart_beside_two_dead`, `clean_stop_waits`, `fenced_store_returns`, `serving_relay_is_not_ready` and `slow_chapter_pages`. |
-| users, keys, credit, throwaway identities, and quiet topics | Held, on 340ea0de or f9a03986. A creditor had all 1,900 publishes served beside floods, and throwaway identities got 1.8%. |
-| 22 ways to spoil a record | The checker caught each. |
+| 24 restores of a backup that predates a revocation, on 65c16864 | No token worked again. The node was stopped, marked, rebooted or killed, before the backup and before the restore. |
+| ten faults on a silent network of 20 nodes, on 65c16864 | Each quiet topic's message came within 3.3 s of the fault's end. |
+| 20 ways to spoil a record | The checker caught each. The rules for P77 to P83 were not tested that way. |
 
-## New promises
-
-These follow the [70 rows](promises.md). All but P76 were tried on 659128ea too.
+## The promises since the [70 rows](promises.md)
 
 | | promise | verdict | how |
 |---|---|---|---|
-| P71 | A restore revives no revoked token. | held | 55 restores: copied, overwritten in place, or without the data folder, and beside partitions, lost disks and power cuts. 30 also tried a device's token. |
-| P72 | An old cursor that missed nothing does not hear `expired`. | **broken**, within the manual's limits | See the flags. |
-| P73 | A stream keeps a sender's order across chapters. | held in calm times without loss | With faults and 2% loss, 226 of 465,179 deliveries were swapped, 4 of them in calm times. On 04958a8 it was 337 of 41,448, and 41. Runs with an upgrade are not counted. |
-| P74 | Resumed streams that share a read or a stream have no gap. | held | 18,949 readers resumed in fours from one cursor, hung up, and paged on from where they were. |
-| P75 | IRC's `AFTER` gives all that a user missed, or warns. | held | In three runs users were owed 35,138 messages. They missed 74, each with `LATE_MESSAGES`. They also got 41,355 repeats, some through their own retries. |
-| P76 | From 0.3.0 on, nodes upgrade one at a time. | not tried | It takes a build of a next release. |
-| P77 | A room's pages have all that was acknowledged 5 s ago, `updates` misses nothing, a retry is the same message, and nodes end with the same members and messages. | held | 8,912 messages in six runs with kills, pauses, partitions, power cuts, and empty and old disks. Two had a retention of 60 s. But see `sent_at` below. |
-| P78 | A deletion holds within 5 s, and a removed member reads nothing that is sent 5 s later. | held | 319 deletions and 24 removals, on stock nodes. Rival moderators and secrecy were not tried. |
+| P71 | A restore revives no revoked token. | held | See above. |
+| P72 | An old cursor that missed nothing does not hear `expired`. | not tried | It was broken at 659128ea, and the README still lists it. |
+| P73 | A stream keeps a sender's order across chapters. | not tried | |
+| P74 | Resumed streams that share a read have no gap. | held for single readers | Those that resumed in fours were only timed. |
+| P75 | IRC's `AFTER` gives all that a user missed, or warns. | not tried | |
+| P76 | From 0.3.0 on, nodes upgrade one at a time. | not tried | It takes a next release. |
+| P77 | A room's pages have all that was acknowledged 5 s ago, `updates` misses nothing, a retry has the same id and time, and nodes end with the same messages. | held | 3,175 messages in four runs, two on e737e50f. |
+| P78 | A deletion holds within 5 s. A removed member reads nothing that is sent 5 s later. | the first held | 364 deletions were asked for. Removals were not tried. |
+| P79 | A join, a leave, further places or a vote refuses nothing. | **broken once**, on 65c16864 | Of 30 changes with no other fault, 29 refused nothing. On e737e50f seven refused none of 16,851 requests. Full stores are not counted. |
+| P80 | A room's rows never move, `updates` gives each once unless `rebuilt`, edits and reactions show everywhere, and search finds a message. | held | The runs of P77. Unread counts and mentions were not tried. |
+| P81 | A member's call about an acknowledged message works or gets `503`. | **broken** | See the breaches. |
+| P82 | No mix of stops, markers, reboots and backups makes an old folder answer as a current one. | held | Folders were swapped or overwritten in place, some marked after the restore, some beside a partition. Keys also ran elsewhere meanwhile. `mark-stopped` refuses a running store. |
+| P83 | A store with no `address` follows a change within a minute. | held in a spot check | Three changes of port on loopback took 5.3 to 5.4 s. Routers and names were not tried. |
 
-## The flags
+## The breaches
 
-| flag | judgement |
+| promise | what happened |
 |---|---|
-| P44: resumed streams were answered after over 10 s, in 30 of 58 runs. | **New, and broken.** At first readers of one cursor were answered one after another: most of 60 still waited after 15 s, where 04958a8 took 1.4 s. That is mended (2.7 s). On 659128ea with cores to spare, 21 resumes in four of eight runs still took 10 to 15 s, and on saturated cores up to 20 s. Seed 5810005 gives 15.2 s, and 8.4 s on 04958a8. By reading, a shared read that comes back incomplete is dropped, and each reader then waits for its own. |
-| P72: `expired` in vain. | All 334 answers said it if the cursor was taken 1 s after the topic's last message. If it was taken 18 s after, 601 of 874 did, in runs that replace or refill keepers. In 5810018 none did, through calm times and a crash of all, until two disks were wiped. The opposite mistake never came: all 7,415 answers that lacked an expired message said so. |
-| P6, once, in 5810022 on f9a03986. | **Broken by the letter.** A store first showed a checkpoint 0.1 s after it was cut off, and went back to an old disk 3 s later. Its neighbour never showed that checkpoint, so the last signature seems not to have reached it. The store got the one before, and lost 98 units of its own work. |
-| A room's retried `send` answers with another `sent_at`. | A small wrong answer, 3 to 11 times a run. The id is the same, and history keeps the earliest time. |
-| P48: a page's p99 was 2.74 s with chapters of 2 MB. | Broken, as before. |
-| P46 in 5810022. | As before, and on 04958a8 too: stores are unready for moments while large ones take their places. |
-| P26 in 5810013. | Judged no breach. The rule takes a notice 10 s after the request for one in mid-stream, and resumes now take that long. |
-| P44 and P48 for other requests, and ports that opened late. | Judged to be for lack of CPU. The first 14 runs on 659128ea shared 11 cores with nine other networks, and their recorders lagged by 1 to 5 s. 04958a8 had the same flags beside them. Eight were run again with cores to spare. One such flag stayed, and was not traced: a WebSocket failed after 8 s in the middle of an upgrade. |
+| P81, open | While its node is cut off, or reads its rooms again after a lost disk or a power cut, an `edit` or a `react` gets `404`, "that room shows no such message". A retry works. On e737e50f that came 14 times in two runs, and in 6 of a script's 10 cases. On b8fe588b members also got `403`, and a `delete` either code. Those did not come again. |
+| P79, cause not proved | In 6140042 on 65c16864 a leave refused 71 pages over 20 s, each after 8 s. See below. |
+| P26, open as far as is known | A live stream that had missed nothing heard `expired` in calm times. Its topic had been quiet for 30 to 50 s, a minute or so after two keepers were refilled, with a retention of 60 s. It came once in each of two runs on b8fe588b, and not in a shorter one on e737e50f. |
+| P45 and P54, on 65c16864 | In 6140034 the stores were full, so a leave rightly waited. But neither status nor health said why, and 17 publishes were refused with "check its links". |
+| P46, mended | After a partition inside a change, a keeper refused reads for 30 to 60 s while it copied from a late store, in 6140004 and 6140021. That did not come in 11 such partitions on 65c16864, which has 37ede944. |
+| P46, as before | Stores are unready for moments while others take more places (6140033). No request was refused in those calm times. |
+| P48, as before | A page's p99 was 2.2 s with chapters of 2 MB (6140026). |
+
+### A leave among four million messages
+
+Six stores held them, with no delay on the links. Each row is one run, on its own ring.
+
+| seed | commit | cores | stamped late | the leave took | refused | slowest answer |
+|---|---|---|---|---|---|---|
+| 6140036 | 65c16864 | 3, beside builds | 40% | no switch in 140 s, by when two stores had been started | none | 0.3 s |
+| 6140042 | 65c16864 | 3, beside builds | 40% | 88 s | **71 pages** | 8.0 s |
+| 6140042 | e737e50f | 8 | 40% | 22 s | none | 0.3 s |
+| 6140055 | e737e50f | 3 | 40% | 61 s | none | 3.0 s |
+| 6140056 | e737e50f | 3 | none | 36 s | none | 0.5 s |
+
+In the slow runs, the two keepers that had nothing to copy showed backlogs of up to 0.9 million again and again. In 6140042 they took 21 s to catch up after the switch.
+The likely cause is the late stamps. A pass compares the times of sending that were appended to, and here those fell among four million messages sent within two minutes.
+The last two rows fit that, but do not prove it. The guarantees ask for spare CPU, and nothing shows that e737e50f would do better without it.
 
 ## The 70 rows
 
@@ -55,72 +73,110 @@ These follow the [70 rows](promises.md). All but P76 were tried on 659128ea too.
 
 | verdict | promises |
 |---|---|
-| held | P1 to P5, P7 to P9, P11, P14, P15, P17 to P19, P21 to P32, P51, P54 to P56, and P64 to P69 (P68 for IRC only, and P69 from 04958a8 only) |
-| held in a spot check | P34, P41, P45, P53, P57, P61, P70 |
-| broken by a run | P6, P44, P46, P48 |
-| broken by a script, as before | P47, P50, P52, P58 |
-| not tried | P10, P12, P13, P16, P20, P33, P35 to P40, P42, P43, P49, P59, P60, P62, P63 |
+| held | P1 to P8, P14, P17 to P19, P21 to P25, P27 to P32, P44, P50, P51, P54 (but for the silent wait), P55, P56, and P69 from 04958a8 only |
+| held in a spot check | P34, P52, P53, P57, P65 |
+| broken by a run | P26, P45, P46, P48 |
+| not tried | P9 to P13, P15, P16, P20, P33, P35 to P43, P47, P49, P58 to P64, P66 to P68, P70 |
 
-Nor were disks with millions of messages tried, nor the web pages, the two clients or the data of earlier releases. Sleeping machines had only pauses and `woken_keepers_backdate.py`, and slow ones only saturated cores.
+- **P6:** 1,182 checkpoints came back to lost disks, each within 2.3 s. Some of those stores had been heard by nobody in their last seconds.
+- **P44:** the slowest answer to a resumed stream took 9.6 s, and on e737e50f 8.6 s.
+- **P69:** three upgrades, after stops, crashes and power cuts. In two, backups of the old release were then restored.
+- A store that was stopped and started beside two dead ones was healthy after 4.2 s, where the manual says that it serves within a second. That is one trial, and was not traced.
 
-## The checker's own mistakes
+Nor were IRC, the web pages, the two clients, overload or the data of the first two releases tried. Sleeping machines had only pauses, and slow ones only shared cores.
+Wrong clocks, twins, cheats, and full and damaged disks were tried before e737e50f only.
 
-- Three first runs of rooms flagged 106 pages with holes. The check had placed each message by the `sent_at` of a retry's answer. It now owes a page what was first sent after the page's oldest message, and the same seeds flag none. Two runs before those ended in an error of the script.
-- Five first rollbacks kept the node's files by hard links, which did not undo the revocation. They are not counted.
-- The first check of P72 did not note how soon a cursor was taken. It flagged 5 of 6 answers in 5810002, and 13 of 13 on 04958a8.
-- Starting all runs on the last commit at once spoilt their timing. Both passes are listed.
+## Flags that were no breach
+
+| run | flag | cause |
+|---|---|---|
+| 6140009, 6140010 | P54 | The script asked for the leave before the restarted store listened. |
+| 6140013 | P44, P50 | The script's copy of a store listened on another port than it was asked at. |
+| 6140016 | P50 | Two of four stores were down, which the manual says is too many. |
+| 6140016, 6140018 | P44 | A port opened over a second after its process was started, on shared cores. |
+| 6140025, 6140033 | P54 | Another fault restarted the leaver, which calls a leave off. In 6140033 a join amid faults also took 39 s. |
+| 6140034 | P1, P46, P48, P79 | The stores filled up. Full stores free what they have handed over, and every message was on three disks. |
+| 6140036 | P46 | Refilling two disks took 38 s. |
+| 6140037 | P2, P6, P8 | A fault started a store again that had left, and the checker no longer looked at it. Each flag names that store. 6140040 repeats the run without that fault. |
+| 6140038 | P44 | The script ended in an error, when one fault woke a store that another had stopped. 6140041 repeats it with the two in turn. |
+
+The one run on 04958a8 had a cursor skip 15 expired messages without saying so (P25). It was not traced, and the same seed on b8fe588b did not.
 
 ## What earlier checks taught
 
 | commit | result |
 |---|---|
+| 659128ea and the four before | 58 runs acknowledged 567,091 messages, and lost or skipped none. Resumed streams waited up to 20 s (P44), a checkpoint was lost with a disk (P6), and old cursors heard `expired` in vain (P72). IRC, users, keys, credit and throwaway identities held, and P73 did in calm times without loss. |
 | 1d39ab1 | 48 runs acknowledged 530,271 messages, and lost or skipped none. 36 promises held, 30 were broken and 4 not tried. That count includes tests that are expected to fail, so it cannot be compared with today's. |
-| 432dab7 | 41 runs lost or skipped none, but the judge had written some of the code. On a busy machine `tools/check` saw 1.8% of a creditor's publishes refused, and adversaries get 5.7%. It was not run here. |
+| 432dab7 | 41 runs lost or skipped none, but the judge had written some of the code. |
 
 - Random faults under load seldom find a wrong answer. Scripts for one sequence did: joins through a relay that was cut off, and a stream from the cursor of an empty page.
 - Saturated cores break the limits on time, and say nothing about them. Look at the recorder's own lag first.
-- Full stores free what they have handed over, so P1's named copy can be gone while three disks hold the message.
+- Count each `4xx` that a correct client gets, and time each return to health. P81 and the mended P46 first showed in runs that raised no flag.
 
 ## The runs
 
-Unless `--links` says otherwise, links have 40 ms round trips and 2% loss. With `--hard`, 40% of the publishes are stamped up to seven minutes late, and 40% are sent again after their acknowledgement.
-Keys are random, so a seed repeats the faults but not the ring. The last column has each run's commit, its acknowledged messages and its flags. *Again* marks the second pass, with cores to spare.
+Unless a row says otherwise, a run has two relays and 20 publishes a second on 40 topics, and links have 40 ms round trips and 2% loss. Keys are random, so a seed repeats the faults but not the ring.
 
-| seed | options and faults | runs |
-|---|---|---|
-| 5810001 | `--hard --retention 60 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 kill2 half wipe2 leave` | 04958a8: 5,832 (P72) |
-| 5810002 | `--hard --retention 60 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 kill2 half wipe2 leave` | bcc6e0c9: 5,651 (P72) |
-| 5810003 | `--hard --volatile --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 blackouts wipepower allpower_lose2 pause3 cutwipe` | bcc6e0c9: 8,203 (P44); 659128ea: 7,702 (P44); again: 8,223 (P44) |
-| 5810004 | `--hard --old 04958a8 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 kill2 upgrade wipe2 cut allpower` | bcc6e0c9: 6,594 (P44) |
-| 5810005 | `--hard --chapters 64kB --stores 8 --cells 4 --relays 2 --rate 30 --topics 40 --gap 4 chaos` | bcc6e0c9: 7,445 (P44); 04958a8: 7,558; 340ea0de: 7,519 (P44); 659128ea: 7,136 (P44, P48); again: 7,709 (P44) |
-| 5810006 | `--hard --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 behind_power ahead wild minutes behind:wipe2` | bcc6e0c9: 8,579 |
-| 5810007 | `--links cuts --chapters 32kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 calm island old2 join oneway` | bcc6e0c9: 10,549 |
-| 5810008 | `--hard --stores 5 --cells 2 --relays 2 --rate 30 --topics 40 --gap 4 chaos twin` | bcc6e0c9: 10,017 (P44); 340ea0de: 9,555 (P44); 659128ea: 8,171 (P44) |
-| 5810009 | `--hard --retention 60 --stores 6 --relays 2 --rate 30 --topics 40 --gap 4 idle wipe2 join old2 pause3` | bcc6e0c9: 5,790 (P72) |
-| 5810010 | `--hard --volatile --retention 45 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 calm wipe2 allpower old2 wipeall leave join allpower_lose2` | bcc6e0c9: 9,753 (P72); 659128ea: 9,538 (P48, P72); again: 10,191 (P72) |
-| 5810011 | `--hard --retention 45 --old 04958a8 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 calm calm kill1 upgrade wipe2 join leave allstop` | bcc6e0c9: 9,159 (P72); 659128ea: 7,950 (P44, P48, P72); again: 9,100 (P72) |
-| 5810012 | `--hard --retention 45 --chapters 64kB --stores 6 --relays 2 --rate 30 --topics 40 --gap 4 calm calm turnover wipeall` | bcc6e0c9: 8,877 (P72) |
-| 5810013 | `--hard --retention 45 --chapters 64kB --stores 8 --cells 4 --relays 2 --rate 30 --topics 40 --gap 4 calm chaos` | bcc6e0c9: 8,961 (P26, P44, P72); 340ea0de: 8,967 (P26, P44, P72); 659128ea: 8,972 (P44, P48, P72) |
-| 5810014 | `--hard --retention 60 --chapters 64kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 calm ahead behind:wipe2 minutes+kill2 driftahead` | eed15ca8: 9,723 (P72) |
-| 5810015 | `--hard --chapters 64kB --stores 10 --cells 4 --relays 2 --rate 30 --topics 40 --gap 4 mesh flap arcpower pauseall damage` | eed15ca8: 8,860 (P44) |
-| 5810016 | `--chapters 100kB --stores 7 --relays 2 --rate 30 --topics 40 --gap 4 burst+kill2 comeback revoke giveup move` | eed15ca8: 14,855 (P44) |
-| 5810017 | `--hard --stores 3 --relays 2 --rate 30 --topics 40 --gap 4 kill1 oldstopped join joincut leave allpower island` | eed15ca8: 8,120 |
-| 5810018 | `--retention 45 --chapters 64kB --stores 7 --relays 2 --rate 20 --topics 40 --gap 4 calm calm calm calm allkill calm wipe2` | bcc6e0c9: 9,652 (P72) |
-| 5810021 | `--stores 30 --relays 6 --founders 3 --rate 40 --poll 2 --gap 5 --chapters 150kB --cheats freeloader kill2 island half wipe2 allpower join leave` | f9a03986: 11,729 (P44); 659128ea: 11,116 (P44, P48) |
-| 5810022 | `--hard --volatile --chapters 64kB --stores 7 --sizes 100GB,20GB,60GB --relays 3 --rate 40 --gap 5 chaos+joins` | f9a03986: 9,460 (P6, P44, P46); 04958a8: 9,299 (P44, P46, P48); 659128ea: 9,059 (P44, P46, P48) |
-| 5810023 | `--hard --volatile --chapters 100kB --stores 8 --relays 3 --rate 40 --gap 5 crashpower leavepower wipepower allpower_lose2 join+blackouts deadpower` | f9a03986: 8,962 (P48); 659128ea: 9,783 (P44); again: 9,455 |
-| 5810024 | `--hard --chapters 200kB --cells 4 --short 10s --cheats freeloader,liar --relays 3 --rate 40 --gap 5 island allkill oneway half quietheal` | f9a03986: 10,893 (P44) |
-| 5810025 | `--hard --chapters 100kB --stores 8 --relays 3 --rate 40 --gap 5 behind:join ahead:old2 ahead:leave behind:half` | f9a03986: 10,103 (P44); 04958a8: 9,577 (P48); 659128ea: 9,765 (P44) |
-| 5810026 | `--hard --old 04958a8 --volatile --chapters 100kB --stores 8 --relays 3 --rate 40 --gap 5 join leave half upgrade blackouts old2 wipe2` | f9a03986: 10,145 (P44); 659128ea: 9,789 (P44, P48); again: 9,318 (P44) |
-| 5810027 | `--hard --chapters 64kB --stores 9 --cells 4 --relays 3 --rate 40 --gap 5 --set store.vote_out_after = "15s" longhalf destroy flap kill3 twin+mesh` | f9a03986: 12,480 (P44); 04958a8: 12,260 (P44, P48); 659128ea: 11,661 (P44, P48) |
-| 5810028 | `--hard --links default --stores 7 --relays 3 --rate 40 --gap 5 pause3 kill3 wipe2 pause2 deadstop old2 rolling` | f9a03986: 9,605 |
-| 5810029 | `--chapters 2MB --stores 8 --rate 12 --bytes 15000 --topics 30 --gap 5 kill2 cut old2 join full` | f9a03986: 4,686 (P48); 04958a8: 4,167 (P48) |
-| 5810030 | `--hard --stores 9 --cells 4 --relays 3 --rate 40 --gap 5 chaos+minutes island` | f9a03986: 14,718 |
-| 5810031 | `--hard --volatile --chapters 64kB --stores 8 --relays 3 --rate 40 --gap 5 driftbehind+kill2 driftahead+cut manyminutes ahead_power` | f9a03986: 9,253 |
-| 5810032 | `--hard --chapters 150kB --stores 10 --cells 4 --cheats taker,non_signer --relays 3 --rate 40 --gap 5 mesh cutwipe joincut leave_crash` | f9a03986: 11,659 |
-| 5810033 | `--hard --retention 90 --volatile --chapters 64kB --stores 9 --cells 4 --relays 3 --rate 40 --gap 5 half arcpower leave pause3 cutwipe` | f9a03986: 9,587 (P44, P72) |
-| 5810034 | `--hard --volatile --stores 5 --cells 2 --relays 3 --rate 40 --gap 5 chaos+joins` | f9a03986: 9,708 (P44) |
-| 5810035 | `--chapters 200kB --stores 8 --relays 3 --rate 40 --gap 5 burst+cut burst+wipe2 burst+flap` | f9a03986: 29,855 |
-| 5810036 | `--hard --stores 4 --relays 3 --rate 40 --gap 5 kill1 twin island oldstopped leaveearly` | f9a03986: 14,455 |
-| 5810041 | `--hard --volatile --chapters 64kB --stores 8 --cells 4 --relays 2 --rate 40 --gap 4 chaos` | 659128ea: 8,225 (P44, P48); again: 9,916 (P44) |
-| 5810042 | `--links cuts --chapters 32kB --stores 7 --relays 2 --rate 40 --gap 4 calm kill2 pause3 old2 cut` | 659128ea: 9,376 (P44, P48); again: 10,809 (P44) |
+| option or fault | means |
+|---|---|
+| `--fill N` | N messages of 40 bytes are published first. |
+| `--hard`, `--punctual` | 40% of the publishes are stamped up to seven minutes late, and 40% sent again after their acknowledgement. Without it 4% are late, and with the second none. |
+| `--volatile` | A power cut takes what was not synced. |
+| `joinXwipe` and the like | The second strikes two keepers or the changing store in the middle of the first. |
+| `restore2`, `allmixed`, `elsewhere` | P82's cases. |
+| `signlose` | A store is cut off, mostly in one direction, and loses its disk. |
+
+| seed | commit | options and faults | acknowledged | flags |
+|---|---|---|---|---|
+| 6140001 | b8fe588b | `--fill 8000 --stores 6 --volatile restore2 stopbeside2 restorecut allreboot markrunning restore2 allmixed signlose` | 8,731 |  |
+| 6140002 | b8fe588b | `--fill 8000 --stores 4 restore1 restore2 allmixed restorecut kill1 restore2 allreboot restore2` | 6,276 |  |
+| 6140003 | b8fe588b | `--fill 20000 --stores 6 join leave joinbig leave swap settle` | 4,887 |  |
+| 6140004 | b8fe588b | `--fill 20000 --stores 7 --volatile --chapters 64kB joinXkill leaveXwipe joinXcut leaveXold bigXpower leaveXcut joinXwipe` | 9,113 |  |
+| 6140005 | b8fe588b | `--fill 20000 --stores 8 --set store.vote_out_after = "15s" vote settle join settle vote voteback voteback` | 7,977 |  |
+| 6140006 | b8fe588b | `--fill 20000 --stores 5 --volatile --rooms 4 kill2 wipeall allpower pause3 half restore2 join allmixed` | 5,945 |  |
+| 6140007 | b8fe588b | `--fill 20000 --stores 7 --volatile --chapters 64kB --old 04958a8 kill2 join upgrade settle join leave restore2 allpower wipe2` | 6,210 |  |
+| 6140008 | b8fe588b | `--fill 20000 --stores 8 --cells 4 --chapters 64kB --volatile chaos+joins` | 6,604 |  |
+| 6140009 | b8fe588b | `--fill 20000 --stores 4 --volatile joinXhalt leaveXhalt joinXold leaveXpause joinXpower leaveXpower` | 10,754 | P54 |
+| 6140010 | b8fe588b | `--fill 20000 --stores 3 restore1 join leave joinXwipe leaveXwipe joinXcut leaveXcut allmixed` | 10,687 | P54 |
+| 6140011 | b8fe588b | `--fill 2000000 --links cuts --stores 6 --set ledger.allowances=false join leave settle joinXkill leaveXwipe restore2 joinXcut` | 12,028 |  |
+| 6140012 | b8fe588b | `--fill 20000 --hard --stores 6 --chapters 64kB join wipe2 leavepower swap wipe2 turnover allkill` | 6,795 |  |
+| 6140013 | b8fe588b | `--fill 20000 --hard --stores 7 --volatile readdress elsewhere joinXfull leaveXdamage leaveXfull joinXdamage elsewhere twin` | 12,392 | P44, P50 |
+| 6140014 | b8fe588b | `--rate 30 --bytes 600 --retention 60 --stores 7 --chapters 64kB calm calm join leave joinXwipe leaveXold allreboot restore2` | 9,190 | P26 |
+| 6140015 | b8fe588b | `--fill 20000 --hard --stores 5 --cells 2 --volatile leaveXhalt joinXhalt leaveXkill bigXcut leaveXwipe bigXold leaveXold` | 7,738 |  |
+| 6140016 | b8fe588b | `--fill 20000 --hard --stores 4 elsewhere restore2 elsewhere readdress stopbeside2 elsewhere allmixed signlose` | 9,504 | P44, P50 |
+| 6140017 | b8fe588b | `--fill 20000 --hard --stores 7 --chapters 64kB --volatile --set store.vote_out_after = "15s" longhalf+join leaveXcut+kill1 voteback+join ahead:leave behind:joinXold` | 9,132 |  |
+| 6140018 | 04958a8 | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle old2 idle calm` | 7,673 | P25 |
+| 6140018 | b8fe588b | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle old2 idle calm` | 7,755 | P26, P44 |
+| 6140019 | b8fe588b | `--hard --chapters 64kB --stores 8 --cells 4 --rate 30 chaos half pause3` | 11,168 |  |
+| 6140020 | b8fe588b | `--relays 3 --chapters 200kB --cells 4 --cheats freeloader,liar --fill 20000 island oneway join quietheal burst+leave` | 13,683 |  |
+| 6140021 | b8fe588b | `--fill 20000 --hard --stores 6 --volatile --rooms 4 chaos allpower_lose2 leaveXcut` | 10,456 | P81 |
+| 6140023 | 65c16864 | `--fill 20000 --hard --stores 9 --cells 4 --chapters 64kB island mesh flap kill2 pause3 oneway leaveXcut cutwipe` | 11,678 |  |
+| 6140024 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile blackouts wipepower allpower_lose2 pause3 cutwipe signlose restorecut` | 8,801 |  |
+| 6140025 | 65c16864 | `--fill 20000 --hard --stores 14 --relays 4 --poll 1 --chapters 64kB arcpower join leave joinXold+leaveXkill swap+kill1 grow shrink` | 10,318 | P54 |
+| 6140026 | 65c16864 | `--chapters 2MB --stores 8 --rate 12 --bytes 15000 --topics 30 --gap 5 calm join leave settle kill2 restore2` | 5,015 | P48 |
+| 6140027 | 65c16864 | `--fill 20000 --hard --stores 6 --volatile leaveXcut joinXcut leaveXcut joinXcut leaveXcut` | 8,340 |  |
+| 6140028 | 65c16864 | `--fill 20000 --hard --stores 7 joinXcut leaveXcut joinXpause leaveXcut joinXcut leaveXpause` | 7,862 |  |
+| 6140030 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 6 --volatile --into 20 --set store.repair_rate = "256KiB/s" joinXold leaveXwipe allkill joinXhalt leaveXold allkill leaveXpower` | 9,116 |  |
+| 6140031 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --old 04958a8 leave upgraderough leaveXold joinXwipe allmixed` | 6,654 |  |
+| 6140032 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 6 --chapters 64kB --into 20 --set store.repair_rate = "256KiB/s" leave join settle bigXwipe leaveXcut allkill leaveXdamage` | 9,527 |  |
+| 6140033 | 65c16864 | `--relays 3 --rate 100 --topics 60 --fill 20000 --hard --volatile --chapters 100kB --stores 7 --sizes 100GB,20GB,60GB turnover+chaos` | 27,984 | P46, P54 |
+| 6140034 | 65c16864 | `--stores 8 --relays 1 --rate 30 --sizes 40MB,40MB,40MB,40MB,40MB,40MB,40MB,40MB --bytes 6000 --set ledger.allowances = false calm calm calm leave join calm leave` | 8,417 | P1, P46, P48, P54, P79 |
+| 6140035 | 65c16864 | `--fill 20000 --hard --stores 6 --volatile deadjoinstop deadleavepower deadstop calloff comeback giveup revoke` | 9,462 |  |
+| 6140036 | 65c16864 | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --into 10 leave join settle joinXold leaveXhalt wipe2 allmixed` | 15,364 | P46, P54 |
+| 6140037 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile --chapters 64kB behind_power ahead:restore2 wild minutes+leave driftbehind+joinXkill` | 6,584 | P2, P6, P8 |
+| 6140038 | 65c16864 | `--fill 20000 --hard --stores 5 --cells 2 --volatile twin elsewhere twin+join restorecut+pause2 signlose` | 6,053 | P44 |
+| 6140039 | 65c16864 | `--fill 20000 --hard --stores 3 --volatile allmixed restore1 restore2 oldstopped allreboot elsewhere allmixed restorecut` | 6,821 |  |
+| 6140040 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile --chapters 64kB behind_power ahead:restore2 wild manyminutes+leave driftbehind+joinXkill` | 6,564 |  |
+| 6140041 | 65c16864 | `--fill 20000 --hard --stores 5 --cells 2 --volatile twin elsewhere twin+join restorecut pause2 signlose` | 10,725 |  |
+| 6140042 | 65c16864 | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false leave` | 6,289 | P79 |
+| 6140042 | e737e50f | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false leave` | 3,306 |  |
+| 6140051 | e737e50f | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --rooms 4 join leave joinXwipe leaveXcut leaveXold bigXpower wipeall` | 8,650 | P81 |
+| 6140052 | e737e50f | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --old 04958a8 upgraderough restore2 restorecut allmixed signlose allpower_lose2` | 10,979 |  |
+| 6140053 | e737e50f | `--rate 30 --fill 20000 --hard --stores 8 --cells 4 --volatile --chapters 64kB --rooms 4 chaos+joins` | 7,403 | P81 |
+| 6140055 | e737e50f | `--fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --hard leave` | 5,000 |  |
+| 6140056 | e737e50f | `--fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --punctual leave` | 4,254 |  |
+| 6140057 | e737e50f | `--fill 2000000 --hard --stores 6 --set ledger.allowances=false --set store.vote_out_after = "30s" join settle vote joinXold leaveXwipe restore2` | 9,135 |  |
+| 6140058 | e737e50f | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle` | 5,220 |  |
+| 6140059 | e737e50f | `--rate 30 --fill 20000 --hard --stores 9 --cells 4 --chapters 64kB island pause3 mesh kill2 readdress` | 9,416 |  |
+| 6140060 | e737e50f | `--rate 30 --fill 20000 --hard --volatile --stores 4 restore2 allmixed elsewhere joinXhalt leaveXold` | 7,216 |  |
