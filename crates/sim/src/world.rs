@@ -42,7 +42,7 @@ pub struct Settings {
     pub keep_saves: bool,
     pub joining: Joining,
     /// What a packet costs on each of some one-core machines, which the nodes then share. They run
-    /// the real transport there, and meet no partitions.
+    /// the real transport there.
     pub packet_costs: Vec<Duration>,
 }
 
@@ -215,6 +215,7 @@ impl World {
     }
 
     pub fn run_until(&mut self, end: Instant) {
+        self.fleet.iter().for_each(|fleet| fleet.heed_cuts(&self.network));
         let around = Surroundings { network: &self.network, mailboxes: &self.mailboxes };
         let due = |index: usize| match around.network.stations[index].state {
             State::Running => around.mailboxes[index].due(),

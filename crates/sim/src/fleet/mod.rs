@@ -12,9 +12,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use base::{Instant, Map};
+use lab::plan::Plan;
 use mesh::{Machine, Setup};
 use node::transport::{Datagram, Traffic, Wire};
 
+use crate::network::Network;
 use crate::{Node, Settings, Wires};
 
 /// Nodes that share a CPU may get no further ahead of each other.
@@ -22,6 +24,9 @@ pub const WINDOW: Duration = Duration::from_millis(1);
 /// What a node's own work takes, for a turn and for a packet.
 const TURN: Duration = Duration::from_micros(40);
 const PACKET_WORK: Duration = Duration::from_micros(45);
+/// The arithmetic of a handshake: a key for each dial, and the rest at each end of a new link.
+const DIAL: Duration = Duration::from_micros(300);
+const HANDSHAKE: Duration = Duration::from_millis(2);
 /// A packet has its stated cost at so many a second, in and out together. It is cheaper at higher
 /// rates by this power, as was measured on small virtual machines down to half that rate.
 const USUAL_RATE: f64 = 2000.0;
@@ -40,6 +45,10 @@ struct Shared {
     rng: fastrand::Rng,
     cores: Vec<Core>,
     ports: Map<SocketAddr, Port>,
+    /// Who can hear whom, while not all can.
+    cuts: Option<Network>,
+    /// The counters of processes that have since been replaced.
+    past: BTreeMap<String, f64>,
     serial: u64,
     /// The counters when the machines became slow, if they are.
     slow_since: Option<BTreeMap<String, f64>>,
@@ -56,8 +65,8 @@ struct Core {
     rate: (f64, Instant),
 }
 
-#[derive(Default)]
 struct Port {
+    node: Node,
     core: usize,
     arriving: BTreeMap<(Instant, u64), Datagram>,
     traffic: Traffic,
@@ -68,6 +77,7 @@ struct Port {
 #[derive(Clone)]
 struct Seat {
     fleet: Fleet,
+    node: Node,
     address: SocketAddr,
     core: usize,
     started: Duration,
@@ -83,6 +93,8 @@ impl Fleet {
             rng: fastrand::Rng::with_seed(settings.seed),
             cores: settings.packet_costs.iter().map(core).collect(),
             ports: Map::default(),
+            cuts: None,
+            past: BTreeMap::new(),
             serial: 0,
             slow_since: None,
         };
@@ -98,11 +110,31 @@ impl Fleet {
         build: impl FnOnce(Setup) -> Box<dyn Machine>,
     ) -> Box<dyn Machine> {
         let (address, core) = (node.address(), node.index() % self.lock().cores.len());
-        self.lock().ports.insert(address, Port { core, ..Port::default() });
+        let (arriving, traffic, refused) = Default::default();
+        let port = Port { node, core, arriving, traffic, refused };
+        let replaced = self.lock().ports.insert(address, port);
+        replaced.iter().for_each(|port| port.add_to(&mut self.lock().past));
         let is_honest = node.index() < self.lock().honest;
-        let seat =
-            Seat { fleet: self.clone(), address, core, is_honest, started: now - Instant(0) };
+        let started = now - Instant(0);
+        let seat = Seat { fleet: self.clone(), node, address, core, is_honest, started };
         Box::new(shell::Shell::new(seat, setup, build))
+    }
+
+    pub(crate) fn heed_cuts(&self, network: &Network) {
+        self.lock().cuts = network.is_cut().then(|| network.clone());
+    }
+
+    /// Moves each of the plan's faults onto as many whole machines as its victims would fill.
+    /// They take the machines in turn, from the last.
+    pub fn strike_machines(&self, plan: &mut Plan) {
+        let (machines, nodes) = (self.lock().cores.len(), plan.workload.network.nodes);
+        let mut turns = (0..machines).rev().cycle();
+        for outage in &mut plan.outages {
+            let count = (outage.nodes.len() * machines).div_ceil(nodes as usize);
+            let struck = Vec::from_iter(turns.by_ref().take(count));
+            let is_struck = |&node: &u32| struck.contains(&(node as usize % machines));
+            outage.nodes = (0..nodes).filter(is_struck).collect();
+        }
     }
 
     /// From now on work takes time.
@@ -131,16 +163,20 @@ impl Fleet {
     }
 }
 
+impl Port {
+    fn add_to(&self, sums: &mut BTreeMap<String, f64>) {
+        let own = [("packets", self.traffic.packets_sent()), ("publishes_refused", self.refused)];
+        let own = own.map(|(name, count)| (format!("machine_{}_{name}", self.core), count));
+        for (name, count) in self.traffic.counters().into_iter().chain(own) {
+            *sums.entry(name).or_default() += count as f64;
+        }
+    }
+}
+
 impl Shared {
     fn counters(&self) -> BTreeMap<String, f64> {
-        let mut sums = BTreeMap::new();
-        for Port { core, traffic, refused, .. } in self.ports.values() {
-            let own = [("packets", traffic.packets_sent()), ("publishes_refused", *refused)];
-            let own = own.map(|(name, count)| (format!("machine_{core}_{name}"), count));
-            for (name, count) in traffic.counters().into_iter().chain(own) {
-                *sums.entry(name).or_default() += count as f64;
-            }
-        }
+        let mut sums = self.past.clone();
+        self.ports.values().for_each(|port| port.add_to(&mut sums));
         sums
     }
 
@@ -167,6 +203,10 @@ impl Seat {
     /// Joins the queue for the CPU. Returns when the node's turn comes.
     fn queue(&self, now: Instant) -> Instant {
         self.fleet.lock().charge(now + self.started, self.core, TURN, 0) - self.started
+    }
+
+    fn work(&self, now: Instant, work: Duration) {
+        self.fleet.lock().charge(now + self.started, self.core, work, 0);
     }
 
     fn is_slow(&self) -> bool {
@@ -213,8 +253,9 @@ impl Wire for Seat {
     ) {
         let (now, mut shared) = (now + self.started, self.fleet.lock());
         shared.charge(now, self.core, Duration::ZERO, contents.chunks(size).len() as u32);
-        let Shared { wires, rng, ports, serial, .. } = &mut *shared;
-        let Some(port) = ports.get_mut(&way.0) else { return };
+        let Shared { wires, rng, ports, cuts, serial, .. } = &mut *shared;
+        let is_open = |to: Node| cuts.as_ref().is_none_or(|it| it.open(self.node, to));
+        let Some(port) = ports.get_mut(&way.0).filter(|it| is_open(it.node)) else { return };
         let due = now + (wires.rtt + wires.jitter.mul_f64(rng.f64())) / 2;
         for packet in contents.chunks(size).filter(|_| rng.f64() >= wires.loss) {
             *serial += 1;

@@ -7,7 +7,7 @@ use mesh::{Input, Machine, Output, Reply, Setup};
 use node::Clock;
 use node::transport::{Event, Options, Transport};
 
-use super::{PACKET_WORK, Seat};
+use super::{DIAL, HANDSHAKE, PACKET_WORK, Seat};
 
 pub struct Shell {
     core: Box<dyn Machine>,
@@ -48,6 +48,9 @@ impl Shell {
             self.feed(now, Input::Lateness { delay }, out);
         }
         while let Some(event) = self.transport.poll(now.instant) {
+            if matches!(event, Event::Up { .. }) {
+                self.seat.work(now.instant, HANDSHAKE);
+            }
             let Event::Batch { link, bytes, since } = event else {
                 event.into_input().into_iter().for_each(|input| self.feed(now, input, out));
                 continue;
@@ -76,9 +79,13 @@ impl Shell {
     fn feed(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let mut outputs = Vec::new();
         self.core.handle(now, input, &mut outputs);
-        let is_refusal =
-            |it: &&Output| matches!(it, Output::Reply { reply: Reply::Published(Err(_)), .. });
-        outputs.iter().filter(is_refusal).for_each(|_| self.seat.count_refusal());
+        for output in &outputs {
+            match output {
+                Output::Reply { reply: Reply::Published(Err(_)), .. } => self.seat.count_refusal(),
+                Output::Dial { .. } => self.seat.work(now.instant, DIAL),
+                _ => {}
+            }
+        }
         out.extend(outputs.into_iter().filter_map(|output| self.transport.perform(now, output)));
     }
 

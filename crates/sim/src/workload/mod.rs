@@ -57,8 +57,9 @@ pub fn settings(workload: &Workload) -> Settings {
 
 /// Runs `workload` in a world with these [`settings`], and tells `progress` how far it is.
 pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> Result<Report> {
-    let plan = Arc::new(Plan::new(workload)?);
-    let mut world = World::new(settings);
+    let (mut plan, mut world) = (Plan::new(workload)?, World::new(settings));
+    world.fleet.iter().for_each(|fleet| fleet.strike_machines(&mut plan));
+    let plan = Arc::new(plan);
     let honest: Vec<Node> = world.nodes().collect();
     honest.iter().for_each(|&node| world.start(node));
     add_adversaries(&mut world, &plan);

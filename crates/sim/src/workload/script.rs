@@ -92,6 +92,9 @@ impl Script {
                 self.cuts.insert(index, world.partition(&nodes, Blocks::Both));
             }
             FaultKind::Pause => nodes.into_iter().for_each(|node| world.pause(node)),
+            FaultKind::Kill if world.fleet.is_some() => {
+                nodes.into_iter().for_each(|node| world.power_cut(node));
+            }
             FaultKind::Kill => nodes.into_iter().for_each(|node| world.kill(node)),
             FaultKind::Wipe | FaultKind::Destroy => nodes.into_iter().for_each(|node| {
                 world.kill(node);
