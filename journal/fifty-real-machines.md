@@ -50,3 +50,8 @@ The profile is flat, at about 200 µs of our code for each packet. Forty process
 Recovery doubles the work of machines that have less than half to spare. A machine that comes back needs 30 s of its core for its links alone, and is given requests meanwhile: one sent 56,000 handshake packets for some 6,700 links.
 Between the sets, [knocks](knock-before-redialing.md) replaced redials and sweeps got a rate. Both gained in the simulator, and **neither shows here**.
 The simulator fails nodes and not machines, and charges nothing for a handshake's arithmetic. It needs both before it can guide this.
+
+## The next questions
+
+Is e737e50 worse than 2b37c2f on the same machines? And what do a build with a profile, and other changes that only touch less memory, save on a real core?
+The large machine has other caches, and no tunnel, so neither can be answered there. The first takes the same 50 machines, and the second far fewer.
