@@ -1,7 +1,8 @@
-"""Runs nodes behind home routers: `python3 -m tools.check.homes BINARY [CASE...]`. It needs `unshare`, `ip` and `nft`."""
+"""Runs nodes behind home routers: `python3 -m tools.check.homes BINARY [CASE...]`. It needs `unshare`, `ip`, `tc` and `nft`."""
 
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -16,6 +17,10 @@ from .routers import PORT, Host, Internet
 
 STORE = "--store=1GB"
 INSIDE = "LEDGERPOST_OWN_NAMESPACES"
+UPLOAD = """import socket, sys
+link = socket.create_connection((sys.argv[1], int(sys.argv[2])))
+link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+link.sendall(bytes(50 << 20))"""
 
 
 def status(host: Host) -> Any:
@@ -169,6 +174,37 @@ def a_store_is_reached_over_ipv6_where_ipv4_is_cut(net: Internet) -> None:
     serves(relay, net.first)
 
 
+def drain(server: socket.socket) -> None:
+    with server.accept()[0] as link:
+        while link.recv(1 << 16):
+            pass
+
+
+def a_little_chat_is_served_while_another_device_fills_the_uplink(net: Internet) -> None:
+    add_server(net)
+    add_server(net)
+    router = net.router()
+    home = net.host(net.site(router)).start()
+    router.narrow()
+    all_ready(net)
+    paths = [f"/v1/topics/t{it}/messages" for it in range(4)]
+    with socket.create_server((router.gateway, PORT)) as server, ThreadPoolExecutor(9) as pool:
+        pool.submit(drain, server)
+        upload = subprocess.Popen([*net.site(router).enter, sys.executable, "-c", UPLOAD, router.gateway, str(PORT)])
+        answers, slowest = [], 0.0
+        for _ in range(4):
+            time.sleep(3)
+            began = time.time()
+            asked = [pool.submit(call, home.node, path, body) for path in paths for body in (b"hello", None)]
+            answers += [it.result() for it in asked]
+            slowest = max(slowest, time.time() - began)
+        upload.kill()
+    if refused := [answer.reason for answer, body in answers if not body]:
+        raise AssertionError(f"{len(refused)} of {len(answers)} were refused: {refused[0]}")
+    if slowest < 0.3:
+        raise AssertionError("the upload made no queue")
+
+
 CASES = {
     case.__name__: case
     for case in (
@@ -180,6 +216,7 @@ CASES = {
         two_stores_behind_one_router_come_back_from_a_power_cut,
         two_of_three_stores_follow_their_one_router,
         a_store_is_reached_over_ipv6_where_ipv4_is_cut,
+        a_little_chat_is_served_while_another_device_fills_the_uplink,
     )
 }
 

@@ -71,6 +71,10 @@ class Router(Site):
     def forward_nothing(self) -> None:
         self.nft("flush chain ip home inward")
 
+    def narrow(self) -> None:
+        """Sends 5 Mbit/s, and queues up to a second of that."""
+        sh("tc qdisc add dev eth0 root tbf rate 5mbit burst 5k latency 1s", self.enter)
+
     def reconnect(self) -> None:
         """Takes another outside address, and forgets every mapping."""
         self.renumber(self.ip + "7")

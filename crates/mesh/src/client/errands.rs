@@ -146,6 +146,8 @@ impl<P> Errands<P> {
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
+        // Time alone makes room at a gate, and nobody may be refused while there is some.
+        while self.start_waiting(cx) {}
         let now = cx.net.now;
         while let Some((at, number)) = self.timers.pop_due(now) {
             let strained = self.is_strained(now);
@@ -189,7 +191,8 @@ impl<P> Errands<P> {
     /// Starts an errand that waits at a gate with room. Returns whether there was one.
     pub fn start_waiting(&mut self, cx: &mut Context) -> bool {
         let in_line = |number| self.table.get(&number).is_some_and(|it| it.stage == Stage::InLine);
-        let Some(number) = self.gates.iter_mut().find_map(|gate| gate.next(in_line)) else {
+        let Some(number) = self.gates.iter_mut().find_map(|gate| gate.next(cx.net.now, in_line))
+        else {
             let is_set = |(at, number)| self.table.get(&number).is_some_and(|it| it.wake == at);
             while self.timers.peek().is_some_and(|timer| !is_set(timer)) {
                 self.timers.pop();

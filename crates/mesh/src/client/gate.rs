@@ -3,14 +3,18 @@
 //! The gate limits how many errands are under way, as a congestion window does. While they meet no
 //! queue the limit triples in each round trip, a short one only slows that, and nothing is refused.
 //! While most meet a long one the gate is *strained*: it steers the limit to hold that queue
-//! short, and refuses what cannot go soon. But a queue may be of others' making, so a load that has
-//! not risen is let through still.
+//! short, and refuses what cannot go soon.
+//!
+//! But a queue may be of others' making, and then no limit shortens it. So light use, and a load
+//! that has not risen, pass a strained gate at any limit. That *floor* is a rate: a number of errands
+//! under way would let fewer through the longer each takes.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::Instant;
+use base::{Bucket, Instant, Rate};
 
 /// The queue that the limit aims for, well short of that at which others refuse a contributor.
 const TARGET: Duration = Duration::from_millis(100);
@@ -22,8 +26,14 @@ const GAIN: f32 = 0.15;
 const MEMORY: Duration = Duration::from_millis(300);
 /// Strain ends after this long without a queue.
 const CALM: Duration = Duration::from_secs(2);
-/// That load is given up too once errands take this long, or are shed.
-const UNBEARABLE: Duration = Duration::from_secs(1);
+/// The least floor. Its burst is a user who opens all their topics.
+const LIGHT: Rate = Rate::new(2.0, 32.0);
+/// The floor has room for this many times the usual load.
+const HEADROOM: f64 = 1.25;
+/// An errand that takes this long counts against the usual load, since a hidden queue sheds none.
+const UNBEARABLE: Duration = Duration::from_secs(2);
+/// One that is shed shows a true overload, and costs the floor so many more.
+const SHED_COST: f64 = 3.0;
 /// How long an errand waits in line at a strained gate.
 pub const PATIENCE: Duration = Duration::from_millis(500);
 
@@ -34,16 +44,17 @@ pub struct Gate {
     /// The most that have lately been under way.
     peak: f32,
     line: VecDeque<u64>,
-    /// Errands offered and served since the last tick, and served in a usual tick before the strain.
-    offered: f32,
-    served: f32,
-    carried: f32,
+    /// What the floor still lets through. Every errand draws on it, so a flood finds it empty.
+    floor: Bucket,
+    /// Errands a second that the network has been seen to carry.
+    usual: f64,
+    /// Errands let through since the last tick, and turned away.
+    admitted: u32,
+    refused: u32,
     /// The mean queue that errands met, from 0 for none to 2 for twice the target or more.
     pressure: f32,
     sampled: Instant,
     strained: Range<Instant>,
-    /// The mean time of the last errands.
-    took: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,17 +79,13 @@ impl Gate {
 
     /// A strain that has only begun may pass, so its line is not yet kept short.
     pub fn enter(&mut self, now: Instant, errand: u64) -> Turn {
-        self.offered += 1.0;
-        if self.offered > 1.5 * self.carried + OPENING / 4.0 && self.pressure > 0.5 {
-            self.carried = 0.0;
-        }
-        if self.line.is_empty() && self.has_room() {
-            self.count();
+        if self.line.is_empty() && self.admit(now) {
             Turn::Pass
         } else if self.is_strained(now)
             && now - self.strained.start >= 2 * PATIENCE
             && self.line.len() as f32 >= self.limit + OPENING / 2.0
         {
+            self.refused += 1;
             Turn::Refuse
         } else {
             self.line.push_back(errand);
@@ -87,10 +94,11 @@ impl Gate {
     }
 
     /// Lets the first errand that is still `in_line` through, if there is room.
-    pub fn next(&mut self, in_line: impl Fn(u64) -> bool) -> Option<u64> {
-        while self.line.pop_front_if(|errand| !in_line(*errand)).is_some() {}
-        let room = self.has_room();
-        self.line.pop_front_if(|_| room).inspect(|_| self.count())
+    pub fn next(&mut self, now: Instant, in_line: impl Fn(u64) -> bool) -> Option<u64> {
+        while self.line.pop_front_if(|errand| !in_line(*errand)).is_some() {
+            self.refused += 1;
+        }
+        if !self.line.is_empty() && self.admit(now) { self.line.pop_front() } else { None }
     }
 
     /// An errand that was let through no longer counts as under way.
@@ -100,13 +108,15 @@ impl Gate {
 
     /// An errand `took` so long, and by its proofs met this queue.
     pub fn on_served(&mut self, now: Instant, took: Duration, queued: Duration) {
-        (self.served, self.took) = (self.served + 1.0, (7 * self.took + took) / 8);
+        if took > UNBEARABLE {
+            self.usual = (self.usual - 0.25).max(0.0);
+        }
         self.observe(now, queued.div_duration_f32(TARGET));
     }
 
     /// An errand was refused for overload.
     pub fn on_shed(&mut self, now: Instant) {
-        self.carried = (self.carried - 1.0).max(0.0);
+        self.floor.overdraw(now, self.floor_rate(), SHED_COST);
         self.observe(now, 4.0);
     }
 
@@ -126,16 +136,10 @@ impl Gate {
         if self.under_way == 0 && !self.is_strained(now) {
             self.pressure /= 2.0;
         }
-        let served = std::mem::take(&mut self.served);
-        self.offered = 0.0;
-        self.carried = match self.is_strained(now) {
-            false => self.carried + (served - self.carried) / 8.0,
-            true if self.took > UNBEARABLE => self.carried / 2.0,
-            true => self.carried,
-        };
+        self.learn_usual_load();
         self.peak = (self.peak * 0.75).max(self.under_way as f32);
         // A limit that is not reached must not stay, or it would not hold the next flood.
-        let least = if self.is_strained(now) { self.floor() } else { OPENING };
+        let least = if self.is_strained(now) { 1.0 } else { OPENING };
         self.limit = self.limit.min(self.ceiling()).max(least);
         self.line.shrink_to(2 * self.line.len());
     }
@@ -160,25 +164,38 @@ impl Gate {
             false if most => self.limit.min(self.under_way as f32 / 2.0),
             false => self.limit + 2.0 * (1.0 - level).max(0.0),
         };
-        self.limit = limit.min(self.ceiling()).max(self.floor());
+        self.limit = limit.min(self.ceiling()).max(1.0);
     }
 
-    /// Room for the load before the strain, and a quarter more, at the time that errands now take.
-    fn floor(&self) -> f32 {
-        (1.25 * 2.0 * self.carried * self.took.min(UNBEARABLE).as_secs_f32()).max(1.0)
+    fn learn_usual_load(&mut self) {
+        let (admitted, refused) = (take(&mut self.admitted), take(&mut self.refused));
+        let news = f64::from(2 * admitted) - self.usual;
+        self.usual += match refused {
+            0 if self.pressure <= 0.25 => news / 8.0,
+            // A load that rises along with a queue may be its cause.
+            0 => news / 128.0,
+            _ if 2 * refused <= admitted => 0.0,
+            _ => -self.usual / 8.0,
+        };
+    }
+
+    fn floor_rate(&self) -> Rate {
+        Rate::new(LIGHT.per_second + HEADROOM * self.usual, LIGHT.burst + self.usual)
     }
 
     fn ceiling(&self) -> f32 {
         (3.0 * self.peak).max(OPENING)
     }
 
-    fn has_room(&self) -> bool {
-        (self.under_way as f32) < self.limit
-    }
-
-    fn count(&mut self) {
-        self.under_way += 1;
+    /// Counts one more errand as under way, if the floor or the limit has room for it.
+    fn admit(&mut self, now: Instant) -> bool {
+        let is_below_floor = self.floor.take(now, self.floor_rate(), 1.0);
+        let has_room =
+            (self.under_way as f32) < self.limit || is_below_floor && self.is_strained(now);
+        self.admitted += u32::from(has_room);
+        self.under_way += usize::from(has_room);
         self.peak = self.peak.max(self.under_way as f32);
+        has_room
     }
 }
 
@@ -238,9 +255,9 @@ mod tests {
         assert_eq!(turns, [&[Turn::Pass][..], &[Turn::Wait; 9], &[Turn::Refuse]].concat());
         // The second in line has lost patience.
         for next in [1, 3] {
-            assert_eq!(gate.next(|errand| errand != 2), None);
+            assert_eq!(gate.next(now, |errand| errand != 2), None);
             gate.leave();
-            assert_eq!(gate.next(|errand| errand != 2), Some(next));
+            assert_eq!(gate.next(now, |errand| errand != 2), Some(next));
         }
     }
 

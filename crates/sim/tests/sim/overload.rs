@@ -3,6 +3,7 @@
 mod outages;
 mod saturation;
 mod sharing;
+mod slowness;
 mod stalls;
 
 use std::sync::Arc;

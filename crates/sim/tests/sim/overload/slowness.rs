@@ -1,0 +1,144 @@
+//! Delay that sending less would not shorten: a line that others fill, a long path, a slow sync.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Instant, Now, Refusal};
+use mesh::{Command, Core, Input, Machine, Output, Reply, Start};
+use sim::{Node, World};
+
+use crate::{SECOND, lossy, topic};
+
+const ONSET: Instant = Instant(40_000_000);
+const USER: Node = Node(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Cause {
+    /// The user's node sees that all its round trips are late.
+    Line,
+    /// They are as short as they can be.
+    Path,
+    /// Every store's.
+    Sync,
+}
+
+/// From the [`ONSET`], holds each frame or each sync back for the same time.
+struct Slow {
+    core: Core,
+    cause: Cause,
+    delay: Duration,
+    held: VecDeque<(Instant, Input)>,
+}
+
+impl Machine for Slow {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        while let Some((_, input)) = self.held.pop_front_if(|it| it.0 <= now.instant) {
+            if let (Cause::Line, &Input::Frame { link, .. }) = (self.cause, &input) {
+                self.core.handle(now, Input::Lateness { delay: self.delay }, out);
+                self.core.handle(now, Input::Slow { link, delay: self.delay }, out);
+            }
+            self.core.handle(now, input, out);
+        }
+        let is_slow = match self.cause {
+            Cause::Line | Cause::Path => matches!(input, Input::Frame { .. }),
+            Cause::Sync => matches!(input, Input::Appended { .. }),
+        };
+        if is_slow && now.instant >= ONSET {
+            self.held.push_back((now.instant + self.delay, input));
+        } else {
+            self.core.handle(now, input, out);
+        }
+    }
+
+    fn next_wake(&self) -> Instant {
+        self.core.next_wake().min(self.held.front().map_or(Instant::MAX, |first| first.0))
+    }
+}
+
+fn slowed(cause: Cause, millis: u64) -> World {
+    let (mut world, delay) = (World::new(lossy(1, 5, 1)), Duration::from_millis(millis));
+    for node in world.nodes() {
+        if (node == USER) != (cause == Cause::Sync) {
+            let slow = move |core| Slow { core, cause, delay, held: VecDeque::new() };
+            world.set_build(node, Arc::new(move |it, now| Box::new(slow(Core::new(it, now)))));
+        }
+        world.start(node);
+    }
+    world.run_until(ONSET - 25 * SECOND);
+    world
+}
+
+fn read(world: &mut World, number: usize) {
+    let (topic, start) = (topic(number), Start::Latest);
+    let read = Command::History { topic, start, limit: 5, max_bytes: 1 << 20, partial: false };
+    world.command(USER, read);
+}
+
+/// Those of the last `asked` requests, which must all have been answered.
+fn refusals(world: &mut World, asked: usize) -> Vec<Refusal> {
+    world.run_for(10 * SECOND);
+    let replies = world.replies();
+    assert_eq!(replies.len(), asked);
+    let refusal = |heard: sim::Heard| match heard.reply {
+        Reply::Published(result) => result.err(),
+        Reply::Page(result) => result.err(),
+        other => panic!("{other:?}"),
+    };
+    replies.into_iter().filter_map(refusal).collect()
+}
+
+/// Runs `load` beside each cause, with delays up to `longest` ms. It returns how many requests it made.
+fn assert_none_refused(longest: u64, load: impl Fn(&mut World) -> usize) {
+    let cases = [
+        (Cause::Line, 300),
+        (Cause::Line, longest),
+        (Cause::Path, longest),
+        (Cause::Sync, longest),
+    ];
+    let refused = cases.map(|(cause, millis)| {
+        let mut world = slowed(cause, millis);
+        let asked = load(&mut world);
+        let refusals = refusals(&mut world, asked);
+        println!("{cause:?}, {millis} ms: {} of {asked}, {:?}", refusals.len(), refusals.last());
+        refusals.len()
+    });
+    assert_eq!(refused, [0; 4]);
+}
+
+#[test]
+fn light_chat_is_not_refused_for_delay_that_it_does_not_cause() {
+    assert_none_refused(1800, |world| {
+        world.run_until(ONSET);
+        for _ in 0..20 {
+            world.run_for(3 * SECOND);
+            (0..4).for_each(|number| _ = world.send(USER, &topic(number), b"hello"));
+            (0..4).for_each(|number| read(world, number));
+        }
+        20 * 8
+    });
+}
+
+#[test]
+fn a_user_opens_twenty_topics_at_once_on_a_node_that_has_long_been_slow() {
+    assert_none_refused(1800, |world| {
+        for _ in 0..45 {
+            read(world, 0);
+            world.run_for(SECOND);
+        }
+        (1..=20).for_each(|number| read(world, number));
+        45 + 20
+    });
+}
+
+#[test]
+fn a_steady_load_of_many_users_is_not_refused_for_delay_that_it_does_not_cause() {
+    assert_none_refused(1200, |world| {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..1500 {
+            world.send(USER, &topic(rng.usize(..100)), b"hello");
+            world.run_for((SECOND / 20).mul_f64(-rng.f64().ln()));
+        }
+        1500
+    });
+}
