@@ -140,7 +140,7 @@ async fn main() -> Result<()> {
     let (before, cpu_before) = (endpoint.status().await?, usage()?.cpu_s);
     println!("linked up with {cpu_before} s of CPU");
     sleep(IDLE).await;
-    let (Usage { cpu_s, peak_rss_mb }, after) = (usage()?, endpoint.status().await?);
+    let (Usage { cpu_s, peak_rss_mb, .. }, after) = (usage()?, endpoint.status().await?);
     let sent = after.counters["wire_bytes_sent"] - before.counters["wire_bytes_sent"];
     let seconds = IDLE.as_secs_f64();
     println!("{} stores, {} of {} neighbours", after.stores, after.neighbours, neighbours.len());

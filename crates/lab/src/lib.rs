@@ -4,6 +4,7 @@ pub mod adversary;
 pub mod bench;
 pub mod checker;
 pub mod cluster;
+pub mod community;
 pub mod fleet;
 mod past;
 mod payload;

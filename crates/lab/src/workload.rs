@@ -278,10 +278,7 @@ impl Traffic {
         within("past_messages", self.past_messages, 0, MAX_PAGE)?;
         within("topic_skew", self.topic_skew, 0.0, 10.0)?;
         within("node_skew", self.node_skew, 0.0, 10.0)?;
-        let PayloadBytes { median, p99, max } = self.payload_bytes;
-        within("payload_bytes.max", max, crate::payload::MIN_LEN, MAX_PAYLOAD as u32)?;
-        within("payload_bytes.p99", p99, 1, max)?;
-        within("payload_bytes.median", median, 1, p99)?;
+        self.payload_bytes.validate()?;
         let SubscriberNodes { median, max } = self.subscriber_nodes;
         within("subscriber_nodes.max", max, 0, MAX_NODES)?;
         within("subscriber_nodes.median", median, 0, max)?;
@@ -295,7 +292,21 @@ impl Traffic {
     }
 }
 
-fn within<T: PartialOrd + std::fmt::Display>(key: &str, value: T, low: T, high: T) -> Result<()> {
+impl PayloadBytes {
+    pub(crate) fn validate(self) -> Result<()> {
+        let Self { median, p99, max } = self;
+        within("payload_bytes.max", max, crate::payload::MIN_LEN, MAX_PAYLOAD as u32)?;
+        within("payload_bytes.p99", p99, 1, max)?;
+        within("payload_bytes.median", median, 1, p99)
+    }
+}
+
+pub(crate) fn within<T: PartialOrd + std::fmt::Display>(
+    key: &str,
+    value: T,
+    low: T,
+    high: T,
+) -> Result<()> {
     ensure!(low <= value && value <= high, "{key} must be from {low} to {high}, not {value}");
     Ok(())
 }
@@ -310,8 +321,11 @@ mod tests {
     fn every_shipped_workload_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
         for entry in folder.read_dir().unwrap() {
-            let workload = Workload::load(&entry.unwrap().path()).unwrap();
-            crate::plan::Plan::new(workload).unwrap();
+            let path = entry.unwrap().path();
+            match crate::community::Workload::load(&path).unwrap() {
+                Some(community) => community.validate().unwrap(),
+                None => _ = crate::plan::Plan::new(Workload::load(&path).unwrap()).unwrap(),
+            }
         }
     }
 

@@ -42,17 +42,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut workload = args.resize.load(&args.workload)?;
-    workload.network.cells = args.cells.or(workload.network.cells);
-    if args.no_adversaries {
-        workload.adversaries.clear();
-    }
     let scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| scratch.path().to_owned());
     let binary = std::env::current_exe()?;
     let options = Options { binary, dir, settings: args.settings, record: args.record };
-    let report = lab::bench::run(workload, &options)?;
-    println!("{}", report.render(args.json));
-    ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
+    let (text, violations) =
+        if let Some(mut workload) = args.resize.load_community(&args.workload)? {
+            ensure!(options.record.is_none(), "--record does not apply to a community");
+            workload.network.cells = args.cells.or(workload.network.cells);
+            let report = lab::community::run(&workload, &options)?;
+            (report.render(args.json), report.violations)
+        } else {
+            let mut workload = args.resize.load(&args.workload)?;
+            workload.network.cells = args.cells.or(workload.network.cells);
+            if args.no_adversaries {
+                workload.adversaries.clear();
+            }
+            let report = lab::bench::run(workload, &options)?;
+            (report.render(args.json), report.violations)
+        };
+    println!("{text}");
+    ensure!(violations.is_empty(), "the run broke a promise; see its violations");
     Ok(())
 }

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use lab::community;
 use lab::workload::Workload;
 
 #[derive(clap::Args)]
@@ -28,5 +29,15 @@ impl Resize {
         workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
         workload.validate()?;
         Ok(workload)
+    }
+
+    /// `None` if the file is no community's.
+    pub fn load_community(&self, path: &Path) -> Result<Option<community::Workload>> {
+        let Some(mut workload) = community::Workload::load(path)? else { return Ok(None) };
+        ensure!(self.nodes.is_none(), "--nodes does not apply to a community");
+        let rate = &mut workload.community.publishes_per_s;
+        *rate = self.rate.unwrap_or(*rate);
+        workload.duration_s = self.duration_s.unwrap_or(workload.duration_s);
+        Ok(Some(workload))
     }
 }

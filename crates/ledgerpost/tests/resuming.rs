@@ -77,3 +77,17 @@ async fn a_crowd_that_keeps_resuming_over_chapters_gets_every_late_message_from_
     let streams = streams_of_a_crowd(&[Setting::new("impairment.largest_chapter", "20kB")]).await;
     assert!(streams < READERS, "{streams} streams");
 }
+
+#[test]
+fn the_bench_finds_that_a_community_hears_everything_across_a_crash() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/community.toml");
+    let mut workload = lab::community::Workload::load(file.as_ref()).unwrap().unwrap();
+    (workload.duration_s, workload.community.users) = (1.0, 50);
+    workload.community.audiences = vec![50, 5, 1];
+    let (binary, dir) = (env!("CARGO_BIN_EXE_ledgerpost").into(), tempfile::tempdir().unwrap());
+    let options =
+        lab::bench::Options { binary, dir: dir.path().into(), settings: Vec::new(), record: None };
+    let report = lab::community::run(&workload, &options).unwrap();
+    let have_heard = [&report.fresh, &report.resumed].map(|it| it.listening.deliveries > 400);
+    assert!(report.violations.is_empty() && have_heard == [true; 2], "{}", report.render(false));
+}

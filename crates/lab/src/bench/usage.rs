@@ -4,6 +4,7 @@
 pub struct Usage {
     /// User and system time of all its threads.
     pub cpu_s: f64,
+    pub rss_mb: f64,
     pub peak_rss_mb: f64,
 }
 
@@ -15,10 +16,12 @@ impl Usage {
         // After the command, which may hold spaces, `utime` and `stime` are fields 12 and 13.
         let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
         let ticks: f64 = times.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kib: f64 = peak.trim_end_matches("kB").trim().parse().ok()?;
+        let megabytes = |name| {
+            let kib = status.lines().find_map(|line| line.strip_prefix(name))?;
+            Some(kib.trim_end_matches("kB").trim().parse::<f64>().ok()? * 1024.0 / 1e6)
+        };
         let cpu_s = ticks / rustix::param::clock_ticks_per_second() as f64;
-        Some(Self { cpu_s, peak_rss_mb: peak_kib * 1024.0 / 1e6 })
+        Some(Self { cpu_s, rss_mb: megabytes("VmRSS:")?, peak_rss_mb: megabytes("VmHWM:")? })
     }
 }
 
