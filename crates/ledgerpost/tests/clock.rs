@@ -201,3 +201,31 @@ async fn in_a_room_a_reply_from_a_slow_clock_follows_its_question_though_the_roo
     let texts: Vec<_> = page["messages"].as_array().unwrap().iter().map(|it| &it["text"]).collect();
     assert_eq!(texts, ["q0", "r0", "q1", "r1"]);
 }
+
+#[tokio::test]
+async fn a_cursor_of_a_lost_timeline_gets_a_message_that_is_dated_minutes_before_it() {
+    let Some(mut network) = Network::open() else { return };
+    network.set_clocks(RELAY..4, "+3m");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let nodes = network.cluster.nodes().to_vec();
+    let call = async |node: usize, name: &str, mut fields: Value| {
+        fields["type"] = name.into();
+        nodes[node].endpoint().chat::<Value>(&fields).await.unwrap()
+    };
+    let room = call(0, "create", json!({ "name": "Garden" })).await;
+    call(RELAY, "join", call(0, "link", room.clone()).await).await;
+    let news = json!({ "after": call(RELAY, "me", json!({})).await["cursor"] });
+    drop(network.processes.pop());
+    for file in ["rooms.db", "rooms.db-wal"] {
+        _ = std::fs::remove_file(nodes[RELAY].data.join(file));
+    }
+    call(0, "send", json!({ "room": room["room"], "text": "late" })).await;
+    network.start(RELAY..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    // Joining again waits for the account's backup, and a page for the room.
+    call(RELAY, "join", call(0, "link", room.clone()).await).await;
+    call(RELAY, "messages", room).await;
+    let updates = call(RELAY, "updates", news).await;
+    assert!(updates["rebuilt"] == true && updates["messages"][0]["text"] == "late", "{updates}");
+}

@@ -16,8 +16,25 @@ const EXPORT: &str = "account1.";
 /// Past this many, the oldest from the node that has sent most goes.
 const MAX_INVITATIONS: usize = 200;
 
-/// How far an account has read each room: a position in its node's timeline, which is close to a time.
-pub(crate) type Marks = BTreeMap<RoomId, u64>;
+pub(crate) type Marks = BTreeMap<RoomId, Mark>;
+
+/// How far an account has read a room. Each timeline has its own order, so this also says what was read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Mark {
+    pub timeline: u64,
+    /// In that timeline.
+    pub position: u64,
+    /// No unread message that the timeline had was sent before this time.
+    pub since: Stamp,
+    /// The [tags](Self::tag) of the last messages that were read.
+    pub last: Vec<[u8; 4]>,
+}
+
+impl Mark {
+    pub fn tag(message: RecordId) -> [u8; 4] {
+        *message.0.0.first_chunk().expect("an id has 16 bytes")
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
@@ -28,7 +45,7 @@ pub struct Account {
     pub ignored: BTreeSet<AccountId>,
     /// With the answered ones, which would otherwise come back with the next read.
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
-    pub(crate) marks: Marks,
+    pub marks: Marks,
     pub(crate) versions: BTreeMap<Subject, Version>,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
@@ -69,7 +86,16 @@ impl Account {
     /// How far it has read `room`. All from before it joined counts as read.
     pub fn mark(&self, room: RoomId) -> u64 {
         let joined = self.rooms.get(&room).map(|it| it.at.0);
-        joined.max(self.marks.get(&room).copied()).unwrap_or(0)
+        joined.max(self.marks.get(&room).map(|it| it.position)).unwrap_or(0)
+    }
+
+    /// Within one timeline a mark never goes back. Returns whether it was taken.
+    pub(crate) fn set_mark(&mut self, room: RoomId, mark: Mark) -> bool {
+        let is_past = |old: &Mark| old.timeline == mark.timeline && old.position > mark.position;
+        let is_taken =
+            self.rooms.contains_key(&room) && !self.marks.get(&room).is_some_and(is_past);
+        self.marks.extend(is_taken.then_some((room, mark)));
+        is_taken
     }
 
     /// Whoever has this text is this person. Rooms' keys are not in it: their logs have a copy of each.

@@ -287,3 +287,37 @@ async fn what_came_with_a_request_is_unread_and_an_unread_page_starts_after_ones
     let page = ada.call("messages", json!({ "room": room, "unread": true })).await;
     assert_eq!(each(&page["messages"], "text"), ["answer"]);
 }
+
+#[tokio::test]
+async fn a_late_message_stays_unread_after_an_import_and_after_a_lost_timeline() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let late = json!({ "room": room, "text": "late", "key": "1" });
+    cluster.manifest().partition(&[RELAYS[0]]).unwrap();
+    eventually(true, async || ada.me().await["rooms"][0]["held_up"].is_string()).await;
+    assert_eq!(code(ada.try_once("send", late.clone()).await), Some(Code::Unavailable));
+    cluster.kill(RELAYS[0]);
+    cluster.manifest().heal().unwrap();
+    bob.say(&room, "read").await;
+    bob.call("mark_read", json!({ "room": room })).await;
+    let before_it_came = bob.call("export", json!({})).await;
+    // More than a mark names.
+    for n in 0..40 {
+        bob.say(&room, &n.to_string()).await;
+    }
+    bob.call("mark_read", json!({ "room": room })).await;
+    cluster.restart(RELAYS[0]).unwrap();
+    ada.call("send", late).await;
+    eventually([1, 0], async || bob.counts().await).await;
+
+    let moved = Person::new(&cluster.nodes()[0], "bob").await;
+    moved.call("import", before_it_came).await;
+    // This saves the mark with the account, which would otherwise take a minute.
+    bob.call("rename", json!({ "name": "Bob" })).await;
+    cluster.wipe(RELAYS[1]).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    for person in [moved, bob] {
+        assert_eq!(person.texts(&room).await[0], "late");
+        assert_eq!(person.counts().await, [1, 0]);
+    }
+}

@@ -130,8 +130,7 @@ async fn senders_who_retry_while_each_node_is_killed_leave_every_message_once_an
             for n in (0..).take_while(|_| !*is_over.borrow()) {
                 let id = person.say(&room, &format!("{sender} {n}")).await;
                 match n % 10 {
-                    // A retry finds that the first try has deleted it.
-                    9 => _ = person.refusal("delete", json!({ "room": room, "message": id })).await,
+                    9 => _ = person.call("delete", json!({ "room": room, "message": id })).await,
                     _ => kept.push(id),
                 }
                 tokio::time::sleep(Duration::from_millis(20)).await;
@@ -190,4 +189,42 @@ async fn a_send_that_is_retried_after_a_failure_and_a_crash_has_the_time_of_its_
     let times =
         async || each(&ada.call("messages", json!({ "room": room })).await["messages"], "sent_at");
     eventually(true, async || times().await.contains(&sent_at)).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_deny_a_message_that_it_has_yet_to_read() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    bob.texts(&room).await;
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
+    let id = ada.say(&room, "meanwhile").await;
+    let mut calls = tokio::task::JoinSet::new();
+    for (name, mut fields) in [
+        ("edit", json!({ "message": id, "text": "x" })),
+        ("react", json!({ "message": id, "emoji": "👍" })),
+        ("send", json!({ "reply_to": id, "text": "x" })),
+        ("mark_read", json!({ "message": id })),
+        ("delete", json!({ "message": id[..8] })),
+    ] {
+        fields["room"] = json!(room);
+        let bob = bob.clone();
+        calls.spawn(async move { (name, code(bob.try_once(name, fields).await)) });
+    }
+    for (name, code) in calls.join_all().await {
+        assert_eq!(code, Some(Code::Unavailable), "{name}");
+    }
+    cluster.manifest().heal().unwrap();
+    let react = |id: &str| json!({ "room": room, "message": id, "emoji": "👍" });
+    assert_eq!(bob.refusal("react", react(&id)).await, None);
+    assert_eq!(bob.refusal("react", react(&"0".repeat(32))).await, Some(Code::NotFound));
+}
+
+#[tokio::test]
+async fn a_deletion_can_be_retried() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "private").await;
+    let delete = json!({ "room": room, "message": ada.say(&room, "gone").await });
+    ada.call("delete", delete.clone()).await;
+    assert_eq!(ada.refusal("delete", delete).await, None);
 }

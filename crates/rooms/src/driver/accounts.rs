@@ -11,7 +11,7 @@ use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
-use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, RecordId, Room, RoomId};
+use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, Mark, RecordId, Room, RoomId};
 
 impl Account {
     /// `None` if the room is not on its list.
@@ -83,11 +83,12 @@ impl<E: Clone> Driver<E> {
         Ok(())
     }
 
-    /// A mark only moves on. Returns whether it has.
-    pub fn mark_read(&mut self, id: AccountId, room: RoomId, position: u64) -> bool {
-        let account = self.accounts.get_mut(&id).filter(|it| it.rooms.contains_key(&room));
-        let Some(account) = account.filter(|it| position > it.mark(room)) else { return false };
-        account.marks.insert(room, position);
+    /// Returns whether the mark was taken.
+    pub fn mark_read(&mut self, id: AccountId, room: RoomId, mark: Mark) -> bool {
+        let Some(account) = self.accounts.get_mut(&id) else { return false };
+        if !account.set_mark(room, mark) {
+            return false;
+        }
         self.cx.save(Slot::Marks(id), Some(base::codec::encode(&account.marks)));
         self.marked.insert(id);
         true

@@ -33,6 +33,8 @@ pub enum Action {
     Typing,
     /// Done once the node has all that was acknowledged [`FRESH`](super::FRESH) ago.
     CatchUp,
+    /// Done once the node has all that was acknowledged before it was asked.
+    Refresh,
     /// Changes those that are given.
     Describe {
         name: Option<String>,

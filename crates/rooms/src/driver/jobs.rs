@@ -77,7 +77,10 @@ impl<E> Job<E> {
     fn has_turn(&self) -> bool {
         match (&self.task, &self.stage) {
             (_, Stage::Publishing(.., None)) => true,
-            (Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp), _) => false,
+            (
+                Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh),
+                _,
+            ) => false,
             (_, stage) => !matches!(stage, Stage::Waiting),
         }
     }
@@ -126,7 +129,12 @@ impl<E: Clone> Space<E> {
         let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
         job.stage = match messages {
             Ok(all) => {
-                let posts = all.iter().map(|it| &it.post).filter(|post| self.room.allows(post));
+                // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
+                let takes_all = matches!(job.task, Task::Act(Action::Delete(_)));
+                let posts = all
+                    .iter()
+                    .map(|it| &it.post)
+                    .filter(|post| takes_all || self.room.allows(post));
                 Stage::Listed(posts.map(|post| (post.id, post.author)).collect())
             }
             Err(error) => Stage::Over(Err(Error::Network(error))),
@@ -235,7 +243,7 @@ impl<E: Clone> Space<E> {
     fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {
         match job.task {
             Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
-            Task::Act(Action::Typing | Action::CatchUp) => false,
+            Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) => false,
             _ => true,
         }
     }
@@ -260,6 +268,7 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Typing) if is_private => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, None),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
+            Task::Act(Action::Refresh) => (Need::New, Some(Need::New)),
             Task::Upkeep => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, job.scope().map(|_| Need::New)),

@@ -149,9 +149,8 @@ impl<E: Clone> Driver<E> {
             Slot::Marks(id) => {
                 let marks: crate::account::Marks = crate::record::decode(&value)?;
                 let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
-                for (room, position) in marks {
-                    if position > account.mark(room) {
-                        account.marks.insert(room, position);
+                for (room, mark) in marks {
+                    if account.set_mark(room, mark) {
                         self.marked.insert(id);
                     }
                 }

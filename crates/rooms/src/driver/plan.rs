@@ -21,7 +21,7 @@ use crate::{
 /// So many ids fit in one record.
 const A_LIST: usize = 4000;
 
-/// The messages of a job's scope that the room allows, with their authors.
+/// The messages of a job's scope that it acts on, with their authors.
 pub(super) type Listed = BTreeMap<RecordId, AccountId>;
 
 /// What a job comes to, once all its publishes are acknowledged.
@@ -63,7 +63,7 @@ impl<'a, E> Draft<'a, E> {
             Action::Send { ref content, ref key } => return self.send(content, key.as_deref()),
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
-            Action::Typing | Action::CatchUp => {}
+            Action::Typing | Action::CatchUp | Action::Refresh => {}
             Action::Describe { ref name, ref description, open } => {
                 let old = self.room.about().cloned().unwrap_or_default();
                 self.describe(About {

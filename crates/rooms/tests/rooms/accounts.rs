@@ -57,12 +57,15 @@ fn a_read_mark_outlasts_a_crash_at_once_and_a_lost_timeline_after_a_minute() {
     let room = world.room(Kind::Public, &[ada]);
     let mark = world.account(ada).mark(room) + 10;
     let driver = &mut world.nodes[ada.node].driver;
-    assert!(driver.mark_read(ada.id, room, mark) && !driver.mark_read(ada.id, room, mark - 1));
+    let at = |position| rooms::Mark { position, ..Default::default() };
+    assert!(
+        driver.mark_read(ada.id, room, at(mark)) && !driver.mark_read(ada.id, room, at(mark - 1))
+    );
     world.restart(ada.node);
     assert_eq!(world.account(ada).mark(room), mark);
 
     world.run(SECOND);
-    world.nodes[ada.node].driver.mark_read(ada.id, room, mark + 1);
+    world.nodes[ada.node].driver.mark_read(ada.id, room, at(mark + 1));
     world.run(61 * SECOND);
     let Node { disk, lasting, .. } = &mut world.nodes[ada.node];
     disk.retain(|key, _| lasting.contains(key));

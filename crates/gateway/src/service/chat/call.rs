@@ -227,6 +227,13 @@ pub struct Search {
     pub limit: Option<usize>,
 }
 
+impl PageQuery {
+    /// The message that the page is to be around.
+    pub(super) fn middle(&self) -> Option<&str> {
+        self.around.as_deref().or(super::names::linked_message(&self.room))
+    }
+}
+
 /// Reads a word as JSON would name it.
 fn word<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
     serde_json::from_value(text.into())

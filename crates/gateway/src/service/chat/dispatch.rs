@@ -1,5 +1,6 @@
 //! What each call does in the engine.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,12 +29,16 @@ pub struct Pending {
     asker: Asker,
     call: Call,
     room: Option<RoomId>,
+    /// It waits for its room to be read, and then begins again.
+    is_deferred: bool,
     reply: Reply,
 }
 
 /// A refusal ends one call, and a failure of the disk ends the engine.
 pub enum Failure {
     Refused(Refusal),
+    /// The node lacks a message of this room. The refusal holds only once it has asked the network.
+    Missing(RoomId, Refusal),
     Disk(anyhow::Error),
 }
 
@@ -82,16 +87,32 @@ impl Engine {
         if reply.is_closed() {
             return Ok(());
         }
-        let (asker, request) = match self.begin(user, &call) {
-            Ok((Some(asker), Step::Ask(request))) => (asker, request),
-            Ok((_, Step::Answer(value))) => return self.answer(reply, Ok(value)),
-            Ok((None, Step::Ask(_))) => unreachable!("only an account asks the driver"),
+        match self.begin(user, &call) {
+            Ok(Continue(asker)) => self.attempt(asker, call, reply, false),
+            Ok(Break(value)) => self.answer(reply, Ok(value)),
+            Err(failure) => self.answer(reply, Err(failure)),
+        }
+    }
+
+    fn attempt(
+        &mut self,
+        asker: Asker,
+        call: Call,
+        reply: Reply,
+        is_fresh: bool,
+    ) -> anyhow::Result<()> {
+        let (request, is_deferred) = match self.step(&asker, call.clone()) {
+            Ok(Step::Ask(request)) => (request, false),
+            Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
+            Err(Failure::Missing(room, _)) if !is_fresh => {
+                (Request::In(room, Action::Refresh), true)
+            }
             Err(failure) => return self.answer(reply, Err(failure)),
         };
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
         self.requests += 1;
         self.driver.request(clock::now(), self.requests, asker.account, request);
-        self.pending.insert(self.requests, Pending { asker, call, room, reply });
+        self.pending.insert(self.requests, Pending { asker, call, room, is_deferred, reply });
         Ok(())
     }
 
@@ -101,10 +122,14 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
-        let Pending { asker, call, room, reply } =
+        let Pending { asker, call, room, is_deferred, reply } =
             self.pending.remove(&number).expect("it was asked");
+        let done = self.driver.account(asker.account).ok_or(Error::NoAccount).and(done);
+        if let (Ok(_), true, Some(room)) = (&done, is_deferred, room) {
+            self.place(room)?;
+            return self.attempt(asker, call, reply, true);
+        }
         let result = done.map_err(Failure::from).and_then(|done| {
-            self.driver.account(asker.account).ok_or(Error::NoAccount)?;
             Ok(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
                     self.place(room)?;
@@ -135,21 +160,22 @@ impl Engine {
     fn answer(&mut self, reply: Reply, result: Result<Value, Failure>) -> anyhow::Result<()> {
         let result = match result {
             Ok(value) => Ok(value),
-            Err(Failure::Refused(refusal)) => Err(refusal),
+            Err(Failure::Refused(refusal) | Failure::Missing(_, refusal)) => Err(refusal),
             Err(Failure::Disk(error)) => return Err(error),
         };
         self.answers.push((reply, result));
         Ok(())
     }
 
+    /// Finds who asks, unless the call needs no account and is answered.
     fn begin(
         &mut self,
         user: Option<Arc<User>>,
         call: &Call,
-    ) -> Result<(Option<Asker>, Step), Failure> {
+    ) -> Result<ControlFlow<Value, Asker>, Failure> {
         user.iter().try_for_each(|user| user.check())?;
         if let Some(value) = self.administer(user.as_ref().is_some_and(|it| it.is_admin), call)? {
-            return Ok((None, Step::Answer(value)));
+            return Ok(Break(value));
         }
         let user = user.expect("only a sign-up has none");
         let account = match self.accounts.get(&user.key) {
@@ -168,8 +194,7 @@ impl Engine {
             )
             .into());
         }
-        let asker = Asker { user, account };
-        self.step(&asker, call.clone()).map(|step| (Some(asker), step))
+        Ok(Continue(Asker { user, account }))
     }
 
     /// Answers the calls that need no account.
@@ -281,7 +306,12 @@ impl Engine {
                 return Ok(Step::Ask(Request::Direct(self.find_account(asker, &who)?)));
             }
 
-            Call::Messages(query) => return in_room(&query.room, Action::CatchUp),
+            Call::Messages(query) => {
+                if let Some(name) = query.middle() {
+                    self.find_visible(asker, open(&query.room)?, name)?;
+                }
+                return in_room(&query.room, Action::CatchUp);
+            }
             Call::Send { room, text, key, reply_to: None } => {
                 return in_room(
                     &room,
@@ -352,7 +382,9 @@ impl Engine {
             .into());
         }
         self.check_caught_up(asker)?;
+        let marked: Vec<_> = account.marks.keys().copied().collect();
         let id = self.driver.add_account(account)?;
+        marked.into_iter().try_for_each(|room| self.adopt_mark(id, room))?;
         self.retire(asker.account)?;
         self.registry.remove_owner(asker.account)?;
         Ok(self.adopt(id, &asker.user)?)

@@ -281,7 +281,9 @@ impl Engine {
             return Ok(());
         }
         let accounts = self.driver.joined(room).filter_map(|id| self.driver.account(id));
-        self.timeline.place(room, accounts.map(|it| it.mark(room)).max().unwrap_or(0))
+        let floor = accounts.map(|it| it.mark(room)).max().unwrap_or(0);
+        let earliest = self.timeline.place(room, floor)?;
+        self.correct_marks(room, earliest)
     }
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
@@ -321,7 +323,11 @@ impl Engine {
                 let is_told = self.is_told(room, &message, is_shown);
                 self.timeline.keep(room, *message, is_shown, is_told)?;
             }
-            Output::HasRead(room) => self.timeline.end_history(room)?,
+            Output::HasRead(room) => {
+                self.timeline.end_history(room)?;
+                let accounts: Vec<_> = self.driver.joined(room).collect();
+                accounts.into_iter().try_for_each(|account| self.adopt_mark(account, room))?;
+            }
             Output::Review(room, scope) => {
                 self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
             }

@@ -70,6 +70,10 @@ pub fn linked_message(name: &str) -> Option<&str> {
     link(name).map(|(_, message)| message)
 }
 
+fn missing(room: RoomId) -> Failure {
+    Failure::Missing(room, Refusal::new(Code::NotFound, Error::<Refusal>::NoMessage.to_string()))
+}
+
 impl Engine {
     /// A whole id is not looked up, since the node may be about to read its message.
     pub fn find_message(&self, room: RoomId, name: &str) -> Result<RecordId, Failure> {
@@ -77,7 +81,11 @@ impl Engine {
         match name.parse() {
             Ok(id) => Ok(id),
             Err(_) => {
-                Ok(find("message", name, self.timeline.ids_from(room, &digits(name))?.into_iter())?)
+                let known = self.timeline.ids_from(room, &digits(name))?;
+                find("message", name, known.into_iter()).map_err(|refusal| match refusal.code {
+                    Code::NotFound => Failure::Missing(room, refusal),
+                    _ => refusal.into(),
+                })
             }
         }
     }
@@ -85,7 +93,12 @@ impl Engine {
     /// A message that the room shows, or has shown.
     pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
-        Ok(post.filter(Kept::is_placed).ok_or(Error::NoMessage)?)
+        post.filter(Kept::is_placed).ok_or_else(|| missing(room))
+    }
+
+    /// One that the account's pages have.
+    pub fn find_visible(&self, asker: &Asker, room: RoomId, name: &str) -> Result<Kept, Failure> {
+        self.visible(asker, room, self.find_message(room, name)?)?.ok_or_else(|| missing(room))
     }
 
     pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {

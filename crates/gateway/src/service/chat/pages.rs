@@ -11,7 +11,6 @@ use super::answer::{Found, Message, Page};
 use super::call::{PageQuery, Search};
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::names::linked_message;
 use super::timeline::{Direction, Query};
 use super::view::{MAX_BYTES, size};
 use crate::service::invalid;
@@ -24,15 +23,14 @@ impl Engine {
         asker.may_read()?;
         self.driver.room(asker.account, room)?;
         let limit = page_limit(query.limit)?;
-        let around = query.around.as_deref().or(linked_message(&query.room));
+        let around = query.middle();
         // The page has so many from before this position, and the rest from it on.
         let (split, older) = match (query.before, query.after, around, query.unread) {
             (before, None, None, false) => (before.unwrap_or(u64::MAX), limit),
             (None, Some(after), None, false) => (after.saturating_add(1), 0),
             (None, None, None, true) => (self.first_unread(asker, room)?, 0),
             (None, None, Some(name), false) => {
-                let message = self.visible(asker, room, self.find_message(room, name)?)?;
-                (message.and_then(|it| it.position).ok_or(Error::NoMessage)?, limit / 2)
+                (self.find_visible(asker, room, name)?.position.ok_or(Error::NoMessage)?, limit / 2)
             }
             _ => return Err(invalid("give only one of before, after, around and unread").into()),
         };

@@ -49,8 +49,8 @@ impl Engine {
         name: &str,
         emoji: Option<&str>,
     ) -> Result<(RecordId, u64), Failure> {
-        let id = self.find_message(room, name)?;
-        let message = self.visible(asker, room, id)?.ok_or(Error::NoMessage)?.message;
+        let message = self.find_visible(asker, room, name)?.message;
+        let id = message.post.id;
         if emoji.is_none() && message.post.author != asker.account {
             return Err(Error::NotAuthor.into());
         }

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use base::Stamp;
 use rooms::text::Mention;
-use rooms::{AccountId, Error, RoomId};
+use rooms::{AccountId, Error, Mark, RoomId};
 
 use super::answer::Unread;
 use super::dispatch::{Asker, Failure};
@@ -41,12 +42,45 @@ impl Engine {
             Some(name) => self.find_placed(room, name)?.position.ok_or(Error::NoMessage)?,
             None => self.timeline.room(room).end,
         };
-        if self.driver.mark_read(asker.account, room, position) {
-            let tally = self.tallies.entry(asker.account).or_default().entry(room).or_default();
-            tally.marked = self.timeline.next_number();
-            self.accounts_with_news.insert(asker.account);
+        if position > self.account(asker).mark(room) {
+            self.set_mark(asker.account, room, position)?;
         }
         Ok(self.unread(asker, room)?)
+    }
+
+    fn set_mark(&mut self, account: AccountId, room: RoomId, position: u64) -> Result<()> {
+        self.driver.mark_read(account, room, self.timeline.mark(room, position, account)?);
+        let tally = self.tallies.entry(account).or_default().entry(room).or_default();
+        tally.marked = self.timeline.next_number();
+        self.accounts_with_news.insert(account);
+        Ok(())
+    }
+
+    /// Once the room has been read, finds the place here of a mark from another timeline.
+    pub fn adopt_mark(&mut self, account: AccountId, room: RoomId) -> Result<()> {
+        let mark = self.mark(account, room).filter(|it| it.timeline != self.timeline.born);
+        match mark.filter(|_| self.driver.has_read(room)) {
+            Some(mark) => self.set_mark(account, room, self.timeline.locate(room, mark, account)?),
+            None => Ok(()),
+        }
+    }
+
+    /// A message of this time has gone to the room's end. No mark may pass it off as read elsewhere.
+    pub fn correct_marks(&mut self, room: RoomId, sent_at: Stamp) -> Result<()> {
+        let wrong = |id| {
+            Some((
+                id,
+                self.mark(id, room)
+                    .filter(|it| it.timeline == self.timeline.born && sent_at < it.since)?
+                    .position,
+            ))
+        };
+        let wrong: Vec<_> = self.driver.joined(room).filter_map(wrong).collect();
+        wrong.into_iter().try_for_each(|(account, position)| self.set_mark(account, room, position))
+    }
+
+    fn mark(&self, account: AccountId, room: RoomId) -> Option<&Mark> {
+        self.driver.account(account)?.marks.get(&room)
     }
 
     pub fn unread(&mut self, asker: &Asker, id: RoomId) -> Result<Unread> {

@@ -26,10 +26,16 @@ impl Engine {
         let after = after.unwrap_or(last);
         let rebuilt = after != 0 && !self.timeline.has_given(after)?;
         // A cursor from the future says nothing of what its client has.
-        let after = if after > last { 0 } else { after };
+        let mut after = if after > last { 0 } else { after };
         let rooms: Vec<_> = self.open_rooms(asker).collect();
         if after < self.timeline.born {
             self.check_rebuilt(asker)?;
+            // Nor does one of a lost file, which any message may have reached after it.
+            let is_own =
+                |found, room: &_| anyhow::Ok(found || self.timeline.has_number(*room, after)?);
+            if !rooms.iter().try_fold(false, is_own)? {
+                after = 0;
+            }
         }
         let is_new = |number: Option<&u64>| *number.unwrap_or(&self.timeline.first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };

@@ -7,10 +7,10 @@
 //! A post gets the next *number* whenever it changes what is shown. So all that is new since any moment
 //! is one range of an index, and nothing waits in memory for a client that reads slowly.
 //!
-//! Both keep close to the time in microseconds, so a read mark or a cursor still means something in a
-//! timeline that has been read again.
+//! Both keep close to the time in microseconds, so those of a lost file lie before this one's.
 
 mod index;
+mod marks;
 mod reading;
 mod writing;
 
@@ -55,6 +55,7 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_author ON posts (room, author);
     CREATE INDEX IF NOT EXISTS by_origin ON posts (room, origin);
     CREATE INDEX IF NOT EXISTS in_order ON posts (room, position, author) WHERE shown = 1 AND target IS NULL;
+    CREATE INDEX IF NOT EXISTS displaced ON posts (room, position) WHERE position > sent_at;
     CREATE INDEX IF NOT EXISTS versions ON posts (room, target, author, emoji, version, id)
         WHERE shown = 1 AND target IS NOT NULL;
     CREATE INDEX IF NOT EXISTS standing ON posts (room, target, emoji, author) WHERE stands = 1;
@@ -167,6 +168,11 @@ impl Timeline {
         }
         let sql = "SELECT last >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
         Ok(self.database.one(sql, [integer(cursor)], |row| Ok(row.get(0)?))? == Some(true))
+    }
+
+    /// Whether `cursor` is where this file has stopped in the history of `room`.
+    pub fn has_number(&self, room: RoomId, cursor: u64) -> Result<bool> {
+        Ok(!self.since(room, cursor.saturating_sub(1), cursor, 1)?.is_empty())
     }
 
     pub fn commit(&mut self) -> Result<()> {

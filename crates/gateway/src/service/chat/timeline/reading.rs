@@ -101,9 +101,35 @@ impl Timeline {
         author: AccountId,
         emoji: Option<&str>,
     ) -> Result<Option<Kept>> {
+        self.amendment(room, (message, author, emoji), "standing", "stands = 1")
+    }
+
+    /// The highest version of those that is shown, whether or not it holds.
+    pub fn latest(
+        &self,
+        room: RoomId,
+        message: RecordId,
+        author: AccountId,
+        emoji: Option<&str>,
+    ) -> Result<Option<Kept>> {
+        self.amendment(
+            room,
+            (message, author, emoji),
+            "versions",
+            "shown = 1 ORDER BY version DESC, id DESC",
+        )
+    }
+
+    fn amendment(
+        &self,
+        room: RoomId,
+        (message, author, emoji): (RecordId, AccountId, Option<&str>),
+        index: &str,
+        choice: &str,
+    ) -> Result<Option<Kept>> {
         let sql = format!(
-            "SELECT {COLUMNS} FROM posts INDEXED BY standing
-            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND stands = 1"
+            "SELECT {COLUMNS} FROM posts INDEXED BY {index}
+            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND {choice}"
         );
         let key = (self.room(room).key, message.0.0, author.0.0, emoji);
         self.database.one(&sql, key, |row| kept(room, row))

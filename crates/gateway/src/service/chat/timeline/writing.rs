@@ -8,13 +8,13 @@ use base::Stamp;
 use rooms::record::{Amendment, Content};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
 
-use super::{AWAITED, COLUMNS, Kept, Room, Timeline, integer, kept};
+use super::{AWAITED, Kept, Room, Timeline, integer};
 use crate::service::clock;
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
 const LATE: Duration = Duration::from_secs(10);
-/// A cursor of a timeline that was lost gets again what was sent this long before it, in case that had
-/// not come by then.
+/// History that was sent within this time before the file was made is news, since it may have been on
+/// its way.
 const OVERLAP: Duration = Duration::from_secs(60);
 
 impl Timeline {
@@ -51,7 +51,9 @@ impl Timeline {
         let is_message = amendment.is_none();
         let kept = Kept { row, room: id, message, is_shown, number: 0, position, is_late: false };
         let is_news = if is_shown { self.show(&kept)? } else { is_message };
-        match position.map(|it| it + OVERLAP.as_micros() as u64) {
+        // No two files number history alike, so that each knows its own cursors.
+        let offset = OVERLAP.as_micros() as u64 + self.born % 1_000_000;
+        match position.map(|it| it + offset) {
             _ if !is_news => Ok(()),
             // Only a cursor from before this file can have missed it.
             Some(number) if is_shown && number < self.born => self.set_number(row, number),
@@ -101,9 +103,11 @@ impl Timeline {
 
     /// Numbers the history that has come since the last time, and puts the later messages at the end of
     /// the room and above the read marks' `floor`. Both go by their times, and never by this node's clock.
-    pub fn place(&mut self, id: RoomId, floor: u64) -> Result<()> {
+    /// Returns the earliest time of the later ones.
+    pub fn place(&mut self, id: RoomId, floor: u64) -> Result<Stamp> {
+        let mut earliest = Stamp::MAX;
         if !self.unplaced.remove(&id) {
-            return Ok(());
+            return Ok(earliest);
         }
         let sql = "SELECT rowid FROM posts WHERE room = ? AND number = ? ORDER BY position";
         for row in
@@ -127,8 +131,9 @@ impl Timeline {
                 values,
             )?;
             self.index(&kept)?;
+            earliest = earliest.min(sent_at);
         }
-        Ok(())
+        Ok(earliest)
     }
 
     /// Drops what was sent `before` that time, and with [`Stamp::MAX`] all that the room has had.
@@ -188,23 +193,6 @@ impl Timeline {
             Some(edited) => self.show(&edited),
             None => Ok(false),
         }
-    }
-
-    /// The highest version of an author's edits of `message`, or of their reactions with one emoji.
-    pub fn latest(
-        &self,
-        room: RoomId,
-        message: RecordId,
-        author: AccountId,
-        emoji: Option<&str>,
-    ) -> Result<Option<Kept>> {
-        let sql = format!(
-            "SELECT {COLUMNS} FROM posts INDEXED BY versions
-            WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND shown = 1
-            ORDER BY version DESC, id DESC"
-        );
-        let key = (self.room(room).key, message.0.0, author.0.0, emoji);
-        self.database.one(&sql, key, |row| kept(room, row))
     }
 
     /// One at or just after `wanted` that no post of any room has, so that it can name a row of the index.
