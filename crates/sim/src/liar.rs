@@ -126,13 +126,11 @@ impl Liar {
 
     fn censor(&mut self, item: &mut Item) {
         let (topic, me) = (item.topic(), self.identity.id().into());
-        let (reports, fewest) = match item {
-            Item::Started(start) => (&mut start.reports, 3),
-            Item::Batch(batch) => {
-                batch.deliveries.retain(|it| !Lie::hides(it.record.id()));
-                (&mut batch.reports, 0)
-            }
+        let (reports, deliveries, fewest) = match item {
+            Item::Started(start) => (&mut start.reports, &mut start.deliveries, 3),
+            Item::Batch(batch) => (&mut batch.reports, &mut batch.deliveries, 0),
         };
+        deliveries.retain(|it| !Lie::hides(it.record.id()));
         if let Some(home) = self.homes.get(&topic).filter(|_| self.lie == Lie::HidesWitness) {
             let others = reports.iter().filter(|it| it.keeper != home.into());
             if others.count() >= fewest {

@@ -20,7 +20,8 @@ impl Core {
             return self.withhold(link, frame);
         }
         if let Frame::Gossip(_) | Frame::Item { item: Item::Started(_), .. } = frame {
-            self.ledger.on_unpaid(self.now.instant, account, length as u64);
+            let paid: usize = frame.live_messages().map(|it| it.bytes().len()).sum();
+            self.ledger.on_unpaid(self.now.instant, account, (length - paid) as u64);
         }
         self.out.push(Output::Send { link, frame });
     }

@@ -13,6 +13,7 @@ use super::outbox::Outbox;
 use super::sink::Sink;
 use crate::machine::LinkId;
 use crate::slots::Slots;
+use crate::wire::frame::Delivery;
 
 /// A delivery without a receipt by then counts as a failed attempt. A receipt may wait at each level.
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -56,6 +57,7 @@ struct Bill {
 pub struct BillId(u64);
 
 /// A message on its way through this node.
+#[derive(Clone)]
 pub struct Parcel {
     pub record: Record,
     /// It has not come by before, so those that get it pay.
@@ -107,13 +109,13 @@ impl Billing {
         self.accounts.get(&link).map_or(0, |account| account.pleas)
     }
 
-    /// Reserves the price of the new `parcels`, and returns the number of each for its receipt.
+    /// Reserves the price of the new `parcels`, and numbers each for its receipt.
     pub fn charge(
         &mut self,
         host: &mut dyn Host,
         &Sink { link, relayed, .. }: &Sink,
         parcels: &[Parcel],
-    ) -> Result<Vec<Option<u64>>, Refusal> {
+    ) -> Result<Vec<Delivery>, Refusal> {
         let account = self.accounts.get_mut(&link).filter(|it| !it.unconfirmed.is_full());
         let (account, since) = (account.ok_or(Refusal::Overloaded)?, host.now().instant);
         let total = parcels.iter().filter(|it| it.new).map(|it| units(&it.record)).sum();
@@ -126,7 +128,11 @@ impl Billing {
             let (units, bill) = (units(&parcel.record), parcel.bill);
             account.unconfirmed.push(Unconfirmed { units, since, bill })
         };
-        Ok(parcels.iter().map(|parcel| parcel.new.then(|| number(parcel))).collect())
+        let deliver = |it: &Parcel| Delivery {
+            record: it.record.clone(),
+            number: it.new.then(|| number(it)),
+        };
+        Ok(parcels.iter().map(deliver).collect())
     }
 
     pub fn on_receipts(

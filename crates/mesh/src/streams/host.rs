@@ -10,6 +10,7 @@ use super::billing::Billing;
 use super::budget::Budgets;
 use super::follow::Handover;
 use super::outbox::Outbox;
+use super::replay::Replay;
 use super::room::Room;
 use crate::api::{Call, Page, Reply, Start};
 use crate::client::{Cut, Reader};
@@ -127,12 +128,13 @@ pub struct Shared {
     pub out: Outbox,
     billing: Billing,
     budgets: Budgets,
+    replay: Replay,
 }
 
 impl Shared {
     pub fn cx<'a>(&'a mut self, host: &'a mut dyn Host) -> Cx<'a> {
-        let Self { out, billing, budgets } = self;
-        Cx { now: host.now().instant, host, out, billing, budgets }
+        let Self { out, billing, budgets, replay } = self;
+        Cx { now: host.now().instant, host, out, billing, budgets, replay }
     }
 }
 
@@ -143,4 +145,5 @@ pub struct Cx<'a> {
     pub out: &'a mut Outbox,
     pub billing: &'a mut Billing,
     pub budgets: &'a mut Budgets,
+    pub replay: &'a mut Replay,
 }

@@ -5,6 +5,7 @@
 //! | [`feed`] | a keeper's signed reports of what it stores |
 //! | [`channel`] | the tree that carries a topic from one keeper to its subscribers |
 //! | [`follow`] | a user's subscription, which checks the reports and reads what is missing |
+//! | [`replay`] | what has gone by lately, for streams that move here |
 //! | [`lookout`] | word that a source has died |
 //! | [`tips`] | word of new messages, past a source that keeps quiet |
 //! | [`budget`] | what may be done only because something is late |
@@ -22,6 +23,7 @@ mod host;
 mod lookout;
 mod outbox;
 mod recent;
+mod replay;
 mod room;
 mod sink;
 mod surroundings;
@@ -113,8 +115,8 @@ impl Streams {
             }
             Frame::Tip(all) => all.into_iter().for_each(|it| self.tips.on_tip(cx, link, it)),
             Frame::Enough { topic, number } => self.tips.on_enough(cx, link, (topic, number)),
-            Frame::Subscribe { topic, stream, from, relayed, pleads } => {
-                let sink = Sink::new(link, stream, (relayed, pleads));
+            Frame::Subscribe { topic, stream, from, relayed, pleads, after } => {
+                let sink = Sink::new(link, stream, (relayed, pleads), after);
                 let outcome = match from {
                     Upstream::Witness { view, eager } => {
                         self.feeds.open(cx, topic, sink, (view, eager))
@@ -266,6 +268,7 @@ impl Streams {
         self.followers.tick(cx);
         cx.billing.tick(cx.host);
         cx.out.tick(cx.now);
+        cx.replay.trim(cx.now);
         self.tips.tick(cx);
     }
 
@@ -302,10 +305,12 @@ impl Streams {
             }
         } else if let Some(wish) = self.followers.wishes.pop_front() {
             match wish {
-                Wish::Follow(topic, call) => match self.channels.follow(cx, topic) {
-                    Ok(start) => started = start.map(|start| (start, Some(call))),
-                    Err(reason) => self.followers.end(cx, call, reason),
-                },
+                Wish::Follow(topic, call) => {
+                    match self.channels.follow(cx, topic, self.followers.position(call)) {
+                        Ok(start) => started = start.map(|start| (start, Some(call))),
+                        Err(reason) => self.followers.end(cx, call, reason),
+                    }
+                }
                 Wish::Unfollow(topic) => {
                     self.tips.follow(cx, topic, None);
                     self.channels.unfollow(cx, topic)
@@ -320,10 +325,11 @@ impl Streams {
                 || self.tips.step(cx)
                 || self.followers.step(cx, |topic| self.channels.keepers(topic));
         }
-        if let Some((start, only)) = started {
+        if let Some(((start, parcels), only)) = started {
             let supply = self.channels.supply(cx, start.topic);
             self.tips.follow(cx, start.topic, supply);
-            self.followers.on_start(cx, &start, supply.map_or(LOCAL, |it| it.source), only);
+            let source = supply.map_or(LOCAL, |it| it.source);
+            self.followers.on_start(cx, (&start, &parcels), source, only);
         }
         true
     }

@@ -5,15 +5,19 @@ use std::time::Duration;
 use base::{Map, Stamp};
 use store::{Came, REARRIVAL};
 
-use crate::wire::cursor::Name;
+use crate::wire::cursor::{Marks, Name};
 use crate::wire::digest::Digest;
-use crate::wire::frame::Print;
+use crate::wire::frame::{Position, Print};
 
 const MAX_KEPT: usize = 1 << 18;
+/// The arrivals of one message at its keepers are seldom further apart.
+pub const USUAL_SPREAD: Duration = Duration::from_secs(3);
+/// The most messages that a position names.
+const MAX_HAD: usize = 64;
 /// A message reaches a further keeper within this time, unless it is published again.
 const SPREAD: Duration = Duration::from_secs(20);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Recent {
     /// Each with its arrival at the first keeper that we heard of, and that keeper until a second
     /// lists it.
@@ -94,6 +98,18 @@ impl Recent {
         let all = self.arrivals.iter().rev().map(|(&print, &(at, keeper))| (print, at, keeper));
         let is_late = move |at, is_lone| at > if is_lone { lone_mark } else { mark };
         all.filter(move |it| is_late(it.1, it.2.is_some())).map(|it| (it.0, it.2))
+    }
+
+    /// Of one that has had these and reports up to `marks`. Another keeper's times differ, so half of
+    /// what it names is from before the time that it gives.
+    pub fn position(&self, marks: Marks) -> Box<Position> {
+        let since = marks.newest() - USUAL_SPREAD;
+        let late = self.arrivals.iter().filter(|it| it.1.0 > since - USUAL_SPREAD);
+        let mut late: Vec<_> = late.map(|(&print, &(arrived, _))| (arrived, print)).collect();
+        late.sort_by_key(|it| it.0);
+        let since = late.iter().nth_back(MAX_HAD / 2).map_or(since, |it| it.0.max(since));
+        let had = late.iter().rev().take(MAX_HAD).map(|it| it.1).collect();
+        Box::new(Position { marks, since, had })
     }
 
     /// May forget what no keeper can list again, now that a quorum has reported up to `covered`.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use base::{Refusal, TopicId, codec};
 
+use super::billing::Parcel;
 use super::host::Cx;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Item};
+use crate::wire::frame::{Frame, Item, Position, Start};
 
 /// The receiving end, as the sender sees it.
 pub struct Sink {
@@ -18,12 +19,25 @@ pub struct Sink {
     pub pleads: bool,
     /// It has been told to go elsewhere.
     pub is_leaving: bool,
+    /// Where it stands, until it starts.
+    pub after: Option<Box<Position>>,
     next_seq: u64,
 }
 
 impl Sink {
-    pub fn new(link: LinkId, stream: u64, (relayed, pleads): (bool, bool)) -> Self {
-        Self { link, stream, relayed, pleads, is_leaving: false, next_seq: 0 }
+    pub fn new(
+        link: LinkId,
+        stream: u64,
+        (relayed, pleads): (bool, bool),
+        after: Option<Box<Position>>,
+    ) -> Self {
+        Self { link, stream, relayed, pleads, is_leaving: false, after, next_seq: 0 }
+    }
+
+    /// One that cannot pay for its whole gap at once reads it from history, in pages that it can.
+    pub fn start(&mut self, cx: &mut Cx, start: Start, parcels: &[Parcel]) {
+        let deliveries = cx.billing.charge(cx.host, self, parcels).unwrap_or_default();
+        self.send(cx, Item::Started(Start { deliveries, ..start }));
     }
 
     pub fn send(&mut self, cx: &mut Cx, item: Item) {

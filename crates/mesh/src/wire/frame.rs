@@ -60,6 +60,8 @@ pub enum Frame {
         relayed: bool,
         /// It has been refused for room, and is for somebody who takes few streams.
         pleads: bool,
+        /// How far an earlier source has brought it.
+        after: Option<Box<Position>>,
     },
     /// Item number `seq` of a stream, counted from zero.
     Item {
@@ -203,9 +205,8 @@ impl Frame {
     }
 
     pub fn live_messages(&self) -> impl Iterator<Item = &Record> {
-        let batch =
-            if let Self::Item { item: Item::Batch(it), .. } = self { Some(it) } else { None };
-        batch.into_iter().flat_map(|batch| &batch.deliveries).map(|delivery| &delivery.record)
+        let item = if let Self::Item { item, .. } = self { Some(item) } else { None };
+        item.into_iter().flat_map(Item::deliveries).map(|delivery| &delivery.record)
     }
 
     /// Whether the receiver answers it without asking another node.

@@ -7,12 +7,13 @@ use base::{Identity, Key, NodeId, Record, Signature, Stamp, TopicId, codec};
 use membership::View;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::cursor::Name;
+use crate::wire::cursor::{Marks, Name};
 
 /// The most arrivals in one report.
 pub const MAX_ARRIVALS: usize = 1024;
-/// The most reports in one item.
+/// The most reports in a batch, and in a start.
 pub const MAX_REPORTS: usize = 16;
+pub const MAX_START_REPORTS: usize = 512;
 /// The most messages of one topic that a tip names.
 pub const MAX_PRINTS: usize = 32;
 
@@ -27,6 +28,15 @@ pub enum Upstream {
     Spreader,
     /// The first of at most this many relays.
     Relay(u8),
+}
+
+/// What a stream has had. It only spares reads and repeats, so nothing need be true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    pub marks: Marks,
+    /// It has had all that arrived anywhere by then, and of later messages these.
+    pub since: Stamp,
+    pub had: Vec<Print>,
 }
 
 /// A request for tips of a topic.
@@ -105,6 +115,8 @@ pub struct Start {
     /// Messages that went by earlier, and that reports to come may list. Each has its keeper, if
     /// only one has listed it.
     pub passed: Vec<(Print, Option<Name>)>,
+    /// Those of them that came after the subscriber's [`Position`], in any order.
+    pub deliveries: Vec<Delivery>,
 }
 
 /// New messages, with the reports that list them. From a witness, one report, or the records that
@@ -173,6 +185,12 @@ impl Report {
 }
 
 impl Item {
+    pub fn deliveries(&self) -> &[Delivery] {
+        let (Self::Started(Start { deliveries, .. }) | Self::Batch(Batch { deliveries, .. })) =
+            self;
+        deliveries
+    }
+
     pub fn topic(&self) -> TopicId {
         match self {
             Self::Started(Start { topic, .. }) | Self::Batch(Batch { topic, .. }) => *topic,

@@ -151,6 +151,7 @@ impl Filter for Subscriber {
                         from: plan.from,
                         relayed: false,
                         pleads: false,
+                        after: None,
                     };
                     pass.outward(Output::Send { link, frame });
                 }

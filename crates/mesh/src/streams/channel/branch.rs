@@ -8,18 +8,21 @@ use crate::api::MAX_AHEAD;
 use crate::machine::LinkId;
 use crate::streams::billing::Parcel;
 use crate::streams::host::Cx;
-use crate::streams::recent::Recent;
+use crate::streams::recent::{Recent, USUAL_SPREAD};
 use crate::streams::sink::Sink;
 use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Marks, Name};
-use crate::wire::frame::{Batch, Delivery, Item, Report, Start};
+use crate::wire::frame::{Batch, Item, Position, Report, Start};
 
-/// The arrivals of one message at its keepers are seldom further apart.
-const USUAL_SPREAD: Duration = Duration::from_secs(3);
 /// A channel with a message this lately goes before the idle ones.
 const ACTIVE: Duration = Duration::from_secs(60);
 /// A newcomer to a topic that is busier than this reads history once.
 const MAX_PASSED: usize = 16 << 10;
+
+/// A start, and the messages that go with it.
+pub type Filled = (Start, Vec<Parcel>);
+/// Reports, and the keepers that report no more.
+type Words<'a> = (&'a [Report], &'a [Name]);
 
 #[derive(Default)]
 pub struct Branch {
@@ -31,7 +34,11 @@ pub struct Branch {
     sent_on: u32,
     pub is_shedding: bool,
     /// The last report of each keeper that has gone down.
-    pub standing: Vec<Report>,
+    standing: Vec<Report>,
+    /// How many of the topic's entries in the replay lead up to those.
+    replayable: u32,
+    /// Where it stood as it lost its source, or else where its first sink or follower stands.
+    pub position: Option<Box<Position>>,
     /// A reading of the arrival clock, and when that was heard.
     heard: (Stamp, Instant),
     pub recent: Recent,
@@ -85,6 +92,7 @@ impl Branch {
 
     pub fn add(&mut self, cx: &mut Cx, sink: Sink) -> Result<(), Refusal> {
         cx.billing.open_stream(cx.host, &sink)?;
+        self.adopt(&sink.after);
         self.waiting.push(sink);
         Ok(())
     }
@@ -133,63 +141,101 @@ impl Branch {
         let passed = passed.take(MAX_PASSED).collect();
         let clock = marks.newest().max(self.heard.0 + (now - self.heard.1));
         let (through, depth) = (self.through.unwrap_or(Key::MIN), self.depth);
-        Start { topic, through, clock, depth, feeder: None, reports, passed }
+        Start {
+            topic,
+            through,
+            clock,
+            depth,
+            feeder: None,
+            reports,
+            passed,
+            deliveries: Vec::new(),
+        }
+    }
+
+    /// A new channel asks for what its first sink or follower has missed.
+    pub fn adopt(&mut self, position: &Option<Box<Position>>) {
+        if self.standing.is_empty() && self.position.is_none() {
+            self.position.clone_from(position);
+        }
+    }
+
+    /// Notes how far its source has brought it. What comes next need not follow on.
+    pub fn break_off(&mut self) {
+        if self.position.is_none() && !self.standing.is_empty() {
+            self.position = Some(self.recent.position(self.marks()));
+        }
+        (self.standing, self.replayable) = Default::default();
+    }
+
+    pub fn fill(&self, cx: &Cx, mut start: Start, after: Option<&Position>) -> Filled {
+        let fill = |after| cx.replay.fill(&mut start, after, self.replayable as usize);
+        let parcels = after.map(fill).unwrap_or_default();
+        (start, parcels)
     }
 
     pub fn start_waiting(&mut self, cx: &mut Cx, start: &Start) {
         for mut sink in std::mem::take(&mut self.waiting) {
-            sink.send(cx, Item::Started(start.clone()));
+            let (start, parcels) = self.fill(cx, start.clone(), sink.after.take().as_deref());
+            sink.start(cx, start, &parcels);
             self.sinks.reserve_exact(base::growth(self.sinks.len(), self.sinks.capacity()));
             self.sinks.push(sink);
         }
     }
 
-    /// Has every sink check whether it has missed something.
-    pub fn start_again(&mut self, cx: &mut Cx, start: &Start) {
-        self.standing.clear();
-        self.note(&start.reports, &[]);
+    /// Sends every sink what it has missed, or else has it check. Returns that for the followers.
+    pub fn start_again(&mut self, cx: &mut Cx, start: Start) -> Filled {
         self.heard = (start.clock, cx.now);
-        self.sinks.iter_mut().for_each(|sink| sink.send(cx, Item::Started(start.clone())));
+        let position = self.position.take();
+        let (start, parcels) = self.fill(cx, start, position.as_deref());
+        self.sinks.iter_mut().for_each(|sink| sink.start(cx, start.clone(), &parcels));
+        (start, parcels)
     }
 
-    /// Takes reports as gone down.
-    pub fn note(&mut self, reports: &[Report], retired: &[Name]) {
+    /// Takes reports as gone down. Returns those that they replace.
+    fn note(&mut self, (reports, retired): Words) -> Vec<Report> {
         self.standing.retain(|report| !retired.contains(&report.keeper));
-        for report in reports {
+        let mut replaced = Vec::with_capacity(reports.len());
+        for report in reports.iter().cloned() {
             match self.standing.iter().position(|it| it.keeper == report.keeper) {
-                Some(at) => self.standing[at].clone_from(report),
+                Some(at) => replaced.push(std::mem::replace(&mut self.standing[at], report)),
                 None if self.standing.len() < base::GROUP => {
                     self.standing.reserve_exact(1);
-                    self.standing.push(report.clone());
+                    self.standing.push(report);
                 }
                 None => {}
             }
         }
         self.recent.forget(self.marks().covered());
+        replaced
+    }
+
+    /// Takes a batch as gone down, and keeps it for those that will lack it.
+    pub fn keep(&mut self, cx: &mut Cx, topic: TopicId, words: Words, parcels: &[Parcel]) {
+        let replaced = self.note(words);
+        if !(replaced.is_empty() && parcels.is_empty()) {
+            let parcels = parcels.iter().map(|it| Parcel { new: true, ..it.clone() });
+            cx.replay.push(cx.now, topic, (replaced, parcels.collect()));
+            self.replayable = self.replayable.saturating_add(1);
+        }
     }
 
     /// Sends a batch to every sink, and ends those that cannot pay.
-    pub fn pass(
-        &mut self,
-        cx: &mut Cx,
-        topic: TopicId,
-        (reports, retired): (&[Report], &[Name]),
-        parcels: &[Parcel],
-    ) {
-        self.note(reports, retired);
-        self.heard = reports.last().map_or(self.heard, |report| (report.to, cx.now));
+    pub fn pass(&mut self, cx: &mut Cx, topic: TopicId, words: Words, parcels: &[Parcel]) {
+        if self.links().next().is_some() {
+            self.keep(cx, topic, words, parcels);
+        } else {
+            (_, self.replayable) = (self.note(words), 0);
+        }
+        self.heard = words.0.last().map_or(self.heard, |report| (report.to, cx.now));
         for parcel in parcels {
             self.advance(cx.host.now().wall, &[], parcel.record.key());
             self.last_message = Some(cx.now);
         }
         self.sinks.retain_mut(|sink| match cx.billing.charge(cx.host, sink, parcels) {
-            Ok(numbers) => {
-                let records = parcels.iter().map(|parcel| parcel.record.clone());
-                let deliveries =
-                    records.zip(numbers).map(|(record, number)| Delivery { record, number });
-                let (reports, retired) = (reports.to_vec(), retired.to_vec());
-                let batch = Batch { topic, reports, deliveries: deliveries.collect(), retired };
-                sink.send(cx, Item::Batch(batch));
+            Ok(deliveries) => {
+                let (reports, retired) = (words.0.to_vec(), words.1.to_vec());
+                sink.send(cx, Item::Batch(Batch { topic, reports, deliveries, retired }));
                 true
             }
             Err(reason) => {

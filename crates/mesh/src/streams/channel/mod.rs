@@ -15,7 +15,7 @@ mod source;
 
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
-use self::branch::Branch;
+use self::branch::{Branch, Filled};
 pub use self::crowd::keepers_in_turn;
 use self::root::Root;
 use self::search::{Agenda, Search};
@@ -27,7 +27,7 @@ use super::sink::Sink;
 use super::tips::Supply;
 use crate::machine::LinkId;
 use crate::wire::cursor::Marks;
-use crate::wire::frame::{Frame, Item, MAX_RELAYS, Report, Start, Upstream};
+use crate::wire::frame::{Frame, Item, MAX_RELAYS, Position, Report, Upstream};
 
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
@@ -51,21 +51,27 @@ struct Channel {
 
 /// What a channel tells this node's followers. Every report in it is genuine.
 pub enum News {
-    Started(Start),
+    Started(Filled),
     Passed(TopicId, Vec<Report>, Vec<Parcel>),
     Failed(TopicId, Refusal),
 }
 
 impl Channels {
     /// Adds this node's followers to a topic's channel. Returns its start, if it is live.
-    pub fn follow(&mut self, cx: &mut Cx, topic: TopicId) -> Result<Option<Start>, Refusal> {
+    pub fn follow(
+        &mut self,
+        cx: &mut Cx,
+        topic: TopicId,
+        after: Option<Box<Position>>,
+    ) -> Result<Option<Filled>, Refusal> {
         let has_room = cx.host.room().has_channel_for_users(self.channels.len());
         let (channel, agenda) = self.open(cx.now, topic, MAX_RELAYS + 1, has_room)?;
         if channel.branch.is_unused() || channel.search.is_queued() {
             channel.seek(agenda, true);
         }
         channel.branch.is_followed = true;
-        Ok(channel.start_for_followers(cx, agenda))
+        channel.branch.adopt(&after);
+        Ok(channel.start_for_followers(cx, agenda, after.as_deref()))
     }
 
     pub fn unfollow(&mut self, cx: &mut Cx, topic: TopicId) {

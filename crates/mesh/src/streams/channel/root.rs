@@ -18,6 +18,7 @@ use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::streams::billing::Parcel;
 use crate::streams::host::Cx;
+use crate::streams::replay;
 use crate::streams::sink::weight;
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::frame::{Batch, Frame, Item, Print, Report, Upstream};
@@ -113,7 +114,7 @@ impl Channel {
         let is_its = |it: &Report| {
             it.keeper == witness.name && peer.is_none_or(|id| it.is_signed_by(&id, topic, view))
         };
-        if batch.reports.len() > 1 || !fit(&batch.reports) || !batch.reports.iter().all(is_its) {
+        if !fit(&batch.reports, 1) || !batch.reports.iter().all(is_its) {
             return Err(Refusal::Invalid);
         }
         let is_answer = batch.reports.is_empty();
@@ -194,14 +195,17 @@ impl Channel {
         }
     }
 
-    /// What a witness lists, and has neither gone by nor come with its report.
+    /// What a witness lists, and has neither gone by nor come with its report. A new root that
+    /// streams move to takes its own latest from disk, to fill their gaps.
     fn lacking(&self, link: LinkId, batch: &Batch) -> Vec<Print> {
-        let Some(root) = self.root.as_ref().filter(|root| root.begun && link != LOCAL) else {
-            return Vec::new();
-        };
         let report = &batch.reports[0];
+        let since = match (&self.root, &self.branch.position) {
+            (Some(root), _) if root.begun && link != LOCAL => root.marks.since(report.keeper),
+            (Some(root), Some(_)) if !root.begun && link == LOCAL => report.to - replay::LIFE,
+            _ => return Vec::new(),
+        };
         let sent = |print| batch.deliveries.iter().any(|it| Print::of(it.record.key()) == print);
-        let listed = report.after(root.marks.since(report.keeper));
+        let listed = report.after(since);
         listed.filter(|&it| self.branch.recent.is_news(it) && !sent(it.1)).map(|it| it.1).collect()
     }
 
@@ -232,7 +236,7 @@ impl Channel {
         root.unpolled += parcels.len();
         if !root.begun {
             let (reports, retired) = root.take_unsent();
-            self.branch.note(&reports, &retired);
+            self.branch.keep(cx, self.topic, (&reports, &retired), &parcels);
         } else if is_news || !parcels.is_empty() || root.unsent.len() > MAX_UNSENT {
             let unsent = root.take_unsent();
             self.pass(cx, agenda, unsent, parcels);
@@ -271,13 +275,13 @@ impl Channel {
             let through = root.newest.unwrap_or(Key::MIN).max(Key::first_at(wall));
             self.branch.advance(wall, &[], through);
             self.branch.depth = 0;
-            let start = self.start(cx);
-            self.root().take_unsent();
-            self.branch.start_again(cx, &start);
-        } else if self.search.is_over() {
-            return;
+            let filled = self.branch.start_again(cx, self.start(cx));
+            let (reports, retired) = self.root().take_unsent();
+            self.branch.keep(cx, self.topic, (&reports, &retired), &[]);
+            self.go_live(cx, agenda, Some(filled));
+        } else if !self.search.is_over() {
+            self.go_live(cx, agenda, None);
         }
-        self.go_live(cx, agenda);
     }
 
     /// A message that the root misses may have gone to a spare that is no witness. While there is

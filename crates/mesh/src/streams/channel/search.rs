@@ -7,6 +7,7 @@ use arrayvec::ArrayVec;
 use base::{GROUP, Instant, Map, Refusal, TopicId};
 use membership::View;
 
+use super::branch::Filled;
 use super::choice::Choice;
 use super::{Channel, News};
 use crate::link::LOCAL;
@@ -250,7 +251,7 @@ impl Channel {
             Some(Choice::Root(witnesses)) => {
                 if self.root.is_none() {
                     self.drop_sources(cx, agenda, |_| true);
-                    self.branch.standing.clear();
+                    self.branch.break_off();
                 }
                 for (link, name, eager) in witnesses {
                     self.root.get_or_insert_default().enrol(link, name);
@@ -314,7 +315,8 @@ impl Channel {
         }
     }
 
-    pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+    /// `filled`: what its sinks have just started again from.
+    pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda, filled: Option<Filled>) {
         if let Some(outage) = &self.search.outage {
             agenda.has_recovery |= outage.tries >= QUICK_TRIES && !outage.lacks_room;
             cx.budgets.moves.earn(cx.now, (outage.tries < QUICK_TRIES).into());
@@ -323,7 +325,8 @@ impl Channel {
         if self.branch.is_awaited() || self.branch.is_followed {
             let start = self.start(cx);
             self.branch.start_waiting(cx, &start);
-            agenda.news.extend(self.branch.is_followed.then_some(News::Started(start)));
+            let filled = filled.unwrap_or((start, Vec::new()));
+            agenda.news.extend(self.branch.is_followed.then_some(News::Started(filled)));
         }
     }
 

@@ -1,7 +1,8 @@
 //! The upper half of a channel: taking a source's items, and checking whose word they are.
 
-use base::{NodeId, Refusal, Stamp};
+use base::{NodeId, Refusal, Set, Stamp};
 
+use super::branch::Filled;
 use super::search::Agenda;
 use super::{Channel, News};
 use crate::client::read_quorum;
@@ -11,8 +12,8 @@ use crate::streams::host::Cx;
 use crate::streams::sink::Inbox;
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::frame::{
-    Batch, Delivery, Frame, Item, MAX_ARRIVALS, MAX_RELAYS, MAX_REPORTS, Print, Report, Start,
-    Upstream,
+    Batch, Delivery, Frame, Item, MAX_ARRIVALS, MAX_RELAYS, MAX_REPORTS, MAX_START_REPORTS,
+    Position, Print, Report, Start, Upstream,
 };
 
 /// A channel that mends may join one that hangs below it. Depths then rise until they pass this.
@@ -58,7 +59,11 @@ impl Channel {
         cx.out.add_source(cx.now, link, cx.host.shortcut_peer(link).is_some());
         let (relayed, pleads) =
             (!self.branch.is_followed, self.branch.pleads(cx, self.search.lacks_room()));
-        cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads });
+        if self.root.is_none() {
+            self.branch.break_off();
+        }
+        let after = self.branch.position.clone().filter(|_| self.root.is_none());
+        cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads, after });
     }
 
     pub(super) fn drop_sources(
@@ -112,18 +117,36 @@ impl Channel {
         let has_sinks = self.branch.links().next().is_some();
         self.check_start(cx, &start, !has_sinks)?;
         let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
-        start.passed.iter().for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
         self.branch.advance(cx.host.now().wall, &start.reports, start.through);
+        self.branch.break_off();
+        let parcels = self.receive(cx, start.deliveries)?;
+        let passed = start.passed.iter().rev();
+        passed.for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
+        self.branch.keep(cx, self.topic, (&start.reports, &[]), &parcels);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
         // One that has been sent to a spreader is meant to stay there.
         self.shortcut
             .learn(start.feeder.filter(|_| matches!(self.sources[0].role, Upstream::Relay(_))));
-        let start = Start { reports: start.reports, clock: start.clock, ..self.start(cx) };
-        self.branch.start_again(cx, &start);
-        self.go_live(cx, agenda);
+        let start = Start { clock: start.clock, ..self.start(cx) };
+        let filled = self.branch.start_again(cx, start);
+        self.go_live(cx, agenda, Some(filled));
         self.cut_short(cx, agenda);
         Ok(())
+    }
+
+    /// Keeps the bills of those that are new here.
+    fn receive(&self, cx: &mut Cx, deliveries: Vec<Delivery>) -> Result<Vec<Parcel>, Refusal> {
+        let (link, recent) = (self.sources[0].link, &self.branch.recent);
+        let mut seen = Set::default();
+        let parcel = |Delivery { record, number }| {
+            let print = Print::of(record.key());
+            let number = number.filter(|_| !recent.has(print) && seen.insert(print));
+            let bill = number.map(|number| cx.billing.receive(cx.now, link, number, &record));
+            let is_ours = record.topic() == self.topic;
+            is_ours.then_some(Parcel { record, new: bill.is_some(), bill }).ok_or(Refusal::Invalid)
+        };
+        deliveries.into_iter().map(parcel).collect()
     }
 
     fn relay(
@@ -131,23 +154,20 @@ impl Channel {
         cx: &mut Cx,
         agenda: &mut Agenda,
         link: LinkId,
-        Batch { topic, reports, deliveries, retired }: Batch,
+        Batch { reports, deliveries, retired, .. }: Batch,
     ) -> Result<(), Refusal> {
         let is_sampled = self.branch.links().next().is_some() && cx.host.rng().u8(..SAMPLING) == 0;
         let is_checked = self.branch.is_followed || is_sampled;
-        let foreign = deliveries.iter().any(|it| it.record.topic() != topic);
-        if foreign || !fit(&reports) || is_checked && !self.are_genuine(cx, &reports, !is_sampled) {
+        if !fit(&reports, MAX_REPORTS) || is_checked && !self.are_genuine(cx, &reports, !is_sampled)
+        {
             return Err(Refusal::Invalid);
         }
         let arrived = reports.last().map_or(Stamp(0), |report| report.to);
         let keeper = reports.last().map(|report| report.keeper);
-        let mut parcel = |Delivery { record, number }| {
-            let new = self.branch.recent.add(Print::of(record.key()), arrived, keeper).is_none();
-            let number = number.filter(|_| new);
-            let bill = number.map(|number| cx.billing.receive(cx.now, link, number, &record));
-            Parcel { record, new: bill.is_some(), bill }
-        };
-        let parcels: Vec<_> = deliveries.into_iter().map(&mut parcel).collect();
+        let parcels = self.receive(cx, deliveries)?;
+        for parcel in &parcels {
+            self.branch.recent.add(Print::of(parcel.record.key()), arrived, keeper);
+        }
         // The last usually lists just these messages.
         let is_noted = reports.last().is_some_and(|it| it.arrivals.len() == parcels.len());
         for report in &reports[..reports.len() - usize::from(is_noted)] {
@@ -187,10 +207,11 @@ impl Channel {
         &mut self,
         cx: &mut Cx,
         agenda: &mut Agenda,
-    ) -> Option<Start> {
-        let start = self.search.is_over().then(|| self.start(cx))?;
+        after: Option<&Position>,
+    ) -> Option<Filled> {
+        let start = self.search.is_over().then(|| self.branch.fill(cx, self.start(cx), after))?;
         if self.root.is_none()
-            && let Err(reason) = self.check_start(cx, &start, true)
+            && let Err(reason) = self.check_start(cx, &start.0, true)
         {
             self.lose(cx, agenda, self.sources[0].link, reason);
             return None;
@@ -202,8 +223,9 @@ impl Channel {
         let marks: Marks = start.reports.iter().map(|it| (it.keeper, it.to)).collect();
         let enough = marks.len() >= read_quorum(cx.host.group(self.topic).keepers.len()).max(1);
         // A signature also fails if one of us has yet to hear that the keepers have changed.
-        let sound =
-            enough && fit(&start.reports) && self.are_genuine(cx, &start.reports, first_hand);
+        let sound = enough
+            && fit(&start.reports, MAX_START_REPORTS)
+            && self.are_genuine(cx, &start.reports, first_hand);
         if sound { Ok(()) } else { Err(Refusal::StaleView) }
     }
 
@@ -221,6 +243,6 @@ impl Channel {
     }
 }
 
-pub fn fit(reports: &[Report]) -> bool {
-    reports.len() <= MAX_REPORTS && reports.iter().all(|it| it.arrivals.len() <= MAX_ARRIVALS)
+pub fn fit(reports: &[Report], most: usize) -> bool {
+    reports.len() <= most && reports.iter().all(|it| it.arrivals.len() <= MAX_ARRIVALS)
 }

@@ -148,7 +148,13 @@ impl Follower {
         if let Stage::Sweeping(sweep) = &self.stage { sweep.weight } else { 0 }
     }
 
-    pub fn on_start(&mut self, cx: &mut Cx, queue: &mut Queue, start: &Start, source: LinkId) {
+    pub fn on_start(
+        &mut self,
+        cx: &mut Cx,
+        queue: &mut Queue,
+        (start, missed): (&Start, &Opened),
+        source: LinkId,
+    ) {
         self.source = source;
         // A check may be waiting for the very keeper whose death has moved the channel.
         let was_checking = self.drop_check();
@@ -166,8 +172,7 @@ impl Follower {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
             Stage::Sweeping(_) => Some((Cause::Move, false)),
-            _ => (tally.rejoin(cx.now, &start.reports).err())
-                .map(|gap| (Cause::Move, gap == Gap::Certain)),
+            _ => (tally.fill(cx.now, missed).err()).map(|gap| (Cause::Move, gap == Gap::Certain)),
         };
         // The source will not send these, and the keepers that are read now may have yet to get them.
         let (arrived, due) = (Stamp::MAX, cx.now + ARRIVAL_SPREAD);
@@ -508,7 +513,7 @@ impl Follower {
         self.give(cx)
     }
 
-    fn give(&mut self, cx: &mut Cx) -> Outcome {
+    pub fn give(&mut self, cx: &mut Cx) -> Outcome {
         let Some((events, outcome)) = self.tally.as_mut().map(Tally::take_events) else {
             return Ok(());
         };

@@ -26,7 +26,7 @@ use crate::client::{Answer, Memory, Reader};
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
-use crate::wire::frame::{Latest, Print, Report, Start};
+use crate::wire::frame::{Latest, Position, Print, Report, Start};
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
@@ -102,6 +102,13 @@ impl Followers {
         tally.map_or(Memory::None, |tally| tally.recall(key, published))
     }
 
+    /// Where one stands that has read its backlog.
+    pub fn position(&self, call: Call) -> Option<Box<Position>> {
+        let follower = self.all.get(&call)?;
+        let is_at_end = matches!(follower.stage, Stage::Waiting { gap: false });
+        follower.tally.as_ref().filter(|_| is_at_end).map(|tally| tally.position())
+    }
+
     pub fn add(&mut self, cx: &mut Cx, call: Call, topic: Topic, manner: Manner) {
         self.remove(call);
         let wait = usual_interval(self.all.len() + 1).mul_f32(0.5 + cx.host.rng().f32() / 2.0);
@@ -149,13 +156,18 @@ impl Followers {
     }
 
     /// The channel is live from `start`, which is news to all its followers or `only` to one.
-    pub fn on_start(&mut self, cx: &mut Cx, start: &Start, source: LinkId, only: Option<Call>) {
-        self.notice_absence(cx);
-        self.heed(cx, start.topic, &start.reports);
+    pub fn on_start(
+        &mut self,
+        cx: &mut Cx,
+        (start, parcels): (&Start, &[Parcel]),
+        source: LinkId,
+        only: Option<Call>,
+    ) {
+        let Some(gap) = self.open(cx, start.topic, start.reports.clone(), parcels) else { return };
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
-                follower.on_start(cx, queue, start, source);
-                Ok(())
+                follower.on_start(cx, queue, (start, &gap), source);
+                follower.give(cx)
             });
         }
     }
@@ -167,11 +179,25 @@ impl Followers {
     }
 
     pub fn on_batch(&mut self, cx: &mut Cx, id: TopicId, reports: Vec<Report>, parcels: &[Parcel]) {
+        let Some(batch) = self.open(cx, id, reports, parcels) else { return };
+        cx.add_load(1);
+        for call in self.audience(id) {
+            self.update(cx, call, |cx, follower, queue| follower.on_batch(cx, queue, &batch));
+        }
+    }
+
+    /// Opens what a channel has brought, if it has followers, and pays for what is of use to one.
+    fn open(
+        &mut self,
+        cx: &mut Cx,
+        id: TopicId,
+        reports: Vec<Report>,
+        parcels: &[Parcel],
+    ) -> Option<Opened> {
         self.notice_absence(cx);
         self.heed(cx, id, &reports);
-        let audience = self.audience(id);
-        let Some(opener) = audience.first().map(|call| &self.all[call].topic) else { return };
-        cx.add_load(1);
+        let audience = self.audiences.get(&id)?;
+        let opener = &self.all[&audience[0]].topic;
         opener.prepare_to_open(parcels.iter().map(|it| &it.record));
         let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
         let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
@@ -189,9 +215,7 @@ impl Followers {
                 cx.billing.pay(cx.host, cx.out, bill);
             }
         }
-        for call in audience {
-            self.update(cx, call, |cx, follower, queue| follower.on_batch(cx, queue, &batch));
-        }
+        Some(batch)
     }
 
     pub fn on_tip(&mut self, cx: &mut Cx, latest: &Latest) {

@@ -17,7 +17,7 @@ use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::ARRIVAL_SPREAD;
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks, Name, Panel};
-use crate::wire::frame::{Print, Report, Start};
+use crate::wire::frame::{Position, Print, Report, Start};
 
 /// A busy topic's witnesses have reported within this time.
 const MOMENT: Duration = Duration::from_secs(6);
@@ -184,12 +184,43 @@ impl Tally {
         self.had.clear();
     }
 
+    pub fn position(&self) -> Box<Position> {
+        self.had.position(self.cursor.marks.clone())
+    }
+
+    /// Takes what a new source starts with. Only if that leaves no gap does it give the messages: in
+    /// history's order, and with a cursor that moves at the last.
+    pub fn fill(&mut self, now: Instant, start: &Opened) -> Result<(), Gap> {
+        let new = start.messages.keys().filter(|print| !self.had.has(**print));
+        let new: Map<_, _> = new.map(|&print| (print, None)).collect();
+        let before = (!new.is_empty()).then(|| (self.cursor.clone(), self.had.clone()));
+        let outcome = self.rejoin(now, &start.reports, &new);
+        let Some((cursor, had)) = before else { return outcome };
+        if outcome.is_err() || !new.keys().all(|print| self.had.has(*print)) {
+            (self.cursor, self.had) = (cursor, had);
+            return self.rejoin(now, &start.reports, &Map::default());
+        }
+        let mut messages: Vec<_> = new.keys().flat_map(|print| &start.messages[print]).collect();
+        messages.sort_unstable_by_key(|message| message.key);
+        let last = messages.pop();
+        for message in messages.into_iter().cloned() {
+            self.admit(now, Event { message, cursor: cursor.clone() });
+        }
+        last.into_iter().for_each(|message| self.give_live(now, message));
+        Ok(())
+    }
+
     /// Checks the reports that a stream starts with.
-    pub fn rejoin(&mut self, now: Instant, reports: &[Report]) -> Result<(), Gap> {
-        let (nothing, keep) = (Map::default(), self.keep());
+    fn rejoin(
+        &mut self,
+        now: Instant,
+        reports: &[Report],
+        new: &Map<Print, Option<Message>>,
+    ) -> Result<(), Gap> {
+        let keep = self.keep();
         // A keeper without a mark may join up once the others have moved on.
-        reports.iter().for_each(|report| _ = self.follow(now, report, &nothing, false));
-        let rest: Vec<_> = reports.iter().map(|it| self.follow(now, it, &nothing, false)).collect();
+        reports.iter().for_each(|report| _ = self.follow(now, report, new, false));
+        let rest: Vec<_> = reports.iter().map(|it| self.follow(now, it, new, false)).collect();
         self.cursor.marks.trim(keep);
         // A keeper that has restarted cannot say what came before, but a quorum of others may.
         let theirs: Marks = reports.iter().map(|report| (report.keeper, report.to)).collect();
@@ -402,7 +433,7 @@ mod tests {
             tally.panel = Panel::of(&keepers);
             let reports = [(0, 90, 101), (1, 90, 101), (2, 90, 101), (3, from, 103)];
             let reports = reports.map(|(keeper, from, to)| report(keeper, from, to));
-            assert_eq!(tally.rejoin(Instant(0), &reports), outcome);
+            assert_eq!(tally.rejoin(Instant(0), &reports, &Map::default()), outcome);
         }
     }
 }

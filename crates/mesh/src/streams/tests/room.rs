@@ -20,8 +20,14 @@ fn ask(rig: &mut Rig, member: usize, numbers: std::ops::Range<u32>, pleads: bool
     for number in numbers {
         topic.0[8..12].copy_from_slice(&(member as u32).to_be_bytes());
         topic.0[12..].copy_from_slice(&number.to_be_bytes());
-        let frame =
-            Frame::Subscribe { topic, stream: 1, from: Upstream::Relay(1), relayed: false, pleads };
+        let frame = Frame::Subscribe {
+            topic,
+            stream: 1,
+            from: Upstream::Relay(1),
+            relayed: false,
+            pleads,
+            after: None,
+        };
         let (streams, node) = &mut rig.nodes[RELAY];
         streams.handle_frame(node, link(member), frame);
         rig.run(0);

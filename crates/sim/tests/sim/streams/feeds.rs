@@ -56,6 +56,7 @@ impl Filter for Greedy {
                         from,
                         relayed: false,
                         pleads: false,
+                        after: None,
                     };
                     pass.outward(Output::Send { link, frame });
                 }
