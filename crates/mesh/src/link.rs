@@ -207,7 +207,9 @@ impl Links {
 
     /// Whether no other node can be reached. Links that have not been used may still look open.
     pub fn is_isolated(&self) -> bool {
-        self.open.is_empty() || self.unanswered_losses >= Self::ISOLATING_LOSSES
+        // The nodes of one machine are lost in the same instant.
+        let is_silent = self.changed_at - self.last_heard >= std::time::Duration::from_secs(1);
+        self.open.is_empty() || is_silent && self.unanswered_losses >= Self::ISOLATING_LOSSES
     }
 
     /// The best ready neighbour through which `position` is within `relays` relays, and the number
