@@ -336,7 +336,7 @@ fn a_subscriber_catches_up_with_a_topic_that_gains_more_than_a_page_each_round_t
 }
 
 #[test]
-fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() {
+fn a_resumed_stream_gets_what_it_missed_after_its_backlog_from_its_source() {
     // A lost packet could let the missed messages overtake the page.
     let lossless = (0..8).flat_map(|seed| [(seed, 0, 0.0), (seed, 2, 0.0)]);
     for (seed, missed, loss) in lossless.chain([(5, 0, 0.02)]) {
@@ -363,7 +363,7 @@ fn a_resumed_stream_reads_again_only_if_it_missed_something_after_its_backlog() 
         let read_again = scans.count() > before + 1;
         // Those that were sent at one moment are in the order of their ids.
         sent[..missed].sort();
-        assert_eq!((heard, read_again), (sent, missed > 0));
+        assert_eq!((heard, read_again), (sent, false));
     }
 }
 
