@@ -9,6 +9,7 @@ use std::time::Duration;
 use base::{Instant, Map, Set, TopicId, codec};
 
 use super::billing::Parcel;
+use crate::wire::cursor::Marks;
 use crate::wire::frame::{MAX_START_REPORTS, Position, Print, Report, Start};
 
 /// A witness reports within 15 s, and a stream that has been away for as long reads history anyway.
@@ -61,9 +62,10 @@ impl Replay {
     pub fn fill(&self, start: &mut Start, position: &Position, batches: usize) -> Vec<Parcel> {
         let entries = self.topics.get(&start.topic).into_iter().flatten().rev();
         let entries = entries.take(batches.min(MAX_BATCHES));
-        let is_missed = |old: &&Report| {
-            Some(old.to) > position.marks.get(old.keeper)
-                && start.reports.iter().any(|last| last.keeper == old.keeper)
+        let mut reach: Marks = start.reports.iter().rev().map(|it| (it.keeper, it.from)).collect();
+        let is_missed = |&&Report { keeper, from, .. }: &&Report| {
+            let is_missed = reach.get(keeper) > position.marks.get(keeper).max(Some(from));
+            is_missed.then(|| reach.set(keeper, from)).is_some()
         };
         let earlier = entries.clone().flat_map(|it| it.0.iter().rev()).filter(is_missed);
         let mut reports: Vec<_> = start.reports.iter().rev().chain(earlier).cloned().collect();

@@ -61,6 +61,7 @@ pub enum Frame {
         /// It has been refused for room, and is for somebody who takes few streams.
         pleads: bool,
         /// How far an earlier source has brought it.
+        #[serde(default)]
         after: Option<Box<Position>>,
     },
     /// Item number `seq` of a stream, counted from zero.

@@ -116,6 +116,7 @@ pub struct Start {
     /// only one has listed it.
     pub passed: Vec<(Print, Option<Name>)>,
     /// Those of them that came after the subscriber's [`Position`], in any order.
+    #[serde(default)]
     pub deliveries: Vec<Delivery>,
 }
 

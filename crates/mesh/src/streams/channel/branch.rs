@@ -160,11 +160,16 @@ impl Branch {
         }
     }
 
-    /// Notes how far its source has brought it. What comes next need not follow on.
-    pub fn break_off(&mut self) {
+    /// Notes how far its last source has brought it.
+    pub fn halt(&mut self) {
         if self.position.is_none() && !self.standing.is_empty() {
             self.position = Some(self.recent.position(self.marks()));
         }
+    }
+
+    /// Its reports so far are not to be passed on: they may be false, or of another group.
+    pub fn disown(&mut self) {
+        self.halt();
         (self.standing, self.replayable) = Default::default();
     }
 
@@ -183,13 +188,10 @@ impl Branch {
         }
     }
 
-    /// Sends every sink what it has missed, or else has it check. Returns that for the followers.
-    pub fn start_again(&mut self, cx: &mut Cx, start: Start) -> Filled {
-        self.heard = (start.clock, cx.now);
-        let position = self.position.take();
-        let (start, parcels) = self.fill(cx, start, position.as_deref());
-        self.sinks.iter_mut().for_each(|sink| sink.start(cx, start.clone(), &parcels));
-        (start, parcels)
+    /// Sends every sink what it has missed, or else has it check.
+    pub fn start_again(&mut self, cx: &mut Cx, (start, parcels): &Filled) {
+        (self.heard, self.position) = ((start.clock, cx.now), None);
+        self.sinks.iter_mut().for_each(|sink| sink.start(cx, start.clone(), parcels));
     }
 
     /// Takes reports as gone down. Returns those that they replace.

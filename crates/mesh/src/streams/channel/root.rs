@@ -275,7 +275,8 @@ impl Channel {
             let through = root.newest.unwrap_or(Key::MIN).max(Key::first_at(wall));
             self.branch.advance(wall, &[], through);
             self.branch.depth = 0;
-            let filled = self.branch.start_again(cx, self.start(cx));
+            let filled = self.branch.fill(cx, self.start(cx), self.branch.position.as_deref());
+            self.branch.start_again(cx, &filled);
             let (reports, retired) = self.root().take_unsent();
             self.branch.keep(cx, self.topic, (&reports, &retired), &[]);
             self.go_live(cx, agenda, Some(filled));

@@ -235,6 +235,7 @@ impl Channel {
         let view = cx.host.group(self.topic).view;
         if std::mem::replace(&mut self.search.view, view) != view {
             self.drop_sources(cx, agenda, |_| true);
+            self.branch.disown();
         }
         match self.choose(cx.host) {
             Some(Choice::One(link, role)) => {
@@ -251,7 +252,7 @@ impl Channel {
             Some(Choice::Root(witnesses)) => {
                 if self.root.is_none() {
                     self.drop_sources(cx, agenda, |_| true);
-                    self.branch.break_off();
+                    self.branch.disown();
                 }
                 for (link, name, eager) in witnesses {
                     self.root.get_or_insert_default().enrol(link, name);
@@ -368,6 +369,9 @@ impl Channel {
         let regrouping = self.search.view != cx.host.group(self.topic).view;
         self.drop_sources(cx, agenda, |source| source.link == link || link == LOCAL || regrouping);
         self.search.moves = 0;
+        if self.root.is_none() && matches!(reason, Refusal::Invalid | Refusal::StaleView) {
+            self.branch.disown();
+        }
         self.shortcut.redirect(None);
         let is_rebuff = reason.is_for_debt() || reason.is_for_load() || reason == Refusal::Invalid;
         let again = |last| now - last < REBUFF_MEMORY;

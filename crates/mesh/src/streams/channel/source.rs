@@ -60,7 +60,7 @@ impl Channel {
         let (relayed, pleads) =
             (!self.branch.is_followed, self.branch.pleads(cx, self.search.lacks_room()));
         if self.root.is_none() {
-            self.branch.break_off();
+            self.branch.halt();
         }
         let after = self.branch.position.clone().filter(|_| self.root.is_none());
         cx.out.send(link, Frame::Subscribe { topic, stream, from: role, relayed, pleads, after });
@@ -118,18 +118,20 @@ impl Channel {
         self.check_start(cx, &start, !has_sinks)?;
         let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
         self.branch.advance(cx.host.now().wall, &start.reports, start.through);
-        self.branch.break_off();
         let parcels = self.receive(cx, start.deliveries)?;
         let passed = start.passed.iter().rev();
         passed.for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
-        self.branch.keep(cx, self.topic, (&start.reports, &[]), &parcels);
+        let mut retired: Vec<_> = self.branch.marks().iter().map(|it| it.0).collect();
+        retired.retain(|&keeper| start.reports.iter().all(|it| it.keeper != keeper));
+        self.branch.keep(cx, self.topic, (&start.reports, &retired), &parcels);
         self.branch.depth = start.depth + 1;
         self.sources[0].started = true;
         // One that has been sent to a spreader is meant to stay there.
         self.shortcut
             .learn(start.feeder.filter(|_| matches!(self.sources[0].role, Upstream::Relay(_))));
-        let start = Start { clock: start.clock, ..self.start(cx) };
-        let filled = self.branch.start_again(cx, start);
+        let filled =
+            (Start { reports: start.reports, clock: start.clock, ..self.start(cx) }, parcels);
+        self.branch.start_again(cx, &filled);
         self.go_live(cx, agenda, Some(filled));
         self.cut_short(cx, agenda);
         Ok(())
