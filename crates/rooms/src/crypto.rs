@@ -62,6 +62,14 @@ impl Secret {
         Some(plain.ok()?.to_vec())
     }
 
+    /// [`seal_to`] with the same bytes each time: *Encrypt-with-Hash*, of Bellare, Boldyreva and O'Neill
+    /// (CRYPTO 2007). That is safe only if the plain text cannot be guessed, and the hash covers all of
+    /// it and the reader. See journal/rooms-review-of-key-copies.md.
+    pub(crate) fn seal_itself_to(&self, to: AccountId, purpose: &str) -> Option<Bytes> {
+        let mut rng = Rng::new(derive("ledgerpost 3 room key copy", &(self, to)));
+        seal_to(to, purpose, &self.0, &mut rng)
+    }
+
     fn cipher(&self) -> LessSafeKey {
         let key = UnboundKey::new(&AES_256_GCM_SIV, &derive("ledgerpost 3 room cipher", self));
         LessSafeKey::new(key.expect("the key has 32 bytes"))
@@ -90,4 +98,24 @@ pub(crate) fn open_as(key: &Identity, purpose: &str, sealed: &[u8]) -> Option<Ve
     let key = Deserializable::from_bytes(&key.exchange_secret()).ok()?;
     let (mode, info) = (&OpModeR::Base, purpose.as_bytes());
     hpke::single_shot_open::<Aead, Kdf, Kem>(mode, &key, &encapsulated, info, body, &[]).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_secret_seals_itself_repeatably_and_shares_no_ephemeral_key_with_another_or_across_readers()
+    {
+        let mut ephemeral = BTreeSet::new();
+        for (secret, reader) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            let (secret, reader) = (Secret([secret; 32]), Identity::from_seed([reader; 32]));
+            let seal = || secret.seal_itself_to(AccountId::of(&reader), "test").unwrap();
+            assert_eq!(seal(), seal());
+            assert_eq!(open_as(&reader, "test", &seal()).unwrap(), secret.0);
+            assert!(ephemeral.insert(seal().slice(..ENCAPSULATED)));
+        }
+    }
 }

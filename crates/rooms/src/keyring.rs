@@ -38,11 +38,10 @@ impl Key {
         Self { id, epoch, copies }
     }
 
-    /// It is sealed with randomness that is derived from the secret. So whoever has the secret can make
-    /// the same copy, and tell a false one. A reader whose id is no key gets an empty copy.
+    /// Whoever has the secret can make the same copy, and so tell a false one. A reader whose id is no
+    /// key gets an empty copy.
     fn copy(secret: &Secret, reader: AccountId) -> Bytes {
-        let mut rng = Rng::new(crypto::derive("ledgerpost 3 room key copy", &(secret, reader)));
-        crypto::seal_to(reader, PURPOSE, &secret.0, &mut rng).unwrap_or_default()
+        secret.seal_itself_to(reader, PURPOSE).unwrap_or_default()
     }
 
     pub fn tag(id: KeyId, reader: AccountId) -> [u8; 8] {
