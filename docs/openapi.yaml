@@ -1433,12 +1433,13 @@ components:
     Invitation:
       type: object
       additionalProperties: false
-      required: [id, from, from_name, kind, room_name]
+      required: [id, from, from_name, kind, room, room_name]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         from: { $ref: "#/components/schemas/AccountId" }
         from_name: { type: string }
         kind: { $ref: "#/components/schemas/RoomKind" }
+        room: { $ref: "#/components/schemas/MessageId" }
         room_name: { type: string }
 
     Device:

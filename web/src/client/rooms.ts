@@ -107,6 +107,7 @@ export interface Invitation {
   from: string;
   from_name: string;
   kind: RoomKind;
+  room: string;
   room_name: string;
 }
 

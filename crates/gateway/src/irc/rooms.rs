@@ -34,7 +34,6 @@ struct Words {
 
 pub struct Rooms {
     caller: Caller,
-    account: Option<AccountId>,
     /// A channel keeps its name while the client is in it.
     channels: BTreeMap<RoomId, String>,
     /// Those that the client has been told of.
@@ -65,10 +64,9 @@ pub struct Asked {
 impl Rooms {
     pub fn new(caller: Caller) -> Self {
         let news = listen(caller.clone(), None, Duration::ZERO);
-        let (account, channels, invitations, own, cursor, is_held_up, command) = Default::default();
+        let (channels, invitations, own, cursor, is_held_up, command) = Default::default();
         Self {
             caller,
-            account,
             channels,
             invitations,
             own,
@@ -180,7 +178,7 @@ impl Rooms {
         me.into_iter().for_each(|me| self.follow_list(*me, out));
         for message in updates.messages.iter().filter(|it| !self.own.remove(&it.id)) {
             let Some(channel) = self.channels.get(&message.room) else { continue };
-            let source = source(self.account, message.account, &message.name, out);
+            let source = source(&self.caller, message.account, &message.name, out);
             // A client highlights only its own nick.
             let call = if message.mentions_me { format!(" [{}]", out.nick) } else { String::new() };
             out.post(&post_of(message, &source, channel, &(message.plain() + &call)));
@@ -196,7 +194,7 @@ impl Rooms {
         for (index, (room, id, account, name, text)) in edits.chain(reactions).enumerate() {
             let Some(channel) = self.channels.get(&room) else { continue };
             let (source, id) = (
-                source(self.account, account, name, out),
+                source(&self.caller, account, name, out),
                 format!("{}_{index}-{id}", updates.cursor),
             );
             out.post(&Post::of(&source, channel, text.as_bytes(), clock::wall_clock(), id));
@@ -213,7 +211,6 @@ impl Rooms {
 
     /// Puts the client in the account's rooms and out of others, and tells it of new invitations.
     fn follow_list(&mut self, me: Me, out: &mut Output) {
-        self.account = Some(me.account);
         let hold_up = me.rooms.iter().find_map(|room| room.held_up.as_ref());
         match (std::mem::replace(&mut self.is_cut_off, hold_up.is_some()), hold_up) {
             (false, Some(reason)) => {
@@ -276,9 +273,9 @@ fn listen(caller: Caller, cursor: Option<u64>, rest: Duration) -> BoxFuture<'sta
     news.map(Event::News).boxed()
 }
 
-fn source(own: Option<AccountId>, account: AccountId, name: &str, out: &Output) -> String {
-    if own == Some(account) {
-        return out.source();
+fn source(caller: &Caller, account: AccountId, name: &str, out: &Output) -> String {
+    if let Some(user) = caller.user_of(account).filter(|it| !it.eq_ignore_ascii_case(SERVICE)) {
+        return names::source(&user, Some(&out.node), &out.node);
     }
     // No user's name has a `|`, so no account passes for a user of this node.
     let nick = handle(name, &account).replace('-', "|");

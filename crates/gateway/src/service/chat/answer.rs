@@ -48,6 +48,7 @@ pub struct Invitation {
     pub from: AccountId,
     pub from_name: String,
     pub kind: Kind,
+    pub room: RoomId,
     pub room_name: String,
 }
 

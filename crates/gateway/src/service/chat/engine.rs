@@ -192,12 +192,14 @@ impl Engine {
         let export = self.driver.account(id).map(|account| account.export(self.driver.network()));
         self.registry.retire(&owner.name, &export.unwrap_or_default())?;
         self.accounts.remove(&owner.key);
+        self.service.chat.user_names.lock().remove(&id);
         self.driver.drop_account(id);
         Ok(())
     }
 
     fn seat(&mut self, account: AccountId, owner: Owner, user: Option<Arc<User>>) {
         self.accounts.insert(owner.key.clone(), account);
+        self.service.chat.user_names.lock().insert(account, owner.name.clone());
         self.owners.insert(account, (owner, user));
         self.accounts_with_news.insert(account);
     }

@@ -9,6 +9,7 @@
 //! | `engine` | the thread: feeds the driver, and carries out what that asks |
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
+//! | `locals` | which accounts this node's users have |
 //! | `shares` | how much of the thread's time an account's reads may take |
 //! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
@@ -18,6 +19,7 @@ mod call;
 mod database;
 mod dispatch;
 mod engine;
+mod locals;
 mod names;
 mod pages;
 mod posting;
@@ -67,6 +69,8 @@ pub struct Chat {
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
+    /// Whose each of this node's accounts is.
+    user_names: Mutex<HashMap<rooms::AccountId, String>>,
     sign_ups: Semaphore,
     /// The engine has failed, and has committed nothing since.
     is_failing: AtomicBool,
@@ -88,6 +92,7 @@ impl Chat {
             timeline: host.data.join(timeline::FILE),
             engine: Mutex::default(),
             bells: Mutex::default(),
+            user_names: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             is_failing: AtomicBool::new(false),
         }

@@ -56,6 +56,7 @@ impl Engine {
             from: it.author,
             from_name: it.body.from_name,
             kind: it.body.address.kind,
+            room: it.body.address.id(),
             room_name: it.body.room_name,
         });
         Ok(Me {
