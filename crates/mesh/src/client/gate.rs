@@ -171,7 +171,7 @@ impl Gate {
         let (admitted, refused) = (take(&mut self.admitted), take(&mut self.refused));
         let news = f64::from(2 * admitted) - self.usual;
         self.usual += match refused {
-            0 if self.pressure <= 0.25 => news / 8.0,
+            0 if self.pressure <= 0.5 => news / 8.0,
             // A load that rises along with a queue may be its cause.
             0 => news / 128.0,
             _ if 2 * refused <= admitted => 0.0,
