@@ -118,6 +118,7 @@ impl PeerReport {
         let checkpoint = account.exchange.durable();
         let (ours, theirs) = checkpoint.map(|it| account.exchange.sides(&it)).unwrap_or_default();
         let balance = balance(ours, theirs);
+        let (took, gave) = book.took_and_gave();
         let (standing, (reason, remedy)) = match (operator, account.standing()) {
             (Limited::CutOff, own) if own != Standing::CutOff => {
                 (Standing::CutOff, over_allowance())
@@ -125,9 +126,10 @@ impl PeerReport {
             (Limited::Throttled, own) if Limited::from(own) == Limited::Ok => {
                 (Standing::Throttled, over_allowance())
             }
+            // It has that class for the sake of those whose work it passes on.
+            (_, Standing::Contributor) if gave == 0 => (Standing::Newcomer, explain(now, account)),
             (_, own) => (own, explain(now, account)),
         };
-        let (took, gave) = book.took_and_gave();
         Self {
             id: account.peer,
             connected: account.connected,
@@ -255,7 +257,7 @@ fn settlement(book: &Book, soft: u64) -> String {
 
 /// What the peer's conduct has earned it, and how it can do better.
 fn conduct(now: Instant, account: &Account) -> (&'static str, String) {
-    let State { check, dunning, .. } = &account.state;
+    let State { book, check, dunning, .. } = &account.state;
     if dunning.defaulted() {
         let reason = "It keeps asking for work without signing for it, so it has the least limits.";
         (reason, "It must countersign a checkpoint for that work.".into())
@@ -288,6 +290,9 @@ fn conduct(now: Instant, account: &Account) -> (&'static str, String) {
     } else if account.is_stranger() {
         let reason = "As a stranger it has only the shared newcomer pool and what it earns.";
         (reason, "Serving our requests earns it credit; an invitation earns it more.".into())
+    } else if check.served && book.took_and_gave().1 == 0 {
+        let reason = "It has done no work for this node, but passes on other members' work, so it is served as a contributor is.";
+        (reason, String::new())
     } else if check.served {
         ("It does the work asked of it, so it shares in any gift.", String::new())
     } else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Lineage, Now, OperatorId, Refusal, Size, Stakes, Stamp};
-use ledger::{Allowance, Allowances, Config, Payer, Usage};
+use ledger::{Allowance, Allowances, Config, Payer, Standing, Usage};
 
 const BUDGET: u64 = 600_000_000;
 const HOUR: Duration = Duration::from_secs(3600);
@@ -353,4 +353,15 @@ mod beyond_the_assumptions {
         let (taken, _) = store.flood(operator(300), DISK);
         assert!(taken > BUDGET / 1000, "they have used up the pool: {taken}");
     }
+}
+
+#[test]
+fn a_relay_that_only_passes_on_others_work_keeps_its_class_but_is_not_called_a_contributor() {
+    let mut net = crate::net::Net::pair(1);
+    let (relay, now) = (net.account(0, 1), net.now);
+    net.nodes[0].ledger.on_passed_on(now, relay, operator(7));
+    assert_eq!(net.nodes[0].ledger.standing(relay), Standing::Contributor);
+    let report = net.report(0, 1);
+    assert_eq!((report.gave, report.standing), (0, Standing::Newcomer));
+    assert!(report.reason.contains("passes on"), "{}", report.reason);
 }
