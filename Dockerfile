@@ -8,6 +8,7 @@ FROM debian:bookworm-slim
 RUN useradd --system --uid 770 --user-group --home-dir /var/lib/ledgerpost ledgerpost \
     && install -d -o ledgerpost -g ledgerpost -m 700 /var/lib/ledgerpost
 COPY --from=build /src/target/dist/ledgerpost /usr/local/bin/
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER ledgerpost
 WORKDIR /var/lib/ledgerpost
 VOLUME /var/lib/ledgerpost

@@ -1,5 +1,6 @@
 //! Where a node is, and how to reach it.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -22,6 +23,11 @@ static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     trusting(roots)
 });
 
+/// Trusts the system's authorities, or those in the file that `SSL_CERT_FILE` names.
+pub fn system_trust() -> Arc<ClientConfig> {
+    SYSTEM_TRUST.clone()
+}
+
 pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// A node's API address with a token for it.
@@ -29,6 +35,7 @@ pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 pub struct Endpoint {
     host: String,
     port: u16,
+    address: Option<SocketAddr>,
     tls: Option<Arc<ClientConfig>>,
     pub(crate) authority: String,
     /// The path that a proxy serves the node under, with no slash at its end.
@@ -38,14 +45,14 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// `url` is like `http://127.0.0.1:7700`, or behind a proxy `https://example.org/chat`.
-    /// For `https`, the system's authorities are trusted, or those in the file that `SSL_CERT_FILE` names.
+    /// For `https`, [`system_trust`] applies.
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
         let bad = || Error::Endpoint(format!("{url:?} is not like http://HOST:PORT"));
         let uri: Uri = url.parse().map_err(|_| bad())?;
         let authority = uri.authority().filter(|_| uri.query().is_none()).ok_or_else(bad)?;
         let (tls, usual_port) = match uri.scheme_str() {
             Some("http") => (None, 80),
-            Some("https") => (Some(SYSTEM_TRUST.clone()), 443),
+            Some("https") => (Some(system_trust()), 443),
             _ => return Err(bad()),
         };
         // A user's name or a bad port is refused, or the token could go to another service.
@@ -59,6 +66,7 @@ impl Endpoint {
         Ok(Self {
             host: authority.host().trim_matches(['[', ']']).to_owned(),
             port,
+            address: None,
             tls,
             authority: authority.to_string(),
             prefix: uri.path().trim_end_matches('/').to_owned(),
@@ -71,9 +79,18 @@ impl Endpoint {
         Self { tls: Some(trusting(roots)), ..self }
     }
 
+    /// Connects to `address` without looking the host up. The certificate must still be the host's.
+    pub fn with_address(self, address: SocketAddr) -> Self {
+        Self { address: Some(address), ..self }
+    }
+
     pub(crate) async fn dial(&self) -> Result<Stream, Error> {
         let failed = |error| Error::Connection(format!("{}: {error}", self.authority));
-        let tcp = TcpStream::connect((&*self.host, self.port)).await.map_err(failed)?;
+        let tcp = match self.address {
+            Some(address) => TcpStream::connect(address).await,
+            None => TcpStream::connect((&*self.host, self.port)).await,
+        };
+        let tcp = tcp.map_err(failed)?;
         tcp.set_nodelay(true).map_err(failed)?;
         let Some(tls) = &self.tls else { return Ok(Either::Left(tcp)) };
         let name = ServerName::try_from(self.host.clone())

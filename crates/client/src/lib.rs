@@ -30,7 +30,7 @@ pub use admin::{
     USERS_RESTORED, User,
 };
 pub use client::Client;
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, system_trust};
 pub use error::{Code, Error, Refusal};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};

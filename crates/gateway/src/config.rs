@@ -9,6 +9,7 @@ use std::time::Duration;
 use base::NodeId;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use tokio_rustls::rustls::pki_types::DnsName;
 
 /// Relative paths start at the folder of the config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,10 @@ pub struct Config {
     // listens on loopback. Turn it on if `listen` is a public address with no proxy in front. No
     // journal entry chose it; journal/reading-the-libraries.md has how it is closed.
     pub tls: Option<Tls>,
+    // Off by default. It does what `tls` does, with no files to renew. It is off because it needs a
+    // public name, and the operator's consent to an authority's terms. Turn it on in place of `tls`
+    // if port 443 of that name leads to `listen`. See journal/certificates-and-metrics.md.
+    pub acme: Option<Acme>,
 }
 
 impl Default for Config {
@@ -79,6 +84,7 @@ impl Default for Config {
             user_quota: DefaultQuota::default(),
             blocked: Blocked::default(),
             tls: None,
+            acme: None,
         }
     }
 }
@@ -94,7 +100,10 @@ impl Config {
         ];
         match amounts.into_iter().find(|&(_, amount)| amount == 0) {
             Some((key, _)) => Err(format!("api.{key} must be above zero")),
-            None => Ok(()),
+            None if self.tls.is_some() && self.acme.is_some() => {
+                Err("api.tls or api.acme may be set, but not both".into())
+            }
+            None => self.acme.as_ref().map_or(Ok(()), Acme::validate),
         }
     }
 }
@@ -138,6 +147,30 @@ pub struct Tls {
     /// The node's certificate, followed by the rest of its chain.
     pub certificate: PathBuf,
     pub key: PathBuf,
+}
+
+/// Where to order a certificate. Setting it accepts that authority's terms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Acme {
+    pub domains: Vec<String>,
+    /// The authority's URL. It has no default, so that a node calls nobody whom its operator has not named.
+    pub directory: String,
+    pub email: Option<String>,
+}
+
+impl Acme {
+    fn validate(&self) -> Result<(), String> {
+        if self.domains.is_empty()
+            || self.domains.iter().any(|it| DnsName::try_from(&**it).is_err())
+        {
+            Err("api.acme.domains must list host names, such as chat.example.org".into())
+        } else if !self.directory.starts_with("https://") {
+            Err("api.acme.directory must be an https:// URL".into())
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// A secret that stays out of logs.

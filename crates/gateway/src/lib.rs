@@ -26,16 +26,17 @@ use std::sync::Arc;
 
 use anyhow::Context;
 
-pub use config::{Blocked, Config, DefaultQuota, Tls, Token};
+pub use config::{Acme, Blocked, Config, DefaultQuota, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 pub use reload::Reloader;
 pub use service::chat;
-pub use service::{Trail, revocations_topic, token_with_pass, vouch_for_new_key};
+pub use service::{Trail, metrics_token, revocations_topic, token_with_pass, vouch_for_new_key};
 
 use door::Door;
 use listener::Listener;
 use service::Service;
+use tls::Certificate;
 use workers::Workers;
 
 /// Opens the API on threads of its own. It serves until the [`Port`] is dropped.
@@ -43,11 +44,12 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let files =
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let door = Door::new(config.max_connections.get(), files.try_into().unwrap_or(usize::MAX));
-    let listener = Listener::bind(config.listen, config, &host.home).context("api.listen")?;
-    let service = Arc::new(Service::open(config, host, door.capacity_for_users())?);
     let workers = Arc::new(Workers::start(config.threads)?);
-    let (address, certificate, irc_certificate) =
-        (listener.address()?, listener.certificate(), Default::default());
+    let certificate = Certificate::open(config, &host, &workers)?;
+    let listener =
+        Listener::bind(config.listen, config, certificate.clone()).context("api.listen")?;
+    let service = Arc::new(Service::open(config, host, door.capacity_for_users())?);
+    let (address, irc_certificate) = (listener.address()?, Default::default());
     let port =
         Port { service: service.clone(), workers, door, address, certificate, irc_certificate };
     port.workers.spawn(service.clone().run());

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,28 +36,23 @@ pub struct Listener {
 
 #[derive(Clone)]
 struct Transport {
-    tls: Option<Arc<Certificate>>,
+    tls: Option<Certificate>,
     write_timeout: Duration,
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, config: &Config, home: &Path) -> anyhow::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        config: &Config,
+        tls: Option<Certificate>,
+    ) -> anyhow::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let tls = config
-            .tls
-            .as_ref()
-            .map(|tls| Certificate::load(tls, home).map(Arc::new))
-            .transpose()?;
         if tls.is_none() && !address.ip().is_loopback() {
-            tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls");
+            tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls or api.acme");
         }
         Ok(Self { socket, transport: Transport { tls, write_timeout: config.write_timeout } })
-    }
-
-    pub fn certificate(&self) -> Option<Arc<Certificate>> {
-        self.transport.tls.clone()
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {

@@ -40,8 +40,8 @@ pub struct Port {
     pub(crate) workers: Arc<Workers>,
     pub(crate) door: Arc<Door>,
     pub(crate) address: SocketAddr,
-    pub(crate) certificate: Option<Arc<Certificate>>,
-    pub(crate) irc_certificate: OnceLock<Arc<Certificate>>,
+    pub(crate) certificate: Option<Certificate>,
+    pub(crate) irc_certificate: OnceLock<Certificate>,
 }
 
 impl Port {

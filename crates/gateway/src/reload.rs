@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 
 use crate::service::Service;
-use crate::tls::Certificate;
+use crate::tls::{Certificate, Files};
 use crate::{Config, IrcConfig, Port, Tls};
 
 /// Can be kept by another thread than the [`Port`]'s.
@@ -14,7 +14,7 @@ use crate::{Config, IrcConfig, Port, Tls};
 pub struct Reloader {
     service: Arc<Service>,
     /// The API's and IRC's.
-    certificates: [Option<Arc<Certificate>>; 2],
+    certificates: [Option<Certificate>; 2],
 }
 
 impl Port {
@@ -30,8 +30,8 @@ impl Reloader {
         let irc_tls = irc.and_then(|irc| irc.tls.as_ref().or(api.tls.as_ref()));
         let mut renewed = Vec::new();
         for (old, tls) in self.certificates.iter().zip([api.tls.as_ref(), irc_tls]) {
-            if let Some((old, tls)) = old.as_ref().zip(tls) {
-                renewed.push((old, Certificate::load(tls, home).context("tls")?));
+            if let Some((Certificate::Files(old), tls)) = old.as_ref().zip(tls) {
+                renewed.push((old, Files::load(tls, home).context("tls")?));
             }
         }
         self.service.reload(api, home)?;

@@ -1,9 +1,13 @@
 //! The operator's commands as a user runs them, on real processes and with no launcher.
 
+#[path = "operator/acme.rs"]
+mod acme;
 #[path = "operator/addresses.rs"]
 mod addresses;
 #[path = "operator/founding.rs"]
 mod founding;
+#[path = "operator/monitoring.rs"]
+mod monitoring;
 #[path = "operator/restoring.rs"]
 mod restoring;
 #[path = "operator/tailing.rs"]
@@ -332,24 +336,6 @@ fn doctor_passes_a_sound_node_and_names_each_fault() {
     network.refused(&at(1, "doctor"), "admin.token; run `chmod 600`");
     network.edit(&config(0), "max_bytes", "max_byte");
     network.refused(&at(0, "doctor"), "unknown field `max_byte`");
-}
-
-#[test]
-fn the_example_alerts_name_real_metrics() {
-    let network = Network::running();
-    network.await_output(&at(0, "status"), |it| it.contains("calls arrive"));
-    let mut stream = TcpStream::connect(network.address(0)).unwrap();
-    let token = network.read("n0/admin.token");
-    write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim())
-        .unwrap();
-    let mut metrics = String::new();
-    stream.read_to_string(&mut metrics).unwrap();
-    let names = |text: &str| -> BTreeSet<String> {
-        let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-        words.filter(|word| word.starts_with("ledgerpost_")).map(str::to_owned).collect()
-    };
-    let (used, served) = (names(include_str!("../../../packaging/alerts.yml")), names(&metrics));
-    assert!(!used.is_empty() && used.is_subset(&served), "{:?}", used.difference(&served));
 }
 
 #[test]

@@ -71,20 +71,37 @@ impl FromRequestParts<Arc<Service>> for Admin {
     }
 }
 
+/// The service, for the holder of the metrics token or the admin token.
+pub struct Monitor(pub Arc<Service>);
+
+impl FromRequestParts<Arc<Service>> for Monitor {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+        if bearer(&parts.headers).is_some_and(|it| service.users.metrics_token.is(it)) {
+            check_query(&parts.method, &parts.uri)?;
+        } else {
+            Admin::from_request_parts(parts, service).await?;
+        }
+        Ok(Self(service.clone()))
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 fn seat(parts: &Parts) -> &Seat {
     parts.extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
 async fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {
-    let bearer = || {
-        let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
-    };
     let subprotocol = || {
         let lists = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter().flat_map(|list| list.to_str());
         lists.flat_map(|list| list.split(',')).find_map(|p| p.trim().strip_prefix(TOKEN_PROTOCOL))
     };
-    let token = bearer().or_else(subprotocol).ok_or_else(|| {
+    let token = bearer(headers).or_else(subprotocol).ok_or_else(|| {
         Refusal::new(Code::Unauthorized, "send a token as 'Authorization: Bearer TOKEN'")
     })?;
     Ok(service.users.admit(token, purpose).await?)

@@ -6,7 +6,7 @@ use ledger::{OperatorReport, PeerReport};
 use serde_json::{Value, json};
 
 use super::error::Result;
-use super::extract::Admin;
+use super::extract::Monitor;
 
 const PREFIX: &str = "ledgerpost";
 /// A field of a peer, and the kind of its metric.
@@ -33,8 +33,7 @@ const OPERATOR_FIELDS: [(&str, &str); 7] = [
 /// A store meets every operator of the network, so only the heaviest get series.
 const MAX_OPERATORS: usize = 100;
 
-pub async fn metrics(admin: Admin) -> Result<impl IntoResponse> {
-    let service = admin.service()?;
+pub async fn metrics(Monitor(service): Monitor) -> Result<impl IntoResponse> {
     let (report, peers, uses) =
         tokio::try_join!(service.report(), service.peers(), service.operators())?;
     let mut text = Exposition::default();
@@ -52,6 +51,11 @@ impl Exposition {
         for (name, value) in report["counters"].take().as_object().into_iter().flatten() {
             self.family(&format!("{PREFIX}_{name}_total"), "counter", [(String::new(), value)]);
         }
+        // A version has dots, which no name may have.
+        let versions = report["versions"]["peers"].take();
+        let versions = versions.as_object().into_iter().flatten();
+        let samples = versions.map(|(it, peers)| (format!("{{version={}}}", json!(it)), peers));
+        self.family(&format!("{PREFIX}_versions_peers"), "gauge", samples);
         report["ready"] = report["not_ready"].is_null().into();
         self.gauges(PREFIX, &report);
         let labels = format!("{{state={}}}", report["standing"]["state"]);

@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use post::{MAX_LINES, Post};
 
 use crate::listener::Listener;
+use crate::tls::Files;
 use crate::{Config, Port, Tls};
 
 /// Without tags, with the line ending.
@@ -47,7 +48,7 @@ pub struct IrcConfig {
     /// A client that is silent for this long is pinged, and after as long again disconnected.
     #[serde(with = "humantime_serde")]
     pub ping_after: Duration,
-    /// If absent, `api.tls` applies.
+    /// If absent, the API's certificate serves.
     // Off by default. It gives IRC a certificate of its own; no gain was measured. It is off
     // because the API's usually serves both. Turn it on if IRC has another host name, or a proxy
     // holds the API's certificate. No journal entry.
@@ -69,10 +70,14 @@ impl Port {
         api: &Config,
         home: &Path,
     ) -> anyhow::Result<SocketAddr> {
-        let config = Config { tls: irc.tls.clone().or(api.tls.clone()), ..api.clone() };
-        let listener = Listener::bind(irc.listen, &config, home).context("irc.listen")?;
+        let certificate = match irc.tls.as_ref().or(api.tls.as_ref()) {
+            Some(tls) => Some(Files::load(tls, home).context("irc.tls")?.into()),
+            None => self.certificate.clone(),
+        };
+        let listener =
+            Listener::bind(irc.listen, api, certificate.clone()).context("irc.listen")?;
         let address = listener.address()?;
-        listener.certificate().into_iter().for_each(|it| _ = self.irc_certificate.set(it));
+        certificate.into_iter().for_each(|it| _ = self.irc_certificate.set(it));
         let (service, ping_after) = (self.service.clone(), irc.ping_after);
         listener.serve(self, move |stream, seat| {
             connection::serve(service.clone(), ping_after, stream, seat)

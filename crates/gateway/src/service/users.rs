@@ -22,6 +22,7 @@ pub use devices::Device;
 use super::admin_marks::AdminMarks;
 use super::continuity::Continuity;
 use super::limits::Pools;
+use super::metrics_token::MetricsToken;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
 use super::witness::Admin;
@@ -62,6 +63,7 @@ pub enum Purpose {
 }
 
 pub struct Users {
+    pub metrics_token: MetricsToken,
     pub(super) commons: Arc<Commons>,
     pools: Pools,
     home: PathBuf,
@@ -107,6 +109,7 @@ impl Users {
         commons.set_default_quota(config.user_quota.amounts());
         let (mut days, mut places) = (load_usage(&usage_path), load_usage(&data.join(FOCUS_FILE)));
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
+        let metrics_token = MetricsToken::new(identity, &admin_hash);
         let admin = admin(&config.admin_name, &admin_hash);
         let user = |account @ Account { profile, token_hash, .. }: &Account| {
             let commons = (*token_hash != admin_hash).then(|| commons.clone());
@@ -132,6 +135,7 @@ impl Users {
             next_focus_save: next_usage_save,
         });
         let users = Self {
+            metrics_token,
             commons,
             pools,
             home: home.into(),
@@ -170,6 +174,7 @@ impl Users {
             let new = User::new(&account, old.usage.clone(), &state.config, &self.pools);
             by_token_hash.insert(state.admin_hash.clone(), new);
             old.revoke();
+            self.metrics_token.follow(&state.admin_hash);
         }
         self.note_revocations(&state.file);
     }
@@ -480,6 +485,6 @@ fn is_name(name: &str) -> bool {
 }
 
 /// Users' tokens are long and random, so a fast hash is enough.
-fn hash(token: &str) -> String {
+pub(super) fn hash(token: &str) -> String {
     blake3::hash(token.as_bytes()).to_hex().to_string()
 }

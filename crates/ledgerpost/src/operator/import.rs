@@ -33,8 +33,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
-    ensure!(!target.is_remote(), "this needs the node's files; give --config");
-    let config = node::Config::load(&target.config_path()?)?;
+    let config = target.local_config()?;
     let log = data_dir.join(node::LOG_FOLDER);
     ensure!(log.is_dir(), "{} has no log; give a store's data folder", data_dir.display());
     let network = |data: &Path| durable::read_text(&data.join(node::NETWORK_LABEL)).ok();

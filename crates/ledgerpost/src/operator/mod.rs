@@ -10,6 +10,7 @@ mod invite;
 mod join;
 mod leave;
 mod mark_stopped;
+mod metrics_token;
 mod peers;
 mod publish;
 mod revoke;
@@ -40,7 +41,7 @@ pub enum Command {
     #[command(visible_alias = "init")]
     Join(join::Args),
     /// Lets the first node begin its network after a reboot. Only if that has never had three stores.
-    Begin(begin::Args),
+    Begin(target::Target),
     /// Ends the standing of the nodes under an invitation that you made, and removes its stores.
     Revoke(revoke::Args),
     /// Hands a store's messages over to others, and takes it out of the directory.
@@ -48,9 +49,11 @@ pub enum Command {
     /// Tells a dead store's fellows to stop waiting for it.
     GiveUp(give_up::Args),
     /// Marks a stopped store's folder, so that it resumes after a reboot or a move.
-    MarkStopped(mark_stopped::Args),
+    MarkStopped(target::Target),
     /// Brings in the messages on a stopped store's disk that the network lacks, at this store's cost.
     Import(import::Args),
+    /// Prints a token that reads /metrics and nothing else.
+    MetricsToken(target::Target),
     /// Adds, lists and revokes a node's users.
     User(user::Args),
     /// Shows a node's readiness, links, storage and totals.
@@ -93,6 +96,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::GiveUp(args) => give_up::run(args).await,
         Command::MarkStopped(args) => mark_stopped::run(args),
         Command::Import(args) => import::run(args).await,
+        Command::MetricsToken(args) => metrics_token::run(args),
         Command::User(args) => user::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Peers(args) => peers::run(args).await,

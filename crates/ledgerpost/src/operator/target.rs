@@ -52,12 +52,12 @@ impl Target {
             return Ok(Endpoint::new(api, &token)?);
         }
         let config = Config::load(&self.config_path()?)?;
-        let api = api.map_or_else(|| local_url(&config), Ok)?;
-        let token = token.or_else(|| Some(config.api.token.clone()?.0));
-        let token =
-            token.map_or_else(|| read_token(&config.resolve(&config.api.token_file)), Ok)?;
+        let token = token.map_or_else(|| admin_token(&config), Ok)?;
         let token = gateway::token_with_pass(token, &config.resolve(&config.data));
-        Ok(Endpoint::new(&api, &token)?)
+        match api {
+            Some(api) => Ok(Endpoint::new(&api, &token)?),
+            None => local_endpoint(&config, &token),
+        }
     }
 
     /// For a call that needs no token, so that an address is enough.
@@ -76,6 +76,12 @@ impl Target {
             return Ok(cluster.nodes.swap_remove(index).config);
         }
         config_path(self.config.clone())
+    }
+
+    /// For a command that works on the node's files.
+    pub fn local_config(&self) -> Result<Config> {
+        ensure!(!self.is_remote(), "this needs the node's files; give --config");
+        Config::load(&self.config_path()?)
     }
 
     /// The node with this config, whatever the environment names.
@@ -105,13 +111,20 @@ fn variable(name: &str) -> Option<String> {
     env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+pub fn admin_token(config: &Config) -> Result<String> {
+    match &config.api.token {
+        Some(token) => Ok(token.0.clone()),
+        None => read_token(&config.resolve(&config.api.token_file)),
+    }
+}
+
 fn read_token(path: &Path) -> Result<String> {
     let token = node::files::read_text(path)?.trim().to_owned();
     ensure!(!token.is_empty(), "{} is empty, and should hold a token", path.display());
     Ok(token)
 }
 
-fn local_url(config: &Config) -> Result<String> {
+fn local_endpoint(config: &Config, token: &str) -> Result<Endpoint> {
     let address = on_this_machine(config.api.listen);
     let port = address.port();
     ensure!(port != 0, "api.listen has no fixed port; add --api with the one in the node's log");
@@ -119,5 +132,9 @@ fn local_url(config: &Config) -> Result<String> {
         config.api.tls.is_none(),
         "this API uses TLS; add --api https://NAME:{port}, with the name in its certificate"
     );
-    Ok(format!("http://{address}"))
+    let url = match &config.api.acme {
+        Some(acme) => format!("https://{}:{port}", acme.domains[0]),
+        None => format!("http://{address}"),
+    };
+    Ok(Endpoint::new(&url, token)?.with_address(address))
 }

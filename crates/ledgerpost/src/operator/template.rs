@@ -71,6 +71,7 @@ token_file = {token_file}
 # blocked = {{ topics = [], origins = [] }}
 # PEM files: the certificate with its chain, and its key. Renewed files are noticed.
 # tls = {{ certificate = "fullchain.pem", key = "privkey.pem" }}
+# Or set `acme`, and the node orders and renews a certificate by itself: see docs/operating.md.
 
 # With this table the same users can connect with an IRC client.
 # [irc]

@@ -6,7 +6,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use base::{NetworkId, NodeId};
-use gateway::Tls;
 use membership::{Charter, Credential};
 use node::Config;
 use node::files::{read_json, read_key};
@@ -52,10 +51,12 @@ pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
 }
 
 /// Whether tokens are safe on their way to a port for users.
-pub fn door(listen: SocketAddr, tls: Option<&Tls>) -> Finding {
-    match (listen.ip().is_loopback(), tls) {
-        (_, Some(_)) => (Verdict::Ok, format!("{listen}, with TLS")),
-        (true, None) => (Verdict::Ok, format!("{listen}, for this machine only")),
-        (false, None) => (Verdict::Warn, format!("tokens reach {listen} in clear; set api.tls")),
+pub fn door(listen: SocketAddr, has_tls: bool) -> Finding {
+    match (listen.ip().is_loopback(), has_tls) {
+        (_, true) => (Verdict::Ok, format!("{listen}, with TLS")),
+        (true, false) => (Verdict::Ok, format!("{listen}, for this machine only")),
+        (false, false) => {
+            (Verdict::Warn, format!("tokens reach {listen} in clear; set api.tls or api.acme"))
+        }
     }
 }

@@ -84,10 +84,10 @@ pub async fn run(Args { format, target }: Args) -> Result<()> {
 
 async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Target) {
     report.add("permissions", files::permissions(path, config));
-    let tls = config.api.tls.as_ref();
-    report.add("api", Ok(files::door(config.api.listen, tls)));
+    let has_tls = config.api.tls.is_some() || config.api.acme.is_some();
+    report.add("api", Ok(files::door(config.api.listen, has_tls)));
     if let Some(irc) = &config.irc {
-        report.add("irc", Ok(files::door(irc.listen, irc.tls.as_ref().or(tls))));
+        report.add("irc", Ok(files::door(irc.listen, has_tls || irc.tls.is_some())));
     }
     report.add("disk", disk::room(config));
     report.add("fsync", disk::fsync(config));

@@ -33,7 +33,10 @@ pub async fn status(
     let status = match ask(target, id).await {
         Ok(status) => status,
         Err(error) if matches!(error.downcast_ref(), Some(Error::Connection(_))) => {
-            let detail = format!("{error}; start it to check its clock and address");
+            let mut detail = format!("{error}; start it to check its clock and address");
+            if config.api.acme.is_some() {
+                detail += ". If it runs, its log says why it has no certificate. TCP port 443 of each of api.acme.domains must lead to api.listen";
+            }
             report.add("node", Ok((Verdict::Warn, detail)));
             return None;
         }

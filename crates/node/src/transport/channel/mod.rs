@@ -306,7 +306,9 @@ impl Channel {
             match needs.request {
                 _ if pressed => Timing::Within(Delay::default()),
                 true if needs.ack_within == Delay::default() => Timing::Within(needs.ack_within),
-                true => Timing::WithAnswer((slowness + wait + needs.ack_within.into()).into()),
+                true => {
+                    Timing::WithAnswer((slowness + wait + Duration::from(needs.ack_within)).into())
+                }
                 false if unasked => Timing::Never,
                 false if needs.is_patient() => {
                     self.thrift.timing(stamp, (needs.ack_within, followed), longer, timeouts)

@@ -1,4 +1,4 @@
-//! A port's certificate, which follows its files: a renewed one is served within seconds.
+//! A certificate that follows its files: a renewed one is served within seconds.
 
 use std::fs;
 use std::path::Path;
@@ -10,14 +10,13 @@ use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
 
 use crate::Tls;
 
 /// A handshake looks at the files, unless another has done so this lately.
 const FRESH: Duration = Duration::from_secs(1);
 
-pub struct Certificate(Mutex<Loaded>);
+pub struct Files(Mutex<Loaded>);
 
 struct Loaded {
     files: Tls,
@@ -27,7 +26,7 @@ struct Loaded {
     acceptor: TlsAcceptor,
 }
 
-impl Certificate {
+impl Files {
     pub fn load(tls: &Tls, home: &Path) -> Result<Self> {
         let files = Tls { certificate: home.join(&tls.certificate), key: home.join(&tls.key) };
         let contents = read(&files)?;
@@ -79,9 +78,7 @@ fn acceptor(files: &Tls, [chain, key]: &[Vec<u8>; 2]) -> Result<TlsAcceptor> {
         .with_context(|| format!("{} holds no PEM certificate", files.certificate.display()))?;
     let key = PrivateKeyDer::from_pem_slice(key)
         .with_context(|| format!("{} holds no PEM private key", files.key.display()))?;
-    let config = ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
+    let config = super::server()?
         .with_single_cert(chain, key)
         .context("TLS needs a certificate and the key that belongs to it")?;
     Ok(Arc::new(config).into())

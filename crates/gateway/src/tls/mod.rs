@@ -1,0 +1,52 @@
+//! Where a port's certificate comes from.
+
+mod acme;
+mod files;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::server::WantsServerCert;
+use tokio_rustls::rustls::{ConfigBuilder, ServerConfig, crypto};
+
+pub use files::Files;
+
+use crate::workers::Workers;
+use crate::{Config, Host};
+
+#[derive(Clone)]
+pub enum Certificate {
+    Files(Arc<Files>),
+    Acme(TlsAcceptor),
+}
+
+impl Certificate {
+    /// The API's, if it has one.
+    pub fn open(config: &Config, host: &Host, workers: &Workers) -> Result<Option<Self>> {
+        Ok(match (&config.tls, &config.acme) {
+            (Some(tls), _) => Some(Files::load(tls, &host.home).context("api.tls")?.into()),
+            (_, Some(acme)) => Some(Self::Acme(acme::start(acme, &host.data, workers)?)),
+            (None, None) => None,
+        })
+    }
+
+    pub fn acceptor(&self) -> TlsAcceptor {
+        match self {
+            Self::Files(files) => files.acceptor(),
+            Self::Acme(acceptor) => acceptor.clone(),
+        }
+    }
+}
+
+impl From<Files> for Certificate {
+    fn from(files: Files) -> Self {
+        Self::Files(Arc::new(files))
+    }
+}
+
+fn server() -> Result<ConfigBuilder<ServerConfig, WantsServerCert>> {
+    Ok(ServerConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth())
+}
