@@ -20,8 +20,6 @@ These were weighed on paper.
 
 **Wrong guess.** That the fake core of the gateway's tests would do as it was. Its cursors held a count where real ones hold the greatest key, so a user who had just joined seemed to have been there all along.
 
-**What is left.** A user may see a message from a fast clock through another node, or just before a crash, and join here before its time has come. If this node's source lacks it too, the trail takes it as shown after the join.
-
 **What went.** The anchors of pages and of chapters, the notes of hold-ups, and two flags of the cursor that no user was ever given. Their tests now join first. Those that could only ask for a warning beside cut-off keepers now get the message.
 While stores lose power, a first answer over chapters repeated messages from up to 17 s before, and at times over 200 of them: what any resume from that cursor gets. The guess had been 15 s at most, which the old rule gave every time.
 
@@ -29,6 +27,7 @@ While stores lose power, a first answer over chapters repeated messages from up 
 
 ## The fast message seen elsewhere, tested
 
+A user may see a message from a fast clock through another node, and join here before its time has come. The trail then takes it as shown after the join.
 That gap was known only from reading. It is real. In the test, over the fake core, a user sees the message through one node, joins another, and names it to `AFTER`. An older message that they lack had reached the second node before the join.
 
 | the named message reaches that node's stream | the older message |
@@ -46,7 +45,30 @@ The last is wider than was thought: the channel need never have shown the messag
 | Start each stay 10 s after the join. | All who name a message of their first 10 s would get a warning in place of their late messages, with right clocks too. A faster clock still gets through. |
 | Count an open stay only up to the greatest key shown. | It mends the last case alone, and only until the message comes. A client that names a time with no message, or whose channel lags, would lose its cursor. |
 | Doubt whatever comes in a stay's first minute, and give the late messages as well as the warning. | It needs no clock, and so closes the gap. But every client that joins and names a message soon after is warned in vain. |
-| **Doubt only what is met before its own time in that minute.** | Chosen. With right clocks nobody is warned, and the trail's late messages are given either way. |
+| Doubt only what is met before its own time in that minute. | Chosen at first. With right clocks nobody is warned, and the trail's late messages are given either way. |
 
 Both tests pass with that. A message that lags by more than its clock is fast still gets through, if the join falls between its sending and its stamp.
-The node then sees exactly what it would of a right clock, so only the third option mends that. A test is expected to fail for it.
+The node then sees exactly what it would of a right clock, so only the third option mends that.
+
+## Closing it
+
+The wrong guess was that the message must tell the two cases apart. The client does. One that goes on from a message *before* its stay has said where it stood, so
+it saw nothing later elsewhere. Clients that keep history do just that as they join. Only a stay without such a question is in doubt.
+
+| option | result |
+|---|---|
+| Doubt all of a stay's first minute. | On paper: the test whose client joins anew for each question would be warned in vain. A stream that is held up for over a minute still gets through. |
+| Go by the stay before. | On paper: one who was away for a week gets the week again, and a newcomer has no such stay. |
+| **Doubt what is stamped up to 15 minutes into a stay, until the user has gone on from before it.** | Chosen. Keepers take no stamp that is further ahead, so neither lag nor a clock gets through. |
+
+The minute and the look at the clock for each delivery went. The test that was expected to fail passes.
+
+That alone failed three tests on real nodes, for two reasons:
+
+- A real cursor never says that its channel was empty, as the fake core's does, so everybody's first stay was in doubt. The warning now needs a message from before the stay.
+  It is also spared one who has gone on from their own echo, or has had the whole history in one answer. Sparing only the question that named the echo failed again, at the next.
+- `LATEST` was never answered when it was in doubt, and its connection then took no more commands. Its scan for late messages began only in a plan of two scans, and the warning
+  makes three. That bug came with the first doubt, whose tests asked only `AFTER`.
+
+**Cost.** One who joins a channel that has messages, does not catch up, and then names a message of their first 15 minutes is warned in vain. They still get their late messages.
+The trail is a user's and not a device's, as before: a device that comes from another node is taken to have what the user's other devices were shown here.

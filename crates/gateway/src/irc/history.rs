@@ -85,8 +85,10 @@ enum Purpose {
     Late {
         has_begun: bool,
     },
-    /// Too little is known of the client, which must be warned unless no other message is as old as the named one.
-    Warning,
+    /// Too little is known of the client, which must be warned if the window has any message but the named one.
+    Warning {
+        has_named: bool,
+    },
 }
 
 struct Scan {
@@ -218,14 +220,14 @@ impl Client {
     fn scan(&mut self, channel: Channel, mut window: Window) -> Vec<Scan> {
         let (topic, mut plan) = (channel.id(&self.session), Vec::new());
         let place = window.seen.and_then(|named| self.place(&channel, named));
-        let is_in_doubt = |named: &Point| {
-            self.edge(&channel, *named).is_none()
-                && self.session.is_in_doubt_on_trail(topic, named.first)
-        };
-        if let Some(named) = window.seen.filter(|it| place.is_none() || is_in_doubt(it)) {
-            let older = named.towards(Point::START, 2);
-            let older = Window { before: Included(named.last), forwards: false, ..older };
-            plan.push((Purpose::Warning, older, None));
+        if let Some(named) = window.seen {
+            let gap = self.session.note_named(topic, named.first);
+            let gap = gap.filter(|_| self.edge(&channel, named).is_none());
+            if let Some(last) = if place.is_none() { Some(named.last) } else { gap } {
+                let older =
+                    Window { before: Included(last), ..Point::END.towards(Point::START, 2) };
+                plan.push((Purpose::Warning { has_named: place.is_none() }, older, None));
+            }
         }
         window.after = place.as_ref().map_or(window.after, |it| it.0);
         match (window.limit, place.map(|it| it.1)) {
@@ -380,9 +382,9 @@ impl Scan {
             page.messages.reverse();
         }
         self.is_complete &= page.complete;
-        if self.purpose == Purpose::Warning {
+        if let Purpose::Warning { has_named } = self.purpose {
             let is_older = |it: &Message| millisecond(&it.key) < millisecond(&window.start());
-            let has_others = page.more || page.messages.len() > 1;
+            let has_others = page.more || page.messages.len() > usize::from(has_named);
             self.lacks_late =
                 (has_others || page.messages.iter().any(is_older)).then_some(NO_TRAIL);
             return None;
@@ -481,7 +483,7 @@ impl Query {
     /// The client will name the newest message, and is then taken to have had all that came before it. So
     /// late ones are looked for only once that has been read.
     fn look_for_late(&mut self, session: &mut Session) {
-        let [late, newest] = &mut self.scans[..] else { return };
+        let [.., late, newest] = &mut self.scans[..] else { return };
         if let Some(result) = &newest.result
             && let Purpose::Late { has_begun: has_begun @ false } = &mut late.purpose
         {
@@ -507,6 +509,11 @@ impl Query {
         let keys = self.scans.iter().flat_map(|it| it.found.keys().chain(it.late.keys()));
         if let (Subject::Messages(_), Some(&key)) = (&self.subject, keys.max()) {
             session.note_shown(self.scans[0].topic, key, self.position, edge.map(|it| &it.cursor));
+        }
+        if let ("LATEST", [scan], Some(_)) = (&*self.subcommand, &self.scans[..], edge)
+            && scan.found.len() < scan.window.limit
+        {
+            session.note_whole_history(scan.topic);
         }
     }
 

@@ -70,8 +70,7 @@ impl Client {
             let key = self.session.publish(tag, channel.topic(), Time::Node, payload.as_bytes())?;
             self.channels.expect_own(&channel, key);
             let echo = out.caps.has(Cap::EchoMessage).then(|| {
-                let topic = channel.id(&self.session);
-                self.session.note_shown(topic, key, self.session.trail_position(topic), None);
+                self.session.note_echo(channel.id(&self.session), key);
                 let (origin, sender) = (out.node, out.nick.clone());
                 let message = Message {
                     key,

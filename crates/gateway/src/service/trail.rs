@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use base::{Key, Stamp};
 use serde::{Deserialize, Serialize};
@@ -14,8 +13,6 @@ use serde::{Deserialize, Serialize};
 const MAX_STAYS: usize = 16;
 /// While there is room, one who names a message from *n* before they left gets *n* / this again at most.
 const FINENESS: u64 = 16;
-/// One node's stream can show a message this long after another's.
-const MAX_LAG: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Trail {
@@ -63,10 +60,10 @@ struct Member {
 struct Stay {
     /// They may have seen a message up to this key before, or through another node.
     after: Key,
-    /// When it began, unless the channel was empty until then.
-    began: Option<Stamp>,
-    /// The greatest key that came while it [may have been seen before](Self::may_precede).
-    doubted: Key,
+    /// They may lack messages from before it: they have not asked for those.
+    has_gap: bool,
+    /// Their last echo, which no other node can have shown them before.
+    echo: Option<Key>,
     /// The last entry's number, and the greatest key, once they have left.
     end: Option<(u64, Key)>,
 }
@@ -88,8 +85,8 @@ impl Trail {
         let member = self.members.entry(user.to_owned()).or_default();
         if member.seats == 0 {
             let after = self.greatest.max(Key::first_at(now));
-            let began = (self.greatest > Key::MIN).then_some(now);
-            member.stays.push(Stay { after, began, doubted: Key::MIN, end: None });
+            let has_gap = self.greatest > Key::MIN;
+            member.stays.push(Stay { after, has_gap, echo: None, end: None });
         }
         (member.last_seen, member.seats, self.seats) = (now, member.seats + 1, self.seats + 1);
     }
@@ -119,21 +116,33 @@ impl Trail {
         self.push(cursor.to_owned(), news);
     }
 
-    /// The channel has shown messages up to `key` just `now`.
-    pub fn note_time(&mut self, now: Stamp, key: Key) {
-        if key.sent_at > now {
-            let stays = self.members.values_mut().filter_map(|it| it.stays.last_mut());
-            for stay in stays.filter(|it| it.may_precede(now, key)) {
-                stay.doubted = stay.doubted.max(key);
-            }
+    /// `user` goes on from the `named` message. Returns the key up to which they may lack more than
+    /// [`Self::find`] says.
+    ///
+    /// A fast clock may have stamped it, so another node may have shown it before the stay that its time
+    /// falls in. That is ruled out once they have gone on, in that stay, from a message before it, or from their echo.
+    pub fn on_named(&mut self, user: &str, named: Key) -> Option<Key> {
+        let stays = &mut self.members.get_mut(user)?.stays;
+        if let Some(stay) = stays.last_mut().filter(|it| it.end.is_none() && named <= it.after) {
+            stay.has_gap = false;
+        }
+        let stay = stays.iter_mut().rfind(|it| it.after < named)?;
+        stay.has_gap &= stay.echo != Some(named);
+        let may_precede = named.sent_at <= stay.after.sent_at + mesh::MAX_AHEAD;
+        (stay.has_gap && may_precede).then_some(stay.after)
+    }
+
+    /// `user` has sent the message with this key.
+    pub fn on_echo(&mut self, user: &str, key: Key) {
+        if let Some(stay) = self.members.get_mut(user).and_then(|it| it.stays.last_mut()) {
+            stay.echo = Some(key);
         }
     }
 
-    /// Whether `user` may have seen the `named` message before the stay that [`Self::find`] goes by.
-    pub fn is_in_doubt(&self, now: Stamp, user: &str, named: Key) -> bool {
-        let mut stays = self.members.get(user).into_iter().flat_map(|it| &it.stays);
-        let stay = stays.rfind(|it| it.after < named);
-        stay.is_some_and(|it| named <= it.doubted || it.may_precede(now, named))
+    /// `user` has had the channel's whole history in one answer.
+    pub fn on_whole_history(&mut self, user: &str) {
+        let stays = self.members.get_mut(user).into_iter().flat_map(|it| &mut it.stays);
+        stays.for_each(|it| it.has_gap = false);
     }
 
     /// Where it is, for [`Self::on_shown`].
@@ -240,14 +249,6 @@ impl Trail {
     }
 }
 
-impl Stay {
-    /// A message that is met before its time does not tell when it was sent. So early in a stay,
-    /// another node may have shown it before that began.
-    fn may_precede(&self, now: Stamp, key: Key) -> bool {
-        key.sent_at > now && self.began.is_some_and(|began| now < began + MAX_LAG)
-    }
-}
-
 impl Member {
     fn end_stay(&mut self, now: Stamp, end: (u64, Key)) {
         if let Some(stay) = self.stays.last_mut().filter(|it| it.end.is_none()) {
@@ -312,33 +313,45 @@ mod tests {
         assert_eq!([40, 50].map(|named| had(&trail, "ada", named)), [Some(10), Some(50)]);
     }
 
-    #[test]
-    fn only_a_message_that_came_before_its_time_and_soon_after_the_join_is_in_doubt() {
+    /// Bob has been there since the channel was empty, and Ada comes at 20.
+    fn with_a_newcomer() -> Trail {
         let mut trail = Trail::default();
         join(&mut trail, "bob", 1);
         show(&mut trail, [10]);
         join(&mut trail, "ada", 20);
-        for (shown, stamped) in [(30, 5000), (6001, 6000), (70_000, 75_000)] {
-            show(&mut trail, [stamped]);
-            trail.note_time(key(shown).sent_at, key(stamped));
-        }
-        let later = key(900_000).sent_at;
-        let doubts = |user| [5000, 6000, 75_000].map(|it| trail.is_in_doubt(later, user, key(it)));
-        assert_eq!([doubts("ada"), doubts("bob")], [[true, false, false], [false; 3]]);
+        trail
+    }
+
+    #[test]
+    fn only_a_message_that_a_fast_clock_could_have_stamped_before_the_join_is_in_doubt() {
+        let (mut trail, times) = (with_a_newcomer(), [5000, 900_020, 900_021]);
+        show(&mut trail, times);
+        let doubts =
+            ["ada", "bob"].map(|user| times.map(|it| trail.on_named(user, key(it)).is_some()));
+        assert_eq!(doubts, [[true, true, false], [false; 3]]);
     }
 
     /// Sent at 19 and stamped 21, it was seen elsewhere. No node can tell it from one sent at 21.
     #[test]
-    #[should_panic(expected = "taken as sent after the join")]
     fn a_fast_message_that_comes_only_after_its_time_is_in_doubt_too() {
-        let mut trail = Trail::default();
-        join(&mut trail, "bob", 1);
-        show(&mut trail, [10]);
-        join(&mut trail, "ada", 20);
+        let mut trail = with_a_newcomer();
         show(&mut trail, [21]);
-        trail.note_time(key(22).sent_at, key(21));
-        let is_in_doubt = trail.is_in_doubt(key(23).sent_at, "ada", key(21));
-        assert!(is_in_doubt, "taken as sent after the join");
+        assert_eq!(trail.on_named("ada", key(21)), Some(key(20)), "taken as sent after the join");
+    }
+
+    #[test]
+    fn nothing_is_in_doubt_for_one_who_has_caught_up_since_joining() {
+        let mut trail = with_a_newcomer();
+        show(&mut trail, [21]);
+        trail.on_named("ada", key(10));
+        assert_eq!(trail.on_named("ada", key(21)), None);
+    }
+
+    #[test]
+    fn nor_for_one_who_has_gone_on_from_their_own_echo() {
+        let mut trail = with_a_newcomer();
+        trail.on_echo("ada", key(21));
+        assert_eq!([21, 30].map(|it| trail.on_named("ada", key(it))), [None; 2]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use super::trail::Trail;
 use super::{Session, clock};
 
 pub const FOLDER: &str = "trails";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_secs(15);
 /// The entries that all trails are thinned to. Each may grow to twice its part.
 const MAX_ENTRIES: usize = 1 << 17;
@@ -94,12 +94,7 @@ impl Trails {
 
     pub(super) fn on_messages<'a>(&self, topic: TopicId, all: impl Iterator<Item = &'a Delivery>) {
         self.state.lock().change(topic, |trail| {
-            let mut greatest = Key::MIN;
-            for delivery in all {
-                trail.on_message(delivery.message.key, &delivery.cursor);
-                greatest = greatest.max(delivery.message.key);
-            }
-            trail.note_time(clock::wall_clock(), greatest);
+            all.for_each(|it| trail.on_message(it.message.key, &it.cursor));
         });
     }
 }
@@ -144,10 +139,23 @@ impl Session {
         Cursor::decode(state.all.get(&topic)?.find(&self.user.key, named)?, topic).ok()
     }
 
-    /// Whether this user may lack more than [`Self::find_on_trail`] says.
-    pub fn is_in_doubt_on_trail(&self, topic: TopicId, named: Key) -> bool {
-        let (now, state) = (clock::wall_clock(), self.service.trails.state.lock());
-        state.all.get(&topic).is_some_and(|it| it.is_in_doubt(now, &self.user.key, named))
+    /// See [`Trail::on_named`].
+    pub fn note_named(&self, topic: TopicId, named: Key) -> Option<Key> {
+        let (mut state, mut gap) = (self.service.trails.state.lock(), None);
+        state.change(topic, |trail| gap = trail.on_named(&self.user.key, named));
+        gap
+    }
+
+    /// The client is shown its own message, perhaps ahead of the stream.
+    pub fn note_echo(&self, topic: TopicId, key: Key) {
+        self.service.trails.state.lock().change(topic, |trail| {
+            trail.on_shown(key, trail.position());
+            trail.on_echo(&self.user.key, key);
+        });
+    }
+
+    pub fn note_whole_history(&self, topic: TopicId) {
+        self.service.trails.state.lock().change(topic, |it| it.on_whole_history(&self.user.key));
     }
 
     /// The `most` recent messages that this user is known to have had by then.

@@ -311,9 +311,14 @@ async fn learns_of_a_late_message(arrival: Arrival) -> bool {
     if arrival == Arrival::BeforeQuery {
         assert_eq!(texts(&[irc.next().await]), ["fast"]);
     }
-    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
-    assert!(!said.iter().any(|it| it.contains(" FAIL ")), "{said:?}");
-    texts(&said).iter().any(|it| *it == "late" || it.contains(" LATE_MESSAGES #a "))
+    let mut has_learnt = true;
+    for verb in ["LATEST", "AFTER"] {
+        let said = irc.ask(&format!("CHATHISTORY {verb} #a {named} 9")).await;
+        assert!(!said.iter().any(|it| it.contains(" FAIL ")), "{said:?}");
+        has_learnt &=
+            texts(&said).iter().any(|it| *it == "late" || it.contains(" LATE_MESSAGES #a "));
+    }
+    has_learnt
 }
 
 #[tokio::test]
