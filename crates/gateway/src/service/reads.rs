@@ -40,7 +40,16 @@ const MAX_WAITING_BACKLOGS: usize = 1 << 16;
 /// How often backlogs that wait for memory look for it.
 const POLL: Duration = Duration::from_millis(50);
 
-type Waiting = (Instant, Call, (Place, Command));
+pub struct Read {
+    pub topic: Place,
+    /// A [`Command::History`] or a [`Command::More`].
+    pub command: Command,
+    /// The [`Command::Resume`] before a backlog's first page. It waits with that, or those of a crowd
+    /// would all stand in the core's queue, in front of publishes.
+    pub opening: Option<Box<Command>>,
+}
+
+type Waiting = (Instant, Call, Read);
 
 #[derive(Default)]
 pub struct Reads {
@@ -81,7 +90,7 @@ impl Queue {
         &self,
         user: &Arc<User>,
         call: Call,
-        (topic, command): (Place, Command),
+        Read { topic, command, opening }: Read,
         memory: Result<Lease, Refusal>,
         turns: &mut Turns,
     ) -> Option<(Call, Turn)> {
@@ -89,6 +98,7 @@ impl Queue {
         let (deadline, place) = (Instant::now() + DEADLINE, self.places.clone());
         let is_backlog = matches!(command, Command::More { .. });
         user.usage.add_request(MESSAGE_OVERHEAD);
+        turns.started.extend(opening.map(|it| (call, *it)));
         turns.started.push((call, command));
         Some((call, Turn { user: user.clone(), deadline, memory, place, topic, is_backlog }))
     }
@@ -102,9 +112,8 @@ pub struct Turns {
 }
 
 impl Reads {
-    /// `read` is a [`Command::History`] or a [`Command::More`], with its topic's place.
-    pub fn ask(&mut self, user: &Arc<User>, call: Call, read: (Place, Command), turns: &mut Turns) {
-        if matches!(read.1, Command::More { .. }) {
+    pub fn ask(&mut self, user: &Arc<User>, call: Call, read: Read, turns: &mut Turns) {
+        if matches!(read.command, Command::More { .. }) {
             let waiting = &mut self.backlogs.entry(user.number).or_default().waiting;
             if waiting.len() >= MAX_WAITING_BACKLOGS {
                 return turns.refused.push((call, too_many()));
@@ -169,13 +178,13 @@ impl Reads {
     fn advance(&mut self, user: &Arc<User>, turns: &mut Turns) {
         let Some(queue) = self.queues.get_mut(&user.number) else { return };
         while queue.running() < window(user)
-            && let Some((asked, call, (topic, mut command))) = queue.waiting.pop_front()
+            && let Some((asked, call, mut read)) = queue.waiting.pop_front()
         {
-            let memory = check(user, topic).and_then(|()| {
-                let memory = reserve(&mut command, &user.in_flight, user.in_flight.is_ample());
+            let memory = check(user, read.topic).and_then(|()| {
+                let memory = reserve(&mut read.command, &user.in_flight, user.in_flight.is_ample());
                 memory.filter(|_| asked.elapsed() < mesh::DEADLINE).ok_or_else(too_many)
             });
-            self.running.extend(queue.start(user, call, (topic, command), memory, turns));
+            self.running.extend(queue.start(user, call, read, memory, turns));
         }
         if queue.running() == 0 {
             self.queues.remove(&user.number);
@@ -190,12 +199,12 @@ impl Reads {
         {
             let queue = self.backlogs.get_mut(&user.number).expect("one of theirs waits");
             let has_place = queue.running() < window(&user);
-            let (.., (_, command)) = queue.waiting.front_mut().expect("as above");
+            let (.., Read { command, .. }) = queue.waiting.front_mut().expect("as above");
             let is_ample = user.backlogs.is_ample() && user.backlogs.has_ample_pool();
             match has_place.then(|| reserve(command, &user.backlogs, is_ample)).flatten() {
                 Some(memory) => {
                     let (_, call, read) = queue.waiting.pop_front().expect("as above");
-                    let memory = check(&user, read.0).map(|()| memory);
+                    let memory = check(&user, read.topic).map(|()| memory);
                     let turn = queue.start(&user, call, read, memory, turns);
                     self.running_backlogs += usize::from(turn.is_some());
                     self.running.extend(turn);

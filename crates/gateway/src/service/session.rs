@@ -25,6 +25,7 @@ use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
 use super::publishing::{Publishes, Time, published};
+use super::reads::Read;
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
 use super::usage::Kind;
@@ -200,13 +201,13 @@ impl Session {
         if !self.outbox.is_empty() {
             self.service.switch.submit(self.outbox.drain(..));
         }
-        for (call, read) in reads {
-            let topic = match &read {
+        for (call, command) in reads {
+            let topic = match &command {
                 Command::History { topic, .. } => Some(topic),
                 _ => self.subscriptions.topic_of(call.number),
             };
-            let place = topic.map_or(Place::default(), |topic| topic.id().into());
-            self.service.switch.read(&self.user, call, (place, read));
+            let topic = topic.map_or(Place::default(), |topic| topic.id().into());
+            self.service.switch.read(&self.user, call, Read { topic, command, opening: None });
         }
     }
 

@@ -16,10 +16,9 @@ use mesh::{Call, Command, Reply};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::focus::Place;
 use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
-use super::reads::{Reads, Turns};
+use super::reads::{Read, Reads, Turns};
 use super::{User, too_late};
 use crate::Blocked;
 
@@ -93,7 +92,7 @@ impl Switch {
     }
 
     /// Submits a read when it has its turn.
-    pub(super) fn read(&self, user: &Arc<User>, call: Call, read: (Place, Command)) {
+    pub(super) fn read(&self, user: &Arc<User>, call: Call, read: Read) {
         let mut turns = Turns::default();
         let mut reads = self.reads.lock();
         let had_queue = reads.has_waiting_backlogs();

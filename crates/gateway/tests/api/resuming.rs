@@ -145,6 +145,25 @@ async fn a_storm_of_resumes_waits_its_turn_and_leaves_publishes_their_memory() {
 }
 
 #[tokio::test]
+async fn resumes_that_wait_their_turn_put_no_commands_in_front_of_a_publish() {
+    let node = Node::with(|config, _| config.max_in_flight = ByteSize::mib(4));
+    let mut frame = Vec::new();
+    for tag in 1..=60_u64 {
+        let (topic, after) = (&tag.to_string(), newest(&node, &tag.to_string()).await);
+        wire::put(&mut frame, &(tag, wire::Request::Subscribe { topic, after: Some(&after) }));
+    }
+    let earlier = node.core().pages;
+    node.core().last_answered_page = Some(earlier);
+    let mut socket = Socket::open(&node, wire::PROTOCOL).await;
+    socket.0.send(frame.into()).await.unwrap();
+    eventually(async || node.core().pages > earlier).await;
+    publish(&node, 0..1).await;
+    let core = node.core();
+    assert!(core.pages < earlier + 60, "some must be waiting");
+    assert_eq!(core.subscriptions(), 0, "the core has streams that it is not reading");
+}
+
+#[tokio::test]
 async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_one() {
     let node = Node::start();
     let (after, mut frame) = (newest(&node, "a").await, Vec::new());

@@ -221,7 +221,11 @@ impl Hub {
         let wall = clock::wall_clock();
         for Letter { number, item, .. } in mail.letters {
             let feed = state.feeds.get_mut(&number).filter(|it| it.source != Source::Stopped);
-            let Some(feed) = feed else { continue };
+            let Some(feed) = feed else {
+                // One that everybody left before its turn has begun all the same.
+                self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
+                continue;
+            };
             match item {
                 Item::Reply(Reply::Event(event)) => {
                     touched.extend(feed.unsent.is_empty().then_some(number));

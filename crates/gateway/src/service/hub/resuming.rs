@@ -12,6 +12,7 @@ use super::{Feed, Hub, Source, State};
 use crate::service::User;
 use crate::service::limits::Lease;
 use crate::service::mailbox::{Delivery, Mailbox};
+use crate::service::reads::Read;
 use crate::service::subscriptions::{BACKLOG_PAGE, NARROW_PAGES};
 
 /// Of so many cursors that fit none of a topic's feeds, one starts another. That is most likely one
@@ -107,20 +108,16 @@ impl Hub {
         feed.tail.push(now, Cause::Brought, after.clone());
         feed.backlog = Some(Box::new(Backlog { starter, pages: 0, memory: Vec::new() }));
         let resume = Command::Resume { topic: topic.clone(), after };
-        self.switch.submit([(self.line.call(number), resume)]);
-        self.read_on(number, feed);
+        self.read_on(number, feed, Some(resume.into()));
         number
     }
 
-    fn read_on(&self, number: u64, feed: &mut Feed) {
+    fn read_on(&self, number: u64, feed: &mut Feed, opening: Option<Box<Command>>) {
         let backlog = feed.backlog.as_mut().expect("it is reading");
         backlog.pages += 1;
-        let more = Command::More { limit: BACKLOG_PAGE, max_bytes: usize::MAX };
-        self.switch.read(
-            &backlog.starter.1,
-            self.line.call(number),
-            (feed.topic.id().into(), more),
-        );
+        let command = Command::More { limit: BACKLOG_PAGE, max_bytes: usize::MAX };
+        let read = Read { topic: feed.topic.id().into(), command, opening };
+        self.switch.read(&backlog.starter.1, self.line.call(number), read);
     }
 
     pub(super) fn on_page(&self, number: u64, feed: &mut Feed, page: Page, memory: Lease) {
@@ -143,7 +140,7 @@ impl Hub {
         // A lone reader is better off with wide pages of its own.
         let is_worth_it = backlog.pages < NARROW_PAGES || feed.waiting.len() > 1;
         if is_sound && page.more && is_worth_it && !feed.tail.is_full() {
-            return self.read_on(number, feed);
+            return self.read_on(number, feed, None);
         }
         match is_sound && !page.more {
             true => feed.source = Source::Resumed,
