@@ -359,8 +359,10 @@ impl Client {
                 let lacks = |it: &Finding| matches!(&it.found, Found::Fetched(it) if it.is_empty());
                 let findings = errand.quorum.into_findings();
                 let reason = match result {
-                    Ok(()) if findings.iter().all(|it| lacks(&it.1)) => Refusal::NeverStored,
-                    Ok(()) => Refusal::Invalid,
+                    Ok(()) if !findings.iter().all(|it| lacks(&it.1)) => Refusal::Invalid,
+                    // A disk that is away may have it.
+                    Ok(()) if findings.iter().any(|it| it.1.renewed) => Refusal::BadClock,
+                    Ok(()) => Refusal::NeverStored,
                     Err(reason) => reason,
                 };
                 self.on_published(cx, &calls, &publish, Err(reason))

@@ -43,6 +43,8 @@ pub struct Position {
     pub has_chapters: bool,
     /// Otherwise it may have left to others a message that it once acknowledged.
     pub holds_all: bool,
+    /// For a fetch: it has caught up so lately that another disk may hold a try which can still be retried.
+    pub renewed: bool,
     /// If it was asked for.
     pub load: Option<Load>,
 }
@@ -163,7 +165,7 @@ impl Answering {
             excused: at.excused,
             given_up: at.given_up,
             has_chapters: at.has_chapters,
-            renewed: until < at.mark.min(at.clock - at.ready_for),
+            renewed: at.renewed || until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
             expired: None,

@@ -168,6 +168,8 @@ impl Keeper {
             given_up: self.replica.given_up_at(read.topic.prefix()),
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),
+            renewed: matches!(read.question, Question::Fetch(_))
+                && self.is_renewed(now.instant, read.topic),
             load: matches!(read.question, Question::Load)
                 .then(|| self.weights.load(&self.condition, read.topic)),
         };

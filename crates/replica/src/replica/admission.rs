@@ -39,6 +39,12 @@ impl Replica {
         Some(repair.since)
     }
 
+    /// Whether `position` may have been kept by a store that keeps it no more, or by us on another disk.
+    pub fn has_predecessors(&self, position: u64) -> bool {
+        let has_formers = |it: &Share| !it.memory.forebears.are_among(&it.memory.keepers);
+        self.cx.lives.own().life.number > 1 || self.share_at(position).is_none_or(has_formers)
+    }
+
     /// Since when `position` has surely had five keepers, by the arrival clock.
     pub fn five_since(&self, position: u64) -> Option<Stamp> {
         self.share_at(position)?.memory.whole.five_since()

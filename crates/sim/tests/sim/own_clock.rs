@@ -146,6 +146,68 @@ fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
     }
 }
 
+/// A wild try that one store alone has taken, and that store, which has crashed since.
+fn with_lone_wild_copy() -> (World, Record, Node) {
+    let mut settings = lossy(1, 5, 1);
+    settings.replica.vote_out_after = 20 * SECOND;
+    let mut world = World::running(settings);
+    let (origin, taker) = (world.relays()[0], world.stores()[0]);
+    world.set_clock(origin, DAYS_40);
+    let record = world.seal(origin, world.now(), &topic(0), b"wild");
+    world.set_clock(origin, 0);
+    world.set_clock(taker, DAYS_40);
+    world.command(origin, Command::Publish(record.clone()));
+    while !world.disk(taker).messages().contains(&record.id()) {
+        world.run_for(SECOND / 100);
+    }
+    world.set_clock(taker, 0);
+    world.kill(taker);
+    (world, record, taker)
+}
+
+/// A void message is sent again as another, so its user would see both.
+#[test]
+fn a_wild_try_is_not_void_while_a_store_that_took_it_is_voted_out() {
+    let (mut world, record, taker) = with_lone_wild_copy();
+    let origin = world.relays()[0];
+    world.run_for(60 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::BadClock));
+    world.start(taker);
+    world.run_for(30 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &record), Ok(()));
+}
+
+#[test]
+fn a_wild_try_is_not_void_while_a_store_that_took_it_runs_on_another_disk() {
+    let (mut world, record, taker) = with_lone_wild_copy();
+    let (origin, mut disk) = (world.relays()[0], sim::Disk::default());
+    for expected in [Err(Refusal::BadClock), Ok(())] {
+        disk = world.swap_disk(taker, disk);
+        world.start(taker);
+        world.run_for(30 * SECOND);
+        assert_eq!(try_once(&mut world, origin, &record), expected);
+        world.kill(taker);
+    }
+}
+
+#[test]
+fn a_wild_try_is_void_again_once_a_lost_keeper_has_been_gone_too_long_to_have_it() {
+    let mut settings = lossy(1, 5, 1);
+    settings.replica.vote_out_after = 20 * SECOND;
+    let mut world = World::running(settings);
+    let origin = world.relays()[0];
+    world.kill(world.stores()[0]);
+    for (pause, refusal) in
+        [(360 * SECOND, Refusal::BadClock), (600 * SECOND, Refusal::NeverStored)]
+    {
+        world.run_for(pause);
+        world.set_clock(origin, DAYS_40);
+        let record = world.seal(origin, world.now(), &topic(0), b"wild");
+        world.set_clock(origin, 0);
+        assert_eq!(try_once(&mut world, origin, &record), Err(refusal));
+    }
+}
+
 /// While it is told to, says of each write that it is to relay that all keepers refuse its time.
 struct Voiding(Arc<AtomicBool>);
 
