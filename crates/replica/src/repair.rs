@@ -7,7 +7,7 @@ mod pickups;
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Stamp};
+use base::{COPIES, GROUP, Instant, NodeId, Stamp};
 
 use self::pickups::Pickups;
 use crate::absent::Absence;
@@ -264,11 +264,20 @@ pub(crate) fn is_acting_home(cx: &Context, memory: &Memory, id: &NodeId) -> bool
         match own.or_else(|| answers().then(|| cx.fellows.health(keeper)))? {
             Health::Crowded(position) if memory.epoch.span.contains(position) => Some(true),
             Health::Able | Health::Crowded(_) => Some(is_small(cx, memory, keeper)),
+            Health::Retiring if must_stay(cx, memory, keeper) => Some(true),
             Health::Unable | Health::Retiring | Health::Failed => None,
         }
     };
     let fit = |last| memory.keepers.iter().filter(move |it| comes_last(it) == Some(last));
     fit(false).chain(fit(true)).take(COPIES).any(|home| home == id)
+}
+
+/// Whether `id`, which retires, would leave a network of one group with too few stores. The lower ids go
+/// first, and need it as a home meanwhile.
+pub(crate) fn must_stay(cx: &Context, memory: &Memory, id: &NodeId) -> bool {
+    let health = |it: &NodeId| if *it == cx.me { cx.health } else { cx.fellows.health(it) };
+    let outlasts = |it: &&NodeId| *it > id || health(it) != Health::Retiring;
+    cx.directory.len() <= GROUP && memory.keepers.iter().filter(outlasts).count() < COPIES
 }
 
 /// Whether three keepers each claim over twice the disk of `id`. Allowances go by the disk, so those take

@@ -53,6 +53,28 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
     }
 }
 
+/// Why a store that retires cannot go, if too few of its fellows are fit to take its place.
+pub(crate) fn undrained(cx: &Context, shares: &[Share]) -> Option<String> {
+    let mut waiting = shares.iter().filter(|it| it.is_kept() && !it.is_drained(cx));
+    waiting.find_map(|share| {
+        let fellows = share.memory.keepers.iter().filter(|id| **id != cx.me);
+        let unfit = fellows.clone().filter_map(|id| match cx.fellows.health(id) {
+            _ if cx.is_silent(id) => Some(format!("{id:?} is silent")),
+            Health::Unable | Health::Failed => Some(format!("{id:?} is full or cannot write")),
+            Health::Retiring => Some(format!("{id:?} is leaving too")),
+            Health::Able | Health::Crowded(_) => None,
+        });
+        let unfit: Vec<_> = unfit.map(|it| format!("; {it}")).collect();
+        (fellows.count() - unfit.len() < COPIES).then(|| {
+            format!(
+                "this store cannot leave until {COPIES} other keepers hold its messages{}; add \
+                 a store, or room",
+                unfit.concat()
+            )
+        })
+    })
+}
+
 /// Why our writes do not count, if we were fenced and too few fellows are left to save our return.
 fn unrecorded(cx: &Context, share: &Share) -> Option<String> {
     let keepers = &share.memory.keepers;

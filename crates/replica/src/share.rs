@@ -14,7 +14,7 @@ use crate::memory::{Disk, Epoch, Heritage, Memory};
 use crate::merge::{Memo, Merge};
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
-use crate::repair::Repair;
+use crate::repair::{Repair, must_stay};
 
 #[derive(Debug)]
 pub(crate) struct Share {
@@ -345,7 +345,8 @@ impl Share {
         };
         let is_next = cx.directory.len() > GROUP && !self.memory.keepers.iter().any(goes_first);
         let stops_nothing = cx.may_depart || !self.memory.keepers.iter().any(|id| cx.is_silent(id));
-        self.is_safe_without(cx, &cx.me) || (staying < COPIES && is_next && stops_nothing)
+        let is_spared = self.is_safe_without(cx, &cx.me) && !must_stay(cx, &self.memory, &cx.me);
+        is_spared || (staying < COPIES && is_next && stops_nothing)
     }
 
     /// Whether we were a keeper, three of today's have merged from us, and no live one still needs us.

@@ -446,7 +446,9 @@ impl Keeper {
 
     pub fn warning(&self) -> Option<String> {
         let (asked, kept) = (self.retention.setting(), self.retention.agreed());
-        if self.condition.full {
+        if let hindrance @ Some(_) = self.replica.hindrance() {
+            hindrance
+        } else if self.condition.full {
             Some("this store has used over 90% of store.max_bytes, and refuses publishes at 95%; raise it".into())
         } else if self.condition.crowding.is_some() {
             Some(

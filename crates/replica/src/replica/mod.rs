@@ -295,6 +295,11 @@ impl Replica {
         Report { backlog: report.backlog.saturating_add(self.plans.backlog()), ..report }
     }
 
+    /// What keeps us from leaving, if we retire and time alone will not end it.
+    pub fn hindrance(&self) -> Option<String> {
+        self.retiring.then(|| report::undrained(&self.cx, &self.shares))?
+    }
+
     /// The groups that we have handed over to, the latest last.
     pub fn heirs(&self) -> &[Heirs] {
         &self.cx.heirs

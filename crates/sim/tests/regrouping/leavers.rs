@@ -38,6 +38,17 @@ fn stores_that_leave_together_all_hand_over_if_three_stay() {
     }
 }
 
+#[test]
+fn of_too_many_that_leave_together_all_go_but_for_three_stores() {
+    for (stores, leavers) in [(4, 2), (5, 3), (6, 6)] {
+        assert_none(3, |seed| {
+            let mut world = after_leaves(seed, stores, leavers);
+            let has_gone = |it: &_| world.status(*it).store.unwrap().replica.handed_over;
+            Some((0..stores as u32).map(sim::Node).filter(has_gone).count() != stores - 3)
+        });
+    }
+}
+
 /// Three of six stores are dead. A fourth is told to leave, and does once they are back.
 #[test]
 fn a_store_that_leaves_beside_dead_ones_stops_no_topic() {
@@ -73,4 +84,37 @@ fn two_stores_leave_beside_a_dead_one() {
         let have_left = leavers.all(|&it| world.status(it).store.unwrap().replica.handed_over);
         Some(!have_left || refused(&mut world) > 0)
     });
+}
+
+/// The first of the dead is excused only in the spans that it kept, and the leave gives it another.
+#[test]
+#[should_panic(expected = "pages are refused")]
+fn a_leave_beside_an_excused_store_and_a_second_dead_one_stops_no_page() {
+    for seed in 0..3 {
+        let mut world = filled(lossy(seed, 6));
+        let stores = world.stores();
+        for &dead in &stores[..2] {
+            world.kill(dead);
+            world.run_for(20 * SECOND);
+        }
+        assert_eq!(refused(&mut world), 0);
+        world.command(stores[2], Command::Leave);
+        world.run_for(60 * SECOND);
+        assert_eq!(refused(&mut world), 0, "pages are refused");
+    }
+}
+
+#[test]
+fn a_leave_beside_a_full_store_waits_and_its_health_names_that_store() {
+    let mut world = World::new(lossy(1, 4));
+    let [leaver, full, ..] = world.stores()[..] else { unreachable!() };
+    world.log_mut(full).max_bytes = 1 << 20;
+    world.nodes().for_each(|node| world.start(node));
+    world.settle(60 * SECOND).unwrap();
+    for number in 0..200 {
+        world.publish(leaver, &topic(number), &[0; 10_000]).unwrap();
+    }
+    assert!(!leave(&mut world, leaver));
+    let warning = world.status(leaver).warning.unwrap_or_default();
+    assert!(warning.contains(&format!("{:?} is full", world.id(full))), "{warning}");
 }
