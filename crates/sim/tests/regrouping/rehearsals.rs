@@ -349,13 +349,14 @@ fn no_fault_before_or_during_the_switch_loses_or_hides_a_message() {
     }
 }
 
+/// Tries each change at one of its steps. With `SEED` set it tries them all, which takes minutes.
 #[test]
-#[ignore = "it takes minutes"]
 fn no_fault_at_any_step_of_any_change_loses_or_hides_a_message() {
     let times: Vec<_> = (-6000..-1000).step_by(500).chain((-1000..600).step_by(50)).collect();
-    let seed = std::env::var("SEED").map_or(1, |it| it.parse().unwrap());
+    let seed = std::env::var("SEED").ok().map(|it| it.parse().unwrap());
     use Change::*;
-    for change in [Join, Displace, Grow, Leave, Vote, TwoLeave, TwoDisplace] {
-        assert_whole_after_faults(seed, change, &times);
+    let changes = [Leave, Displace, Grow, TwoDisplace, Vote, Join, TwoLeave];
+    for (change, time) in changes.into_iter().zip(times.chunks(1).step_by(6)) {
+        assert_whole_after_faults(seed.unwrap_or(1), change, seed.map_or(time, |_| &times));
     }
 }

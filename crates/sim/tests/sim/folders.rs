@@ -24,6 +24,8 @@ fn a_store_does_not_resume_from_the_folder_of_another() {
         world.run_for(SECOND);
         world.start(home);
         world.run_for(SECOND / 2);
+        let is_ready = world.status(home).not_ready.is_none();
+        assert!(!is_ready || world.disk(home).messages().contains(&id), "seed {seed}");
         world.partition(&group[1..3], Blocks::Both);
         let page = world.history(relay, &topic);
         assert!(page.ok().is_none_or(|page| ids(&page).contains(&id)), "seed {seed}");

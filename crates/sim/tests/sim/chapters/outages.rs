@@ -52,6 +52,23 @@ fn a_resumed_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down(
     [40, 300].into_iter().for_each(|count| assert_gives_only_new_messages(count, true));
 }
 
+/// Its first cursor was unsure, and leads back to the last message once a read is sure.
+#[test]
+#[should_panic(expected = "an old message")]
+fn a_new_stream_gives_no_old_message_once_those_keepers_are_back() {
+    for count in [40, 300] {
+        let (mut busy, _, reader) = with_unsure_contents(count);
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        busy.acknowledged.clear();
+        busy.publish(20, 1, 10);
+        keepers(&busy.world)[3..].iter().for_each(|&spare| busy.world.start(spare));
+        busy.run_for(20 * SECOND);
+        let streamed = busy.streamed(stream);
+        assert!(streamed.ends_with(&busy.expected()));
+        assert_eq!(streamed, busy.expected(), "an old message");
+    }
+}
+
 /// Such a page may lack a chapter, so its cursor is not at the end.
 #[test]
 fn a_partial_page_then_gives_a_short_cursor_that_leads_to_no_old_message() {
