@@ -17,7 +17,7 @@ use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Failed, Kind, Leg, Legs, Order, Over, Proven, Ticket, Ways, Word};
-use crate::wire::frame::{Attempt, MAX_RELAYS, ShortId, Work};
+use crate::wire::frame::{Attempt, MAX_RELAYS, Question, Read, ShortId, Work};
 use crate::wire::proof::Subject;
 
 /// Attempts that follow a failure at once. Later ones pause.
@@ -262,7 +262,12 @@ impl Errand {
             let homes = slots[..need].iter().filter(|&&slot| usize::from(slot) < COPIES && fresh);
             let nearest = |id: &NodeId| {
                 let turn = id.prefix().wrapping_mul(u64::from_le_bytes(attempt.nonce) | 1);
-                (*id != cx.id, cx.net.links.ready_to(id).is_none(), turn)
+                (
+                    lag_at(read, id).as_secs(),
+                    *id != cx.id,
+                    cx.net.links.ready_to(id).is_none(),
+                    turn,
+                )
             };
             let sender = homes.map(|&slot| self.quorum.id(slot)).min_by_key(nearest);
             if lacking > 0 {
@@ -480,6 +485,12 @@ impl Errand {
             self.avoid.push(link);
         }
     }
+}
+
+/// How far a reader's mark for `keeper` is behind its newest. It has had what arrived between.
+fn lag_at(read: &Read, keeper: &NodeId) -> Duration {
+    let Question::Scan { late: Some(place), .. } = &read.question else { return Duration::ZERO };
+    place.marks.newest() - place.marks.since(keeper)
 }
 
 /// Whether another first hop may not meet it.

@@ -41,7 +41,7 @@ pub trait Host {
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
     /// That link, or else a shortcut, which carries only streams.
     fn feed_from(&self, store: &NodeId) -> Option<LinkId>;
-    /// The link is stalled, or its peer is not trusted.
+    /// The link is stalled or swamped, or its peer is not trusted.
     fn is_doubtful(&self, link: LinkId) -> bool;
     /// No neighbour is left.
     fn is_isolated(&self) -> bool;

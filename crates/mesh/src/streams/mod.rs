@@ -207,7 +207,6 @@ impl Streams {
         let cx = &mut self.shared.cx(host);
         if cx.may_move(link) {
             cx.host.peer(link).into_iter().for_each(|peer| self.lookout.on_dead(cx, peer));
-            cx.out.alarm(cx.now);
             self.handle_distrust(host, link);
         }
     }
@@ -232,7 +231,6 @@ impl Streams {
             self.channels.leave(cx, LOCAL);
         }
         if cx.out.has_sources(link) {
-            cx.out.alarm(cx.now);
             self.channels.leave(cx, link);
         }
         self.lookout.on_link_down(link);

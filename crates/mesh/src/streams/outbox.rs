@@ -41,8 +41,6 @@ const WATCHED_BEAT: Duration = Duration::from_secs(200);
 const INFORMANTS_BEAT: Duration = Duration::from_secs(40);
 /// A silence of this many usual gaps is worth a beat. One in twenty is that long by chance.
 const UNUSUAL: u32 = 3;
-/// Nodes often fail together, so a dead neighbour makes every link beat, at most this often.
-const ALARM_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -52,7 +50,6 @@ pub struct Outbox {
     links: Map<LinkId, Lane>,
     /// Links that have just brought a lone delivery.
     prompt: Vec<LinkId>,
-    next_alarm: Instant,
     /// How many of the links are shortcuts that feed us, as of the last tick.
     pub shortcuts: usize,
 }
@@ -255,19 +252,6 @@ impl Outbox {
             self.prompt.extend((now - lane.heard >= LONE).then_some(link));
             lane.gap = (3 * lane.gap + (now - lane.heard).min(SLOWEST_BEAT)) / 4;
             lane.heard = now;
-        }
-    }
-
-    /// A neighbour has died, so others may have.
-    pub fn alarm(&mut self, now: Instant) {
-        if now >= self.next_alarm {
-            self.next_alarm = now + ALARM_PAUSE;
-            self.links
-                .keys()
-                .copied()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|it| self.beat(now, it, QUICKEST_BEAT));
         }
     }
 

@@ -85,7 +85,9 @@ impl Host for Surroundings<'_> {
 
     fn is_doubtful(&self, link: LinkId) -> bool {
         let is_trusted = |link: &Link| self.net.ledger.trusted(link.account);
-        self.transfer.is_stalled(link) || !self.net.links.get(link).is_some_and(is_trusted)
+        self.transfer.is_stalled(link)
+            || self.transfer.is_swamped(self.now.instant, link)
+            || !self.net.links.get(link).is_some_and(is_trusted)
     }
 
     fn is_isolated(&self) -> bool {

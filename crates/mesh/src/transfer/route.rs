@@ -79,7 +79,7 @@ impl Transfer {
             })
     }
 
-    pub(super) fn is_swamped(&self, now: Instant, link: LinkId) -> bool {
+    pub fn is_swamped(&self, now: Instant, link: LinkId) -> bool {
         self.slowness(now, link) > SWAMPED + 2 * self.pace.lateness()
     }
 

@@ -3,6 +3,7 @@
 mod callbacks;
 mod feeds;
 mod fresh;
+mod gaps;
 mod lateness;
 mod order;
 mod retries;

@@ -94,10 +94,10 @@ impl Watch {
         };
         self.interval = match verdict {
             Verdict::Withheld => Some(quickest),
-            _ if self.is_unsure => self.interval.map(|interval| (interval * 9 / 8).min(usual)),
-            _ => {
-                self.interval.map(|interval| interval * 9 / 8).filter(|&interval| interval < usual)
-            }
+            _ => self
+                .interval
+                .map(|it| (it * 5 / 4).min(usual))
+                .filter(|&it| it < usual || self.is_unsure),
         };
         self.due = now + self.interval.unwrap_or(usual);
         verdict

@@ -13,7 +13,7 @@ use sim::{Node, Settings, World};
 
 use crate::{SECOND, lossy, topic};
 
-type Kind = fn(&Frame) -> bool;
+pub type Kind = fn(&Frame) -> bool;
 const ITEMS: Kind = |frame| matches!(frame, Frame::Item { .. });
 const NEVER: Duration = Duration::from_secs(3600);
 
@@ -72,7 +72,7 @@ fn world(
     (world, count)
 }
 
-fn root(world: &World, number: usize) -> Node {
+pub fn root(world: &World, number: usize) -> Node {
     let id = topic(number).id();
     let keepers = &world.setup(Node(0)).directory.group(id.prefix()).keepers;
     world.node(keepers[usize::from(id.0[15]) % 3]).unwrap()
