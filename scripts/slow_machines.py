@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Imitates a fleet of slow one-core machines, on which each datagram costs CPU (see slow-udp.c).
 
-    LEDGERPOST=target/release/ledgerpost scripts/slow_machines.py 0-7 workloads/harborline.toml [--burst]
+    LEDGERPOST=target/release/ledgerpost scripts/slow_machines.py 0-7 workloads/harborline.toml [--burst|--faults]
 
 Exits 1 if a gate is missed, and 2 if the run could not be made. Needs Linux, cc and taskset.
 The nodes' data goes to $TMPDIR. Use a tmpfs if others share the disk.
@@ -32,6 +32,8 @@ LEAST_ACKNOWLEDGED, PUBLISH_P99_MS, DELIVERY_P99_MS = 0.999, 200, 600
 # What a datagram costs on each machine. Real ones differ in all their work, so these differ more.
 SPEEDS = [1.0, 0.6, 1.45, 0.7, 1.2, 0.5, 2.0, 0.8]
 BURST_AT_S, BURST_S, BURST_FACTOR = 16, 10, 3
+# Which machine loses power and which is cut off, each from when to when.
+DARK, DARK_S, CUT, CUT_S = 4, (5, 20), 2, (35, 45)
 STEP_S = 2
 START_LIMIT_S = 150
 
@@ -42,12 +44,13 @@ def arguments() -> argparse.Namespace:
     add("cores", help="one machine for each, as in 0-5,29,30")
     add("workload", type=Path)
     add("--burst", action="store_true", help="triples publishes and reads for 10 s, and times the recovery")
+    add("--faults", action="store_true", help="one machine loses power for 15 s, and then one is cut off for 10 s")
     add("--start-only", action="store_true", help="times a cold start, and makes no traffic")
     add("--cost-us", type=float, help="of a datagram on a usual machine: 115, or 70 with --burst")
     add("--nodes-a-core", type=int, default=40)
     add("--cells", type=int, default=4, help="so that most requests are relayed, as in a large network")
     add("--crowd", type=int, default=240, help="the most subscribers of a topic; few topics have more each")
-    add("--duration-s", type=int, help="40, or 60 with --burst")
+    add("--duration-s", type=int, help="40, or 60 with --burst or --faults")
     add("--subscribe-s", type=int, default=20)
     add("--port", type=int, default=7000, help="the first; each machine has 200")
     add("--timeline", action="store_true", help="prints a line for every 2 s")
@@ -56,7 +59,7 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     spans = [[int(end) for end in span.split("-")] for span in args.cores.split(",")]
     args.cores = [core for span in spans for core in range(span[0], span[-1] + 1)]
-    args.duration_s = args.duration_s or (60 if args.burst else 40)
+    args.duration_s = args.duration_s or (60 if args.burst or args.faults else 40)
     if args.cost_us is None:
         args.cost_us = 70 if args.burst else 115
     args.nodes = args.nodes_a_core * len(args.cores)
@@ -167,7 +170,8 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
     def said(name: str) -> list[str]:
         return [(folder / f"{name}-{it}").read_text() for it in machines]
 
-    ups, began = [launch(it, "up", "--impair", "true") for it in machines], time.time()
+    network = ["--impair", "true", *(["--set", 'impairment.blocked="blocked"'] if args.faults else [])]
+    ups, began = [launch(it, "up", *network) for it in machines], time.time()
     while not all("ready after" in text for text in said("up")):
         if any(up.poll() is not None for up in ups) or time.time() - began > START_LIMIT_S:
             raise RuntimeError("the nodes did not start\n" + "".join(text[-300:] for text in said("up")))
@@ -176,31 +180,49 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
     listed = [json.loads((folder / str(it) / "cluster.json").read_text())["nodes"] for it in machines]
     nodes = [listed[it % len(machines)][it] for it in range(args.nodes)]
 
+    async def strike(at: int, drivers: list[Child]) -> None:
+        await asyncio.sleep(at + DARK_S[0] - time.time())
+        stop([ups[DARK], drivers[DARK]])
+        await asyncio.sleep(at + DARK_S[1] - time.time())
+        launch(DARK, "up", *network)
+        side = [Path(it["config"]).with_name("blocked") for it in listed[CUT][CUT :: len(machines)]]
+        others = "".join(f"{it['address']}\n" for n, it in enumerate(listed[CUT]) if n % len(machines) != CUT)
+        for second, blocked in zip(CUT_S, (others, "")):
+            await asyncio.sleep(at + second - time.time())
+            for path in side:
+                path.write_text(blocked)
+
     async def observe() -> tuple[list[Child], Json]:
         statuses = await asyncio.gather(*(get(node, "/v1/status") for node in nodes))
         start: Counter[str] = sum((Counter(json.loads(it)["counters"]) for it in statuses if it), Counter())
         if args.start_only:
             return [], {"start_counters": start, "ready_after_s": ready_after_s}
         at = int(time.time()) + args.subscribe_s
-        drivers = [launch(it, "drive", "--duration-s", args.duration_s, "--at", at) for it in machines]
+        heal = ["--heal-at", at + CUT_S[1]] if args.faults else []
+        drivers = [launch(it, "drive", "--duration-s", args.duration_s, "--at", at, *heal) for it in machines]
         first_s = STEP_S * (2 - args.subscribe_s // STEP_S)
         steps = asyncio.create_task(watch(nodes, args.cores, at, first_s, args.duration_s))
         await asyncio.sleep(at - time.time())
         if args.during:
             children.append(await asyncio.to_thread(subprocess.Popen[bytes], args.during, shell=True, process_group=0))
+        if args.faults:
+            await strike(at, drivers)
         reads = await read_more(nodes, workload, at) if args.burst else None
         return drivers, {"start_counters": start, "timeline": await steps, "burst_reads": reads}
 
     drivers, seen = asyncio.run(observe())
     if args.start_only:
         return seen
-    if any(driver.wait(timeout=180) for driver in drivers):
+    spared = [it for it in machines if not (args.faults and it in (DARK, CUT))]
+    if any(drivers[it].wait(timeout=180) for it in spared):
         raise RuntimeError("a driver failed\n" + "".join(text[-300:] for text in said("errors")))
     merge = [program, "fleet", "merge", file, "--nodes", args.nodes, "--duration-s", args.duration_s, "--json"]
-    merge += [folder / f"drive-{it}" for it in machines]
+    merge += [folder / f"drive-{it}" for it in spared]
     merged = subprocess.run(list(map(str, merge)), capture_output=True, text=True, check=False)
     if not merged.stdout:
         raise RuntimeError(merged.stderr)
+    if args.faults:
+        seen["back_after_s"] = next(map(float, re.findall(r"ready after ([\d.]+)", said("up")[DARK])), float("inf"))
     return {**json.loads(merged.stdout), **seen}
 
 
@@ -262,6 +284,9 @@ def judge(args: argparse.Namespace, report: Json) -> list[str]:
         print("recovery      " + (f"none in {left} s" if took is None else f"{took} s"))
         # The burst is more than the machines can carry, so it may be refused.
         gates = {"recovery": took is not None}
+    if args.faults:
+        print(f"back          {report['back_after_s']:.0f} s after the power")
+        gates = {"publish p99": (publishes["p99_ms"] or float("inf")) <= 2 * PUBLISH_P99_MS}
     return [name for name, is_met in gates.items() if not is_met]
 
 
