@@ -64,6 +64,8 @@ pub enum Input {
     KnockAnswered {
         address: SocketAddr,
     },
+    /// The CPU has time for one [`Output::Dial`] in so long, from now on.
+    DialGap(std::time::Duration),
     /// The packet of a neighbour's [`Output::CallBack`] has come, and was [awaited](Output::AwaitCalls).
     CalledBack {
         token: u64,

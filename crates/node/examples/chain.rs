@@ -120,6 +120,7 @@ fn station(
                 Event::Overdue { .. }
                 | Event::Slow { .. }
                 | Event::KnockAnswered { .. }
+                | Event::DialGap(_)
                 | Event::CalledBack { .. }
                 | Event::OtherVersion { .. } => continue,
                 Event::Down { .. } => {

@@ -230,6 +230,7 @@ impl Core {
             }
             Input::DialFailed { address } => self.on_dial_failed(address),
             Input::KnockAnswered { address } => self.overlay.on_knock_answered(now, address),
+            Input::DialGap(gap) => self.overlay.set_dial_gap(gap),
             Input::CalledBack { token } => self.overlay.on_called_back(token),
             Input::Addresses(all) => self.overlay(|overlay, cx| overlay.on_addresses(cx, *all)),
             Input::Frame { link, frame } => self.on_frame(link, frame),

@@ -38,6 +38,7 @@ impl Core {
             Action::Moved(address) => self.twin.set_address(address),
             Action::Replay(id, frame) => self.on_frame(id, frame),
             Action::Probe(id) => self.probe(id),
+            Action::Unanswered(address) => self.on_unanswered(address),
             Action::Shortcut(id) => self.streams_on_shortcut(id),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
             Action::SaveSigners(value) => self.save(Shelf::Signers, &[], Some(value)),

@@ -82,6 +82,10 @@ impl Core {
 
     pub(super) fn on_dial_failed(&mut self, address: SocketAddr) {
         self.overlay.on_dial_failed(self.now.instant, address);
+        self.on_unanswered(address);
+    }
+
+    pub(super) fn on_unanswered(&mut self, address: SocketAddr) {
         let (transfer, net) = self.transfer();
         transfer.handle_dial_failed(&net, address);
     }

@@ -1,8 +1,9 @@
 //! The budget for dialing, so that recovery costs less than the failure did.
 //!
-//! First tries share a small window, which answers move along. Further tries need a token as well.
+//! First tries share a small window, which answers move along, and keep to the CPU's pace. Further tries need a token as well.
 //! A link that comes back earns two, so after a heal the rest follow within a few round trips.
-//! Some neighbours are always down, so one that has not answered a dial gets only knocks until it does.
+//! Some neighbours are always down, so one that was lost or has not answered a dial gets only knocks
+//! until it answers one, which it does when it has time for a link.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -24,6 +25,10 @@ const MOST_FRESH: Duration = Duration::from_secs(3);
 /// Further tries a second: so many, and one for each hundred links.
 const RETRIES: f64 = 2.0;
 const RETRY_BURST: f64 = 16.0;
+/// So many dials are no load, and holding them back would only put off the moves of streams.
+const FEW: usize = 8;
+/// Turns that went unused count for this long, so that one round of dialing can take several.
+const TURNS_KEPT: Duration = Duration::from_millis(40);
 /// An address that has not been dialed for this long gets a first try again.
 const FORGET: Duration = Duration::from_secs(60);
 
@@ -80,6 +85,11 @@ pub struct Dialer {
     rate: Rate,
     /// How long a handshake has lately taken. It grows when either end is short of CPU.
     handshake: Duration,
+    /// The least time between dials, and when the last had its turn.
+    gap: Duration,
+    last_turn: Option<Instant>,
+    /// A dial waits only for its turn.
+    is_held: bool,
 }
 
 impl Default for Dialer {
@@ -91,6 +101,9 @@ impl Default for Dialer {
             retries,
             rate: Rate::new(RETRIES, RETRY_BURST),
             handshake: LEAST_FRESH,
+            gap: Duration::ZERO,
+            last_turn: None,
+            is_held: false,
         }
     }
 }
@@ -109,6 +122,8 @@ impl Dialer {
             let last = self.attempts.get(&dial.address);
             (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
         });
+        let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
+        self.is_held = false;
         dials.retain_mut(|dial| {
             let last = self.attempts.get(&dial.address).copied();
             // The knock has paid for it.
@@ -121,14 +136,18 @@ impl Dialer {
             let overdue = dial.in_doubt
                 && fresh < MOST_FRESH
                 && last.is_some_and(|it| it.ended && now - it.at >= LONGEST_DOUBT);
+            let is_due = if dial.pressing { pressing } else { all } < WINDOW
+                && last.is_none_or(|it| is_invited || rested(it));
+            let turn = self.last_turn.map_or(now, |it| it + gap).max(now - TURNS_KEPT);
+            let is_held = is_due && turn > now && !(dial.pressing || dial.knock);
+            let is_free = last.is_none() || is_invited || dial.pressing;
             let chosen = overdue
-                || if dial.pressing { pressing } else { all } < WINDOW
-                    && last.is_none_or(|it| {
-                        is_invited
-                            || rested(it)
-                                && (dial.pressing || self.retries.take(now, self.rate, 1.0))
-                    });
+                || is_due && !is_held && (is_free || self.retries.take(now, self.rate, 1.0));
+            self.is_held |= is_held;
             if chosen {
+                if !dial.knock {
+                    self.last_turn = Some(turn.min(now));
+                }
                 if shared.contains(&dial.address) {
                     self.turns.insert((dial.address, dial.peer), now);
                 }
@@ -162,6 +181,28 @@ impl Dialer {
                 (held.in_doubt || dial.in_doubt, held.knock && dial.knock);
         }
         (chosen.into_values().collect(), shared)
+    }
+
+    pub fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
+    }
+
+    /// When to choose again, for the dials that were held back.
+    pub fn next_turn(&self) -> Instant {
+        self.last_turn.filter(|_| self.is_held).map_or(Instant::MAX, |it| it + self.gap)
+    }
+
+    /// A neighbour's link has ended. It is likely down, so it gets a knock first.
+    pub fn on_lost(&mut self, now: Instant, address: SocketAddr) {
+        let (at, reply) = (now - REDIAL, Reply::None);
+        let lost = Attempt { at, ended: true, pressing: false, overdue: false, tries: 0, reply };
+        let attempt = self.attempts.entry(address).or_insert(lost);
+        (attempt.tries, attempt.reply) = (0, reply);
+    }
+
+    /// Whether the latest try at `address` follows one that brought nothing.
+    pub fn is_retrying(&self, address: SocketAddr) -> bool {
+        self.attempts.get(&address).is_some_and(|it| it.tries > 1)
     }
 
     pub fn is_calling(&self, address: SocketAddr) -> bool {
@@ -260,6 +301,20 @@ mod tests {
         let made = fail_for(&mut dialer, 300..301, &wanted);
         let dialed = made.iter().filter(|it| !it.knock).map(|it| it.address);
         assert_eq!(Vec::from_iter(dialed), [wanted[3].address]);
+    }
+
+    #[test]
+    fn dials_keep_their_gap_unless_they_are_pressing() {
+        let (mut dialer, mut wanted, mut now) =
+            (Dialer::default(), dials(0..9), Instant(1_000_000));
+        dialer.set_gap(Duration::from_millis(100));
+        for _ in 0..5 {
+            assert_eq!(dialer.choose(now, 0, wanted.clone()).len(), 1);
+            now = dialer.next_turn();
+        }
+        assert_eq!(now, Instant(1_500_000));
+        wanted.iter_mut().for_each(|it| it.pressing = true);
+        assert_eq!((dialer.choose(now, 0, wanted).len(), dialer.next_turn()), (4, Instant::MAX));
     }
 
     #[test]

@@ -258,6 +258,9 @@ impl Overlay {
         {
             self.absent.miss(cx.now.instant, contact, false);
         }
+        if let Some(address) = cx.links.get(id).filter(died).and_then(|it| it.address) {
+            self.dialer.on_lost(cx.now.instant, address);
+        }
         self.remove(cx, id);
         if was_ready {
             cx.links.count_loss();

@@ -102,6 +102,8 @@ pub enum Action {
     /// A frame that had to wait. Route it as if it had just come.
     Replay(LinkId, Frame),
     Probe(LinkId),
+    /// Nobody has answered a knock there, which stood for a dial.
+    Unanswered(SocketAddr),
     /// A shortcut that we wanted can now be asked for streams.
     Shortcut(LinkId),
     SavePartners(Vec<u8>),
@@ -205,7 +207,7 @@ impl Overlay {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.round.unwrap_or(Instant::MAX)
+        self.round.unwrap_or(Instant::MAX).min(self.dialer.next_turn())
     }
 
     /// Whether every keeper and a node in every other cell are ready for work.
@@ -324,6 +326,10 @@ impl Overlay {
         self.dialer.on_failed(now, address);
         self.further.on_dial_failed(address);
         self.dial_soon(now);
+    }
+
+    pub fn set_dial_gap(&mut self, gap: Duration) {
+        self.dialer.set_gap(gap);
     }
 
     pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) {
@@ -510,6 +516,9 @@ impl Overlay {
         let now = cx.now.instant;
         for dial @ Dial { peer, address, .. } in self.dialer.choose(now, cx.links.len(), dials) {
             self.entries.on_dialed(now, address);
+            if dial.knock && self.dialer.is_retrying(address) {
+                self.actions.push_back(Action::Unanswered(address));
+            }
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
             self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
                 Some(peer) => Output::Knock { address, peer },

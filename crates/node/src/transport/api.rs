@@ -54,6 +54,8 @@ pub enum Event {
     KnockAnswered {
         address: SocketAddr,
     },
+    /// See [`mesh::Input::DialGap`].
+    DialGap(std::time::Duration),
     CalledBack {
         token: u64,
     },
@@ -77,6 +79,7 @@ impl Event {
             Self::Slow { link, delay } => Input::Slow { link, delay },
             Self::DialFailed { address } => Input::DialFailed { address },
             Self::KnockAnswered { address } => Input::KnockAnswered { address },
+            Self::DialGap(gap) => Input::DialGap(gap),
             Self::CalledBack { token } => Input::CalledBack { token },
             Self::OtherVersion { address, protocol } => Input::OtherVersion { address, protocol },
             Self::Batch { .. } => return None,

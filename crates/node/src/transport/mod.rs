@@ -14,6 +14,7 @@ mod lateness;
 mod link;
 mod links;
 mod noise;
+mod pace;
 mod packet;
 mod rest;
 mod socket;
@@ -21,6 +22,7 @@ mod traffic;
 mod turns;
 mod voices;
 mod wire;
+mod x25519;
 
 use std::collections::{HashSet, VecDeque};
 use std::io;
@@ -40,6 +42,7 @@ pub use self::handling::{Answer, Handling};
 use self::lateness::Lateness;
 use self::link::{Link, Phase};
 use self::links::Links;
+use self::pace::Pace;
 use self::packet::{Body, ETHERNET_SIZE, Head, Packet, Route};
 use self::rest::Rest;
 pub use self::socket::KERNEL_BUFFER;
@@ -72,6 +75,7 @@ pub struct Transport {
     socket: Box<dyn Wire>,
     buffer: Vec<u8>,
     greeter: Greeter,
+    pace: Pace,
     /// The addresses that have not answered their last knock.
     knocked: HashSet<SocketAddr>,
     /// The tokens of the calls back that the core waits for.
@@ -109,6 +113,7 @@ impl Transport {
             socket,
             buffer: Vec::new(),
             greeter: Greeter::new(identity, network),
+            pace: Pace::new(),
             knocked: HashSet::new(),
             awaited: HashSet::new(),
             links: Links::default(),
@@ -118,7 +123,7 @@ impl Transport {
             rest: Rest::default(),
             traffic: Traffic::default(),
             usual_age: UsualAge::default(),
-            events: VecDeque::new(),
+            events: [Event::DialGap(pace::FIRST_GAP)].into(),
             keep_alive: (!reachable).then_some(KEEP_ALIVE),
             is_capped: uplink.is_some(),
             socket_wait: Duration::ZERO,
@@ -167,13 +172,15 @@ impl Transport {
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
         let to = socket::canonical(address);
+        self.pace.on_dial(now);
+        self.review_pace(now);
         match self.links.len() + self.greeter.dials() < MAX_LINKS {
             true => self.greeter.dial(now, to, peer, self.widest(to) > ETHERNET_SIZE),
             false => self.events.push_back(Event::DialFailed { address }),
         }
     }
 
-    /// Answered by [`Event::KnockAnswered`] if `peer` is there and no packet is lost.
+    /// Answered by [`Event::KnockAnswered`] if `peer` is there and has time, and no packet is lost.
     pub fn knock(&mut self, now: Instant, address: SocketAddr, peer: NodeId) {
         let route = Route { address: socket::canonical(address), number: [0; 4], dialed: true };
         let knock = packet::short(route, Body::Knock(peer.prefix().to_be_bytes()));
@@ -181,7 +188,13 @@ impl Transport {
             self.knocked.clear();
         }
         self.knocked.insert(route.address);
+        self.review_pace(now);
         self.send_plain(now, route.address, None, &knock);
+    }
+
+    fn review_pace(&mut self, now: Instant) {
+        let gap = self.pace.update(self.lateness.backlog(now), self.links.len());
+        self.events.extend(gap.map(Event::DialGap));
     }
 
     fn call_back(&mut self, now: Instant, address: SocketAddr, token: u64) {
@@ -272,7 +285,9 @@ impl Transport {
         let route = |number, dialed| Route { address: from, number, dialed };
         let (route, body, head_length) = match Packet::parse(&bytes) {
             Some(Packet::Short(Head { number, body: Body::Knock(sought), .. }, _)) => {
-                if sought == self.id.prefix().to_be_bytes() {
+                if sought == self.id.prefix().to_be_bytes()
+                    && self.pace.invites(now, self.lateness.backlog(now))
+                {
                     let here = packet::short(route(number, false), Body::Here);
                     self.send_plain(now, from, local_ip, &here);
                 }
@@ -362,6 +377,7 @@ impl Transport {
         local_ip: Option<IpAddr>,
         greeted: Greeted,
     ) -> LinkId {
+        self.review_pace(now);
         let size = packet::size_within(greeted.peer.carried.min(self.widest(route.address)));
         let link =
             self.links.insert(|id| Link::new(now, (id, route), greeted, size, self.keep_alive));

@@ -9,6 +9,7 @@ use snow::HandshakeState;
 
 use super::cipher::Cipher;
 use super::packet::{Route, Token, VERSION};
+use super::x25519::Resolver;
 
 const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
 /// No message is longer.
@@ -56,7 +57,7 @@ impl Noise {
     pub fn begin(&self, dialed: bool) -> Handshake {
         let secret = self.identity.exchange_secret();
         let build = || {
-            let builder = snow::Builder::new(PATTERN.parse()?);
+            let builder = snow::Builder::with_resolver(PATTERN.parse()?, Box::new(Resolver));
             let builder = builder.local_private_key(&secret)?.prologue(&self.prologue)?;
             if dialed { builder.build_initiator() } else { builder.build_responder() }
         };
