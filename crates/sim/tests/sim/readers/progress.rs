@@ -1,8 +1,13 @@
 //! A reader that asks for more comes to the end.
 
-use mesh::{Command, Cursor, Reply, Start};
+use std::sync::Arc;
+
+use base::Now;
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Command, Cursor, Output, Reply, Start};
 use rayon::prelude::*;
 use sim::{Disk, Lie, Node, Settings, World};
+use store::Query;
 
 use super::{assert_none, five, publish, read_on, start_all};
 use crate::{SECOND, lossy, topic};
@@ -81,6 +86,35 @@ fn a_cursor_comes_to_an_end_beside_a_keeper_that_always_says_it_is_renewed() {
         let new = publish(&mut world, writer, 1)[0];
         let (read, ended) = read_on(&mut world, reader, &mut cursor, 300);
         usize::from(!(ended && read.contains(&new)))
+    });
+}
+
+/// Lists what the reader has had too, as a keeper does just after a restore.
+struct Unmarked;
+
+impl Filter for Unmarked {
+    fn on_output(&mut self, _: Now, mut output: Output, pass: &mut Pass) {
+        if let Output::Query { query: Query::Page(scan) | Query::Keys(scan), .. } = &mut output {
+            scan.had = None;
+        }
+        pass.outward(output);
+    }
+}
+
+/// Each lap then takes two rounds, and breaks in the second.
+#[test]
+fn a_fresh_cursor_is_not_refused_beside_such_a_keeper_that_heeds_no_mark() {
+    assert_none("refused pages", Lie::Renewed, |seed, lie| {
+        let mut world = World::new(Settings { seed, stores: 5, ..Settings::default() });
+        if let Some(lie) = lie {
+            let build = move |setup, now| filter(lie.build()(setup, now), Unmarked);
+            world.set_build(super::keepers(&world)[0], Arc::new(build));
+        }
+        start_all(&mut world);
+        let reader = world.relays()[0];
+        publish(&mut world, reader, 60);
+        let cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        usize::from(super::partial_page(&mut world, reader, Start::After(cursor), 10).is_err())
     });
 }
 
