@@ -21,3 +21,7 @@ A store's own state beside a fellow's newer log was ready in 0.07 s, and lacked 
 node's label too. A log without one, in a data folder that has it, may be anybody's from an earlier release, so the store catches up as after a power cut. At the upgrade itself neither has a label, and such a mix is not seen.
 
 Tests: `the_log_of_another_store_is_refused_beside_a_stores_own_state`, `a_log_without_a_label_is_resumed_only_at_the_upgrade`.
+
+## The test passed without its guard
+
+It cut two keepers off and took a refused page for a pass, and two keepers down refuse every whole page. Without the guard the store is ready after 0.2 s, and lacks the message for over a second. The test now asks its health and its disk at 0.5 s.

@@ -19,3 +19,11 @@ A claim is now doubted only if one keeper alone makes it (`so_does_one_at_once_i
 **Cost.** An answer to a read is a byte longer. Beside such a liar and a keeper that is down, a reader that asks seldom gets repeats in place of refusals.
 
 **A wrong guess.** The age cannot be had from the positions in the answers, which are the lap's own marks.
+
+## A fresh cursor that ran out of rounds
+
+Trial seed 8200459 refused a partial page as invalid. A liar said of each round that it had caught up anew. It had also just been restored, and listed the same 50 messages in every lap.
+Each lap thus took two scans, and broke in the second. Such a keeper was left out only once the cursor had covered nothing for 13 s, and the page used its 32 rounds in 1.5 s.
+It is now left out after 16 empty rounds too.
+
+Two scripts passed without the fix: one where the liar merely had no mark, and one that restored it. `a_fresh_cursor_is_not_refused…` has it heed no mark, and failed in all eight seeds.

@@ -67,3 +67,18 @@ Notes only cancel, and do not count while two keepers are down or under a floor.
 
 Its one mark may be false. A page used to refute it if the other keepers had not come near that time, which stopped working once the time had passed.
 Such a cursor now covers nothing, also as an earlier release wrote it, and the refutation is gone. The price is that its reader gets the history before it again.
+
+## The warnings in vain that are left
+
+Each needs a cursor that is older than the retention, for which "may have expired" is true. Each has a second history that looks the same to the reader, and has lost a message. So no rule removes it without hiding that loss.
+
+| case, with a test that is expected to fail | the history that looks the same | could it be made rarer? |
+|---|---|---|
+| two keepers are down | They acknowledged a message with a third, which denies it. | Only where one of them is excused. |
+| the cursor is from within 13 s of the last message | A liar and a keeper without a mark took it before the cursor, and a third just after. That one is the keeper that does not answer now, or has been refilled. | Perhaps, while all five answer from the same disks: judge each note by its keeper's own mark. Copies that are dated back make that need a model. |
+| after a catch-up, or beyond 65,536 notes | The message that raised the floor was this topic's. Topics are free, so no bounded note is exact. | Yes: a catch-up could copy the notes, and not their outline. |
+
+Neither narrowing was built. Both add rules to spare one notice to a reader that has been away for a month.
+
+**A stream's warning can come early.** In trial seed 9300704 a stream's cursor was checked only up to 3.7 s, and its reader had been at the end at 7.7 s. With a damaged disk and a power cut in the network, it was warned 3.5 s before the retention had passed since then.
+Only the root had spoken for those seconds. The trial allows 3 s. This is not mended.

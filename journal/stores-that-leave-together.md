@@ -25,3 +25,13 @@
 **Tests.** `a_store_that_leaves_beside_dead_ones_stops_no_topic` fails without it. `two_stores_leave_beside_a_dead_one` shows that the way stays open.
 
 **Cost.** Such a store links to a few more, and its leave waits.
+
+## Two of four
+
+Both waited for good: each needed three other homes, and a store that retires was none. In a network of one group, a store that would leave too few behind now acts as a home, and does not count as drained.
+The lower ids go. `of_too_many_that_leave_together…` fails without it. The health check of a leave that waits names the fellows that are full, silent or leaving.
+
+## Open: a leave beside two dead stores
+
+In trial seed 910140 one of six stores was dead and excused. Another left as a second died. By its story, that gave some spans both dead stores, and neither can be excused there beside the other, so whole pages wait for a vote or `give-up`.
+`a_leave_beside_an_excused_store…` scripts that, and is expected to fail. The leave could wait for the vote instead, which was not built.

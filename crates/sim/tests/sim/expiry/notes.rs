@@ -6,6 +6,7 @@ use store::{Disk as _, FileName};
 
 use super::with_retention;
 use crate::chapters::point;
+use crate::readers::partial_page;
 use crate::{SECOND, topic};
 
 const RETENTION: std::time::Duration = std::time::Duration::from_secs(60);
@@ -182,4 +183,40 @@ fn a_chapter_that_has_expired_with_its_pointer_is_told_of_by_the_home() {
     world.run_for(15 * SECOND);
     assert!(!latest(&mut world).encode().contains('.'));
     assert!(is_told(&mut world, &before) && is_told(&mut world, &amid));
+}
+
+/// The note is a time, and one message may reach its keepers seconds apart.
+#[test]
+#[should_panic(expected = "in vain")]
+fn a_cursor_from_just_after_the_last_message_is_cleared() {
+    let mut world = with_retention(6, 5, RETENTION);
+    world.publish(world.relays()[0], &topic(0), b"m").unwrap();
+    world.run_for(SECOND);
+    let cursor = latest(&mut world);
+    world.run_for(2 * RETENTION);
+    assert!(!is_told(&mut world, &cursor), "it is told in vain");
+}
+
+/// The two may have had a message with a third keeper that denies it.
+#[test]
+#[should_panic(expected = "in vain")]
+fn a_cursor_is_cleared_while_two_keepers_are_down() {
+    let mut world = with_retention(7, 5, RETENTION);
+    let after = Start::After(Readers::outlast_two_messages(&mut world).whole);
+    (0..2).for_each(|store| world.kill(Node(store)));
+    let reader = world.relays()[0];
+    assert!(!partial_page(&mut world, reader, after, 9).unwrap().expired, "it is told in vain");
+}
+
+/// A catch-up copies an outline of the notes, which stands for all topics near each other.
+#[test]
+#[should_panic(expected = "in vain")]
+fn a_cursor_is_cleared_after_a_refill_though_other_topics_have_expired_since() {
+    let mut world = with_retention(8, 3, RETENTION);
+    let readers = Readers::outlast_two_messages(&mut world);
+    (1..600).for_each(|number| _ = world.publish(Node(0), &topic(number), b"m").unwrap());
+    world.run_for(2 * RETENTION);
+    assert!(!is_told(&mut world, &readers.whole));
+    replace_each_disk(&mut world, |_| Disk::default());
+    assert!(!is_told(&mut world, &readers.whole), "it is told in vain");
 }
