@@ -307,6 +307,100 @@ paths:
         "200": { $ref: "#/components/responses/RoomMessage" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/chat/upload:
+    post:
+      operationId: chatUpload
+      summary: Store one piece of a file.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, size, data]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                size: { type: integer, minimum: 0, maximum: 25000000, description: Of the whole file. }
+                data: { type: string, description: "Up to 64,000 bytes, in base64." }
+      responses:
+        "200":
+          description: Three stores hold it. This is its receipt.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: false, required: [piece], properties: { piece: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/send_file:
+    post:
+      operationId: chatSendFile
+      summary: Send the file that these receipts make. After a 429 or 503, retry with the same key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, name, pieces]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                name: { type: string }
+                pieces: { type: array, maxItems: 400, items: { type: string } }
+                preview: { type: string, description: The receipt of a JPEG. }
+                text: { type: string, description: "Up to 40,000 bytes." }
+                key: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/RoomMessage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/download:
+    post:
+      operationId: chatDownload
+      summary: Fetch one piece of a message's file.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message, piece]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+                piece: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: Its bytes, in base64.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: false, required: [data], properties: { data: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/preview:
+    post:
+      operationId: chatPreview
+      summary: Fetch the preview of a message's file.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, message]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                message: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200":
+          description: Its bytes, in base64.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: false, required: [data], properties: { data: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/chat/typing:
     post:
       operationId: chatTyping
@@ -1455,7 +1549,7 @@ components:
     RoomMessage:
       type: object
       additionalProperties: false
-      required: [id, room, account, name, origin, sent_at, position, late, text, edited, mentions_me, reply_to, reactions]
+      required: [id, room, account, name, origin, sent_at, position, late, text, file, edited, mentions_me, reply_to, reactions]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         room: { $ref: "#/components/schemas/MessageId" }
@@ -1466,6 +1560,11 @@ components:
         position: { type: integer, description: "Its place among this node's messages." }
         late: { type: boolean }
         text: { type: [string, "null"], description: "Null for a kind of message that this node does not know." }
+        file:
+          type: [object, "null"]
+          additionalProperties: false
+          required: [name, size, pieces, preview]
+          properties: { name: { type: string }, size: { type: integer }, pieces: { type: integer }, preview: { type: boolean } }
         edited: { type: boolean }
         mentions_me: { type: boolean }
         reply_to: { oneOf: [{ $ref: "#/components/schemas/Quote" }, { type: "null" }] }

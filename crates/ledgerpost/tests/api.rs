@@ -180,6 +180,11 @@ async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
         call(ada, "send", with(json!({"text": "hello @Bob", "key": "1"}))).await["id"].take();
     let reply =
         call(bob, "send", with(json!({"text": "hello", "reply_to": message}))).await["id"].take();
+    let piece = call(ada, "upload", with(json!({"size": 1, "data": "eA=="}))).await["piece"].take();
+    let file = with(json!({"name": "x", "pieces": [piece], "preview": piece}));
+    let file = call(ada, "send_file", file).await["id"].take();
+    call(bob, "download", with(json!({"message": file, "piece": 0}))).await;
+    call(bob, "preview", with(json!({"message": file}))).await;
     let (link, after) =
         (call(ada, "link", with(none())).await, call(bob, "me", none()).await["cursor"].take());
     let (person, heart) =

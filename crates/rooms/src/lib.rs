@@ -12,6 +12,7 @@
 //! | `keyring` | a private room's keys, and which one is safe to send under |
 //! | `room` | one room's records, and what they show |
 //! | [`text`] | the words of a message, whom it mentions, and emoji |
+//! | [`file`](mod@file) | a file's pieces, and where they lie |
 //! | `account` | an account's rooms and invitations, and its export |
 //! | `backup` | the copy of those that the network keeps |
 //! | `driver` | tells a node what to publish, read, follow and save |
@@ -22,6 +23,7 @@ mod backup;
 pub mod crypto;
 mod driver;
 mod error;
+pub mod file;
 mod ids;
 mod keyring;
 mod network;

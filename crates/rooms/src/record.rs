@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Secret};
+use crate::file::File;
 use crate::{AccountId, Address, KeyId, MAX_DESCRIPTION, MAX_NAME, RecordId, RoomId};
 
 pub type Ids = BTreeSet<RecordId>;
@@ -231,6 +232,10 @@ pub enum Content {
         emoji: String,
         is_on: bool,
     },
+    File {
+        file: Box<File>,
+        text: String,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -247,9 +252,16 @@ pub struct Amendment<'a> {
 impl Content {
     pub fn text(&self) -> Option<&str> {
         match self {
-            Self::Text(text) | Self::Reply { text, .. } | Self::Edit { text, .. } => Some(text),
+            Self::Text(text)
+            | Self::Reply { text, .. }
+            | Self::Edit { text, .. }
+            | Self::File { text, .. } => Some(text),
             Self::Reaction { .. } | Self::Unknown => None,
         }
+    }
+
+    pub fn file(&self) -> Option<&File> {
+        if let Self::File { file, .. } = self { Some(file) } else { None }
     }
 
     pub fn amendment(&self) -> Option<Amendment<'_>> {
@@ -272,6 +284,7 @@ impl Body for Post {
 
     fn is_within_limits(&self) -> bool {
         is_name(&self.name)
+            && self.content.file().is_none_or(|it| it.has_plain_name() && it.is_small_enough())
     }
 }
 

@@ -40,6 +40,7 @@ export interface RoomMessage {
   late: boolean;
   /** `null` for a kind of message that the node does not know. */
   text: string | null;
+  file: { name: string; size: number; pieces: number; preview: boolean } | null;
   edited: boolean;
   mentions_me: boolean;
   reply_to: Quote | null;
@@ -168,6 +169,13 @@ export interface Calls {
   direct: [{ who: string }, In];
   leave: [In, None];
   send: [In<{ text: string; key?: string; reply_to?: string }>, RoomMessage];
+  upload: [In<{ size: number; data: string }>, { piece: string }];
+  send_file: [
+    In<{ name: string; pieces: string[]; preview?: string; text?: string; key?: string }>,
+    RoomMessage,
+  ];
+  download: [In<{ message: string; piece: number }>, { data: string }];
+  preview: [In<{ message: string }>, { data: string }];
   edit: [In<{ message: string; text: string }>, RoomMessage];
   react: [In<{ message: string; emoji: string }>, RoomMessage];
   unreact: [In<{ message: string; emoji: string }>, RoomMessage];

@@ -7,12 +7,17 @@ export class Dialog {
   private readonly body = h("div", "body");
   private readonly alert = h("p", { class: "bad", role: "alert" });
   private readonly element: HTMLDialogElement;
+  private readonly closing = new AbortController();
+  readonly closed = this.closing.signal;
 
   constructor(title: string, ...content: Child[]) {
     const close = button("Close", () => this.close(), { class: "quiet" });
     const header = h("header", {}, h("h2", {}, h("bdi", {}, title)), close);
     this.element = h("dialog", { "aria-label": title }, header, this.alert, this.body);
-    this.element.onclose = () => this.element.remove();
+    this.element.onclose = () => {
+      this.closing.abort();
+      this.element.remove();
+    };
     document.body.append(this.element);
     this.element.showModal();
     this.show(content);

@@ -8,6 +8,7 @@ import { Rooms, type Me, type Room, type Updates } from "../client/rooms.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
 import { Timeline } from "./timeline.ts";
+import { Uploads } from "./uploads.ts";
 
 const MESSAGE_LINK = /(?:^|[#&]message=)([0-9a-f]{32})\.([0-9a-f]{32})$/;
 
@@ -30,6 +31,7 @@ export class Account {
   onUpdates?: (updates: Updates) => void;
   /** Settles once `me` is set. */
   readonly ready: Promise<void>;
+  readonly uploads = new Uploads(this);
   private readonly outboxes = new Map<string, Outbox>();
   private rooms?: Promise<Rooms>;
 
@@ -42,7 +44,10 @@ export class Account {
   }
 
   get hasUnsent(): boolean {
-    return [...this.outboxes.values()].some(({ unsent }) => unsent.some(({ id }) => !id));
+    return (
+      this.uploads.isBusy ||
+      [...this.outboxes.values()].some(({ unsent }) => unsent.some(({ id }) => !id))
+    );
   }
 
   readonly call: Rooms["call"] = async (type, fields) => {

@@ -39,7 +39,7 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
   const remove = () =>
     dialog.show(
       h("p", {}, "Delete this message for everybody?"),
-      textOf(message.text ?? "", dialog),
+      textOf(message.file?.name ?? message.text ?? "", dialog),
       dialog.form("Delete", () => closing(account.call("delete", target))),
     );
   const link = () =>

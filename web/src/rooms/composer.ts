@@ -20,6 +20,7 @@ export class Composer {
     onkeydown: (event) => this.press(event),
     oninput: () => this.type(),
   });
+  private readonly picker = h("input", { type: "file", multiple: true, hidden: true });
   readonly element = h(
     "div",
     "writing",
@@ -27,6 +28,11 @@ export class Composer {
     h(
       "form",
       { class: "composer", onsubmit: submitted(() => this.send()) },
+      this.picker,
+      button("+", () => this.picker.click(), {
+        "aria-label": "Attach a file",
+        title: "Attach a file",
+      }),
       this.input,
       h("button", "primary", "Send"),
     ),
@@ -36,7 +42,23 @@ export class Composer {
   /** The room's members, while a mention is being typed. */
   private people?: Person[];
 
-  constructor(private readonly account: Account) {}
+  constructor(private readonly account: Account) {
+    this.picker.onchange = () => {
+      this.attach(this.picker.files);
+      this.picker.value = "";
+    };
+    // A word processor copies a picture of its text too.
+    this.input.onpaste = ({ clipboardData }) => {
+      if (!clipboardData?.getData("text/plain")) this.attach(clipboardData?.files);
+    };
+  }
+
+  attach(files?: FileList | null): void {
+    const { account, room } = this;
+    if (!room || !files?.length || !account.mayWrite(room)) return;
+    for (const file of files) account.uploads.add(room.id, file);
+    account.toNewest();
+  }
 
   show(room: Room): void {
     const { account, input } = this;
@@ -55,7 +77,15 @@ export class Composer {
     const suggested = this.suggested();
     render(
       this.above,
-      account.replyTo && h("p", "replying", "Replying to", parent && quote(parent), cancel),
+      account.uploads.rows(room.id),
+      account.replyTo &&
+        h(
+          "p",
+          "replying",
+          "Replying to",
+          parent && quote({ ...parent, text: parent.file?.name ?? parent.text }),
+          cancel,
+        ),
       suggested.length > 0 &&
         h("p", { class: "actions", role: "group", "aria-label": "People" }, suggested.map(suggest)),
     );

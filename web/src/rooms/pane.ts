@@ -41,6 +41,12 @@ export class RoomPane {
     this.scroller.onscroll = account.changed;
     new ResizeObserver(account.changed).observe(this.scroller);
     document.addEventListener("visibilitychange", account.changed);
+    this.element.addEventListener("dragover", (event) => event.preventDefault());
+    this.element.addEventListener("drop", (event) => {
+      const files = (event as DragEvent).dataTransfer?.files;
+      if (files?.length) event.preventDefault();
+      this.composer.attach(files);
+    });
     // A link to a message may name any node, and this one has the room.
     this.element.addEventListener("click", (event) => {
       const link = (event.target as Element).closest("a");

@@ -8,6 +8,7 @@ import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
 import type { Account } from "./account.ts";
 import { react, showActions } from "./actions.ts";
+import { attachment } from "./files.ts";
 import type { Outbox, Unsent } from "./outbox.ts";
 import { accountId, showPerson } from "./people.ts";
 import type { Row, Timeline } from "./timeline.ts";
@@ -87,6 +88,7 @@ function row(account: Account, room: Room, message: Row, continues: boolean): El
     h(
       "div",
       {},
+      attachment(account, message),
       text === null
         ? h("p", "text muted", "A kind of message that this node cannot show")
         : textOf(text, message),

@@ -37,6 +37,7 @@ export function showSearch(account: Account): void {
         { "data-key": message.id },
         button(place, open, { class: "quiet" }),
         h("p", "actions", h("bdi", "sender", message.name), accountId(message.account)),
+        message.file && h("bdi", "file-name", message.file.name),
         textOf(message.text ?? "", message),
       )
     );

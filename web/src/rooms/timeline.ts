@@ -102,7 +102,7 @@ export class Timeline {
     messages.forEach((message) => this.arrive(message));
     for (const message of [...messages, ...edited]) {
       this.change(message.id, message);
-      this.requote(message.id, message.name, message.text);
+      this.requote(message.id, message.name, message.file?.name ?? message.text);
     }
     for (const it of reactions) this.change(it.message.id, { reactions: it.reactions });
     const gone = new Set(deleted.map(({ id }) => id));

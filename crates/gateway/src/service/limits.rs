@@ -170,6 +170,10 @@ impl RateLimit {
         }
         allowed
     }
+
+    pub fn give_back(&self, now: Instant) {
+        self.bucket.lock().spend(now, self.rate, -1.0);
+    }
 }
 
 pub fn bytes(size: ByteSize) -> usize {

@@ -1,17 +1,22 @@
 //! `ledgerpost room`.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, IsTerminal, Read, Write};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use client::Endpoint;
 use gateway::chat::answer::Updates;
 use gateway::chat::{Call, lines};
+use serde_json::{Value, json};
 
 use super::print::{self, Format, safe, say};
 use super::target::Target;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// Of a longer file so much is read, which is enough for the node to refuse it.
+const MAX_READ: u64 = 32 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,10 +34,24 @@ enum Action {
     Call(Call),
     /// Prints the new messages and deletions of all your rooms as they come.
     Tail,
+    /// Sends a file of up to 25 MB.
+    Upload { room: String, file: PathBuf, text: Option<String> },
+    /// Saves a message's file as a new file, or with - writes it to standard output.
+    Download { room: String, message: String, file: PathBuf },
 }
 
 pub async fn run(Args { action, format, target }: Args) -> Result<()> {
-    let Action::Call(mut call) = action else { return tail(target.endpoint()?, format).await };
+    let mut call = match action {
+        Action::Call(call) => call,
+        Action::Tail => return tail(target.endpoint()?, format).await,
+        Action::Upload { room, file, text } => {
+            return upload(target.endpoint()?, &room, &file, &text.unwrap_or_default(), format)
+                .await;
+        }
+        Action::Download { room, message, file } => {
+            return download(target.endpoint()?, &room, &message, &file).await;
+        }
+    };
     // An export in the arguments would be in the shell's history, and in the list of processes.
     if let Call::Import { account } = &mut call
         && account == "-"
@@ -46,6 +65,43 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         return print::json(&answer);
     }
     Ok(lines(&call, answer).iter().try_for_each(|line| say!("{}", safe(line)))?)
+}
+
+async fn upload(
+    endpoint: Endpoint,
+    room: &str,
+    path: &Path,
+    text: &str,
+    format: Format,
+) -> Result<()> {
+    let (name, mut data) = (path.file_name().unwrap_or_default().to_string_lossy(), Vec::new());
+    let read = File::open(path).and_then(|file| file.take(MAX_READ).read_to_end(&mut data));
+    read.with_context(|| format!("cannot read {}", path.display()))?;
+    let message = endpoint.send_file(room, &name, &data, text, progress(data.len() as u64)).await?;
+    if format.json {
+        return print::json(&message);
+    }
+    Ok(say!("{}", safe(message["id"].as_str().unwrap_or_default()))?)
+}
+
+async fn download(endpoint: Endpoint, room: &str, message: &str, path: &Path) -> Result<()> {
+    let query = json!({ "type": "messages", "room": room, "around": message, "limit": 1 });
+    let message = &endpoint.chat::<Value>(&query).await?["messages"][0];
+    let size = message["file"]["size"].as_u64().unwrap_or(0);
+    let data = endpoint.fetch_file(message, progress(size)).await?;
+    let written = match path == "-" {
+        true => io::stdout().write_all(&data).and_then(|()| io::stdout().flush()),
+        false => File::create_new(path).and_then(|mut file| file.write_all(&data)),
+    };
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn progress(size: u64) -> impl Fn(usize) {
+    move |done| match 100 * done as u64 / size.max(1) {
+        _ if !io::stderr().is_terminal() => {}
+        100.. => eprint!("    \r"),
+        percent => eprint!("{percent:3}%\r"),
+    }
 }
 
 async fn tail(endpoint: Endpoint, format: Format) -> Result<()> {

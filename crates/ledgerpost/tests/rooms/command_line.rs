@@ -26,7 +26,7 @@ async fn run(person: &Person, words: &[&str]) -> String {
 
 #[tokio::test]
 async fn the_command_line_signs_up_chats_follows_and_moves_an_account() {
-    let (cluster, _dir) = network(&[]).await;
+    let (cluster, dir) = network(&[]).await;
     let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
     let (guest, code) =
         (Person { token: String::new(), ..admin.clone() }, run(&admin, &["sign-up-link"]).await);
@@ -56,6 +56,14 @@ async fn the_command_line_signs_up_chats_follows_and_moves_an_account() {
     }
     run(&ada, &["delete", &room, &id]).await;
     assert!(next().await.ends_with(&format!("deleted {id}")));
+
+    let [sent, saved] = ["beans.bin", "saved"].map(|it| dir.path().join(it).display().to_string());
+    std::fs::write(&sent, [7; 150_000]).unwrap();
+    let id = run(&ada, &["upload", &room, &sent, "the plan"]).await;
+    let note = format!("(file: beans.bin, 150.0 kB, at /#message={room}.{id}) the plan");
+    assert!(next().await.ends_with(&note));
+    run(&bob, &["download", &room, &id[..8], &saved]).await;
+    assert!(std::fs::read(saved).unwrap() == [7; 150_000]);
 
     let moved = Person::new(&cluster.nodes()[0], "ada").await;
     let mut import = command(&moved, &["import", "-"]).spawn().unwrap();

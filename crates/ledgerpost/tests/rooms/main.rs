@@ -4,6 +4,7 @@ mod command_line;
 mod daily;
 mod devices;
 mod faults;
+mod files;
 mod http;
 mod irc;
 mod support;

@@ -29,7 +29,7 @@ pub enum Action {
         content: Content,
         key: Option<Vec<u8>>,
     },
-    /// Starts the read that a private send would have to wait for.
+    /// Starts the read that a private send would have to wait for. It is refused where a send would be.
     Typing,
     /// Done once the node has all that was acknowledged [`FRESH`](super::FRESH) ago.
     CatchUp,

@@ -63,7 +63,8 @@ impl<'a, E> Draft<'a, E> {
             Action::Send { ref content, ref key } => return self.send(content, key.as_deref()),
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
             Action::Leave => return self.leave(listed).map(Some),
-            Action::Typing | Action::CatchUp | Action::Refresh => {}
+            Action::Typing => self.check_sender()?,
+            Action::CatchUp | Action::Refresh => {}
             Action::Describe { ref name, ref description, open } => {
                 let old = self.room.about().cloned().unwrap_or_default();
                 self.describe(About {
@@ -108,10 +109,7 @@ impl<'a, E> Draft<'a, E> {
 
     fn send(&mut self, content: &Content, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
         let (room, me) = (self.room, self.person(self.account.id()));
-        if me.role() < room.role_to_send() {
-            return Err(Error::Role);
-        }
-        self.check_heard(room.is_open())?;
+        self.check_sender()?;
         if !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
             return Ok(None);
@@ -346,6 +344,13 @@ impl<'a, E> Draft<'a, E> {
     fn check_room(&self) -> Result<(), Error<E>> {
         let members = self.room.roster.holders().filter(|it| it.1 != Role::Link);
         if members.count() < MAX_MEMBERS { Ok(()) } else { Err(Error::Full) }
+    }
+
+    fn check_sender(&self) -> Result<(), Error<E>> {
+        if self.person(self.account.id()).role() < self.room.role_to_send() {
+            return Err(Error::Role);
+        }
+        self.check_heard(self.room.is_open())
     }
 
     fn check_heard(&self, is_open: bool) -> Result<(), Error<E>> {

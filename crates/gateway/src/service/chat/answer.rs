@@ -66,10 +66,19 @@ pub struct Message {
     pub late: bool,
     /// `None` for a kind of message that a later release has added.
     pub text: Option<String>,
+    pub file: Option<File>,
     pub edited: bool,
     pub mentions_me: bool,
     pub reply_to: Option<Quote>,
     pub reactions: Vec<Reaction>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct File {
+    pub name: String,
+    pub size: u64,
+    pub pieces: usize,
+    pub preview: bool,
 }
 
 /// The start of a message. It has only its id if that message is not shown.
@@ -189,6 +198,13 @@ impl Updates {
     pub fn is_empty(&self) -> bool {
         // Any post also brings its room's counts.
         self.unread.is_empty() && !self.me
+    }
+}
+
+impl From<&rooms::file::File> for File {
+    fn from(file: &rooms::file::File) -> Self {
+        let (pieces, preview) = (file.pieces.len(), file.preview.is_some());
+        Self { name: file.name.clone(), size: file.size(), pieces, preview }
     }
 }
 

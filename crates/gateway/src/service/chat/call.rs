@@ -50,6 +50,18 @@ pub enum Call {
         #[arg(long, value_name = "MESSAGE")]
         reply_to: Option<String>,
     },
+    /// Stores one piece, in base64, of a file of `size` bytes.
+    #[command(skip)]
+    Upload { room: String, size: u64, data: String },
+    /// Sends the file that those pieces make.
+    #[command(skip)]
+    SendFile(Attachment),
+    /// Fetches a piece of a message's file, counted from 0.
+    #[command(skip)]
+    Download { room: String, message: String, piece: usize },
+    /// Fetches its preview.
+    #[command(skip)]
+    Preview { room: String, message: String },
     /// Readies a private room for a message that is being typed.
     #[command(hide = true)]
     Typing { room: String },
@@ -227,6 +239,17 @@ pub struct Search {
     pub limit: Option<usize>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attachment {
+    pub room: String,
+    pub name: String,
+    pub pieces: Vec<String>,
+    pub preview: Option<String>,
+    pub text: Option<String>,
+    pub key: Option<String>,
+}
+
 impl PageQuery {
     /// The message that the page is to be around.
     pub(super) fn middle(&self) -> Option<&str> {
@@ -242,7 +265,8 @@ fn word<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
 impl Call {
     /// Roughly the memory that it takes.
     pub(super) fn size(&self) -> usize {
-        base::codec::encoded_len(self)
+        let is_piece = matches!(self, Self::Download { .. } | Self::Preview { .. });
+        base::codec::encoded_len(self) + if is_piece { 2 * rooms::file::MAX_PIECE } else { 0 }
     }
 
     /// Whether a `device` may make it. Which rooms it may name is checked as they are looked up.
@@ -250,6 +274,7 @@ impl Call {
         use Call::*;
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
+            Download { .. } | Preview { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
             Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
                 !device.read_only && device.rooms.is_none() && device.expires.is_none()
@@ -268,6 +293,8 @@ impl Call {
             | Recover { .. } => !device.read_only && device.rooms.is_none(),
             Leave { .. }
             | Send { .. }
+            | Upload { .. }
+            | SendFile(_)
             | Typing { .. }
             | Edit { .. }
             | React { .. }

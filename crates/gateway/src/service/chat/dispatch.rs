@@ -135,6 +135,12 @@ impl Engine {
                     self.place(room)?;
                     self.timed(&asker, |it| it.page(&asker, room, &query))?
                 }
+                (_, Call::Download { message, piece, .. }, Some(room)) => {
+                    json!(self.find_piece(&asker, room, &message, Some(piece))?.to_string())
+                }
+                (_, Call::Preview { message, .. }, Some(room)) => {
+                    json!(self.find_piece(&asker, room, &message, None)?.to_string())
+                }
                 (Done::Sent(id), _, Some(room)) => json!(self.posted(&asker, room, id)?),
                 (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
@@ -321,6 +327,12 @@ impl Engine {
             Call::Send { room, text, key, reply_to: Some(to) } => {
                 let content = self.reply(open(&room)?, &to, text)?;
                 return in_room(&room, Action::Send { content, key: key.map(Vec::from) });
+            }
+            Call::Upload { room, .. } => return in_room(&room, Action::Typing),
+            Call::SendFile(it) => return in_room(&it.room, it.action()?),
+            Call::Download { room, message, .. } | Call::Preview { room, message } => {
+                self.find_visible(asker, open(&room)?, &message)?;
+                return in_room(&room, Action::CatchUp);
             }
             Call::Edit { room, message, text } => {
                 return in_room(&room, self.edit(asker, open(&room)?, &message, text)?);

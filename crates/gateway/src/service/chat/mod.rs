@@ -10,6 +10,7 @@
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
 //! | `locals` | which accounts this node's users have |
+//! | `files`, `window` | the pieces of files, and how many are under way |
 //! | `shares` | how much of the thread's time an account's reads may take |
 //! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
@@ -19,6 +20,7 @@ mod call;
 mod database;
 mod dispatch;
 mod engine;
+mod files;
 mod locals;
 mod names;
 mod pages;
@@ -31,6 +33,7 @@ mod unread;
 mod updates;
 mod uplink;
 mod view;
+mod window;
 mod words;
 
 use std::collections::HashMap;
@@ -52,9 +55,10 @@ pub use words::lines;
 
 use super::session::REQUEST_COST;
 use super::users::Device;
-use super::{DEADLINE, Profile, Service, Session, User, Users, clock, invalid, too_late};
+use super::{DEADLINE, Lease, Profile, Service, Session, User, Users, clock, invalid, too_late};
 use crate::{Host, Token};
 use answer::Updates;
+use window::Window;
 
 /// The longest that `updates` waits for news.
 const LONG_POLL: Duration = Duration::from_secs(8);
@@ -72,6 +76,8 @@ pub struct Chat {
     /// Whose each of this node's accounts is.
     user_names: Mutex<HashMap<rooms::AccountId, String>>,
     sign_ups: Semaphore,
+    uploads: Window,
+    downloads: Window,
     /// The engine has failed, and has committed nothing since.
     is_failing: AtomicBool,
 }
@@ -94,6 +100,8 @@ impl Chat {
             bells: Mutex::default(),
             user_names: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
+            uploads: Window::default(),
+            downloads: Window::default(),
             is_failing: AtomicBool::new(false),
         }
     }
@@ -193,7 +201,7 @@ impl Caller {
             return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
         }
         let busy = || service.shed(Code::Overloaded, "this user has too many unanswered calls");
-        let _memory = user.in_flight.take(REQUEST_COST + call.size()).ok_or_else(busy)?;
+        let memory = user.in_flight.take(REQUEST_COST + call.size()).ok_or_else(busy)?;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         let owner = user.name.clone();
@@ -205,6 +213,12 @@ impl Caller {
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
             Call::SignUp { code, name } => service.sign_up(code, name).await,
+            Call::Upload { room, size, data } => {
+                detached(self.upload(room, size, data), memory).await
+            }
+            Call::Download { .. } | Call::Preview { .. } => {
+                detached(self.download(call), memory).await
+            }
             Call::Devices {} => {
                 let devices = service.with_users(move |users| users.devices(&owner)).await?;
                 Ok(
@@ -258,4 +272,12 @@ impl Caller {
             }
         }
     }
+}
+
+/// A client that leaves frees nothing until the network has done its `work`.
+async fn detached(
+    work: impl Future<Output = Result<Value, Refusal>> + Send + 'static,
+    memory: Lease,
+) -> Result<Value, Refusal> {
+    tokio::spawn(async { (work.await, memory) }).await.map_err(|_| too_late())?.0
 }

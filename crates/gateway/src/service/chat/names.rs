@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use client::{Code, Refusal};
+use rooms::file::Piece;
 use rooms::text::SHORT_ID as SHORT;
 use rooms::{AccountId, Error, RecordId, RoomId};
 
@@ -99,6 +100,21 @@ impl Engine {
     /// One that the account's pages have.
     pub fn find_visible(&self, asker: &Asker, room: RoomId, name: &str) -> Result<Kept, Failure> {
         self.visible(asker, room, self.find_message(room, name)?)?.ok_or_else(|| missing(room))
+    }
+
+    /// A piece of a message's file, or with no `index` its preview.
+    pub fn find_piece(
+        &self,
+        asker: &Asker,
+        room: RoomId,
+        name: &str,
+        index: Option<usize>,
+    ) -> Result<Piece, Failure> {
+        let content = self.find_visible(asker, room, name)?.message.post.body.content;
+        let piece =
+            content.file().and_then(|it| index.map_or(it.preview, |at| it.pieces.get(at).copied()));
+        Ok(piece
+            .ok_or(Refusal::new(Code::NotFound, "that message has no file, or no such piece"))?)
     }
 
     pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {

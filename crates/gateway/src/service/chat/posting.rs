@@ -1,12 +1,41 @@
 //! What a message, an edit or a reaction publishes, and what its sender is answered.
 
+use client::{Code, Refusal};
+use rooms::file::{File, MAX_CAPTION, MAX_FILE_NAME};
 use rooms::record::Content;
 use rooms::{Action, Error, RecordId, RoomId, text};
 
 use super::answer::Message;
+use super::call::Attachment;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
 use crate::service::{clock, invalid};
+
+impl Attachment {
+    pub(super) fn action(&self) -> Result<Action, Refusal> {
+        let parse = |receipt: &String| receipt.parse().map_err(invalid);
+        let file = Box::new(File {
+            name: self.name.clone(),
+            pieces: self.pieces.iter().map(parse).collect::<Result<_, _>>()?,
+            preview: self.preview.as_ref().map(parse).transpose()?,
+        });
+        let (text, key) = (self.text.clone().unwrap_or_default(), self.key.clone().map(Vec::from));
+        if !file.has_plain_name() {
+            Err(invalid(format!(
+                "a file's name is 1 to {MAX_FILE_NAME} bytes, with no slash or control character"
+            )))
+        } else if !file.is_small_enough() {
+            Err(super::files::too_large())
+        } else if text.len() > MAX_CAPTION {
+            Err(Refusal::new(
+                Code::TooLarge,
+                format!("a file's text is at most {MAX_CAPTION} bytes"),
+            ))
+        } else {
+            Ok(Action::Send { content: Content::File { file, text }, key })
+        }
+    }
+}
 
 impl Engine {
     pub fn reply(&self, room: RoomId, to: &str, text: String) -> Result<Content, Failure> {

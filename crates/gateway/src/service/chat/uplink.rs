@@ -41,9 +41,43 @@ pub struct Uplink {
 }
 
 enum Work {
-    Publish { payer: Arc<User>, sent_at: Stamp, bytes: usize, may_be_kept: bool },
+    Publish(Charge, Stamp),
     Read,
     Follow,
+}
+
+/// What a user pays for a publish that is under way.
+pub struct Charge {
+    payer: Arc<User>,
+    place: Place,
+    bytes: usize,
+    may_be_kept: bool,
+}
+
+impl Charge {
+    pub fn new(payer: Arc<User>, place: Place, payload: &[u8]) -> Result<Self, Refusal> {
+        let (now, bytes) = (clock::wall_clock(), MESSAGE_OVERHEAD + payload.len());
+        payer.usage.check(Kind::Publish)?;
+        payer.usage.check_at(now, Kind::Publish, place)?;
+        payer.usage.add(Kind::Publish, bytes);
+        payer.usage.add_at(now, Kind::Publish, place, bytes as i64);
+        Ok(Self { payer, place, bytes, may_be_kept: false })
+    }
+
+    pub fn on_try(&mut self, may_be_kept: bool) {
+        self.may_be_kept |= may_be_kept;
+        self.payer.usage.add_request(self.bytes);
+    }
+
+    /// Gives back what no store can hold.
+    pub fn on_refusal(&self, reason: base::Refusal) -> Refusal {
+        let (usage, bytes) = (&self.payer.usage, self.bytes);
+        if !self.may_be_kept {
+            usage.refund(bytes);
+            usage.add_at(clock::wall_clock(), Kind::Publish, self.place, -(bytes as i64));
+        }
+        refused(reason)
+    }
 }
 
 impl Uplink {
@@ -68,19 +102,16 @@ impl Uplink {
     ) -> Result<Stamp, Refusal> {
         let redated = first_try.map(|at| rooms::Message::redate(payload, at));
         let payload = redated.as_deref().unwrap_or(payload);
-        let (now, place, bytes) =
-            (clock::wall_clock(), topic.id().into(), MESSAGE_OVERHEAD + payload.len());
-        payer.usage.check(Kind::Publish)?;
-        payer.usage.check_at(now, Kind::Publish, place)?;
+        let (now, place) = (clock::wall_clock(), topic.id().into());
         let Service { id, stamper, topics, hub, .. } = &*self.service;
         let own = stamper.next(now);
         let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
         let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
-        self.publishes.push((ticket.number, Command::Publish(topics.seal_alone(topic, draft)?)));
-        payer.usage.add(Kind::Publish, bytes);
-        payer.usage.add_at(now, Kind::Publish, place, bytes as i64);
+        let record = topics.seal_alone(topic, draft)?;
+        let charge = Charge::new(payer, place, payload)?;
+        self.publishes.push((ticket.number, Command::Publish(record)));
         let sent_at = first_try.map_or(sent_at, |it| it.min(sent_at));
-        let work = Work::Publish { payer, sent_at, bytes, may_be_kept: false };
+        let work = Work::Publish(charge, sent_at);
         self.calls.insert(ticket.number, (ticket, place, work));
         Ok(sent_at)
     }
@@ -155,19 +186,12 @@ impl Uplink {
         }
         let Some(&mut (ticket, place, ref mut work)) = self.calls.get_mut(&number) else { return };
         match (reply, work) {
-            (
-                Reply::Tried { may_be_kept: may_be },
-                Work::Publish { payer, bytes, may_be_kept, .. },
-            ) => {
-                *may_be_kept |= may_be;
-                return payer.usage.add_request(*bytes);
+            (Reply::Tried { may_be_kept }, Work::Publish(charge, _)) => {
+                return charge.on_try(may_be_kept);
             }
-            (Reply::Published(result), Work::Publish { payer, sent_at, bytes, may_be_kept }) => {
-                if result.is_err() && !*may_be_kept {
-                    payer.usage.refund(*bytes);
-                    payer.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(*bytes as i64));
-                }
-                driver.on_published(ticket, result.map(|_| *sent_at).map_err(refused));
+            (Reply::Published(result), Work::Publish(charge, sent_at)) => {
+                let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it));
+                driver.on_published(ticket, result);
             }
             (Reply::Page(page), Work::Read) => {
                 let page = page.map_err(refused).map(|page| {

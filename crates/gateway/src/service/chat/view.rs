@@ -47,6 +47,7 @@ impl Engine {
                 _ => None,
             },
             reactions: self.reactions(asker, room, post.id)?,
+            file: post.body.content.file().map(Into::into),
             text,
             edited,
         })
@@ -63,7 +64,8 @@ impl Engine {
         let Some(kept) = self.visible(asker, room, id)? else {
             return Ok(Quote { id, name: None, text: None });
         };
-        let text = self.timeline.text(&kept)?.0.map(|it| answer::excerpt(&it, QUOTED));
+        let file = kept.message.post.body.content.file().map(|it| it.name.clone());
+        let text = file.or(self.timeline.text(&kept)?.0).map(|it| answer::excerpt(&it, QUOTED));
         Ok(Quote { id, name: Some(kept.message.post.body.name), text })
     }
 

@@ -40,7 +40,7 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
         Call::Create { .. } | Call::Join { .. } | Call::Accept { .. } | Call::Direct { .. } => {
             "room"
         }
-        Call::Send { .. } => "id",
+        Call::Send { .. } | Call::SendFile(_) => "id",
         Call::Link { .. } => "link",
         Call::Export {} => "account",
         Call::AddDevice { .. } | Call::SignUp { .. } => "token",
@@ -134,7 +134,14 @@ impl Message {
         let notes: String = notes.iter().filter(|it| it.0).map(|it| it.1).collect();
         let quote = self.reply_to.as_ref().map(|it| format!("(re {it}) ")).unwrap_or_default();
         let text = self.text.as_deref().unwrap_or("(a kind of message that this node cannot show)");
-        [&notes, &quote, text].concat()
+        let file = self.file.as_ref().map(|it| {
+            let (size, gap) = (
+                bytesize::ByteSize(it.size).display().si(),
+                if text.is_empty() { "" } else { " " },
+            );
+            format!("(file: {}, {size}, at /#message={}.{}){gap}", it.name, self.room, self.id)
+        });
+        [&notes, &quote, &file.unwrap_or_default(), text].concat()
     }
 
     fn line_with_room(&self) -> String {

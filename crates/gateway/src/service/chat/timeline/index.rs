@@ -80,7 +80,8 @@ impl Timeline {
             return self.database.write("DELETE FROM words WHERE rowid = ?", [position]).map(drop);
         }
         let text = self.text(kept)?.0.unwrap_or_default();
-        let (words, mentions) = (text::words(&text), text::mentions(&post.body.content, &text));
+        let (mut words, mentions) = (text::words(&text), text::mentions(&post.body.content, &text));
+        words.extend(post.body.content.file().into_iter().flat_map(|it| text::words(&it.name)));
         let terms = words
             .iter()
             .map(|it| word(room, it))

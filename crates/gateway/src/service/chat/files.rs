@@ -1,0 +1,129 @@
+//! Stores and fetches the pieces of files.
+//!
+//! The engine only says who may. The bytes never pass its thread, and the node keeps none of them.
+
+use base::Draft;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use bytes::Bytes;
+use client::{Code, Refusal};
+use mesh::{Command, Cursor, Reply, Start};
+use rooms::file::{Hash, MAX_PIECE, MAX_PIECES, MAX_SIZE, Piece};
+use serde_json::{Value, json};
+
+use super::uplink::Charge;
+use super::{Call, Caller};
+use crate::service::mailbox::Item;
+use crate::service::reads::Read;
+use crate::service::switch::Line;
+use crate::service::{DEADLINE, Service, clock, invalid, refused, too_late};
+
+pub fn too_large() -> Refusal {
+    let megabytes = MAX_SIZE / 1_000_000;
+    let limits = format!(
+        "a file is at most {megabytes} MB, in up to {MAX_PIECES} pieces of up to {MAX_PIECE} bytes"
+    );
+    Refusal::new(Code::TooLarge, limits)
+}
+
+impl Caller {
+    pub(super) async fn upload(
+        self,
+        room: String,
+        size: u64,
+        data: String,
+    ) -> Result<Value, Refusal> {
+        let data = BASE64_STANDARD.decode(data).map_err(|_| invalid("data must be base64"))?;
+        if size > MAX_SIZE || data.len() > MAX_PIECE {
+            return Err(too_large());
+        }
+        self.ask::<Value>(Call::Upload { room, size, data: String::new() }).await?;
+        let piece = self.service.chat.uploads.run(self.user.number, self.store(&data)).await?;
+        self.spare_rate(piece);
+        Ok(json!({ "piece": piece.to_string() }))
+    }
+
+    pub(super) async fn download(self, call: Call) -> Result<Value, Refusal> {
+        let piece = self.ask::<String>(call).await?.parse().map_err(invalid)?;
+        let data = self.service.chat.downloads.run(self.user.number, self.fetch(piece)).await?;
+        self.spare_rate(piece);
+        Ok(json!({ "data": BASE64_STANDARD.encode(data) }))
+    }
+
+    /// The quota pays for a full piece. A file would otherwise use up the rate that its user's chat needs.
+    fn spare_rate(&self, piece: Piece) {
+        if let Some(rate) = self.user.rate.as_ref().filter(|_| usize::from(piece.size) == MAX_PIECE)
+        {
+            rate.give_back(clock::now().instant);
+        }
+    }
+
+    async fn store(&self, data: &[u8]) -> Result<Piece, Refusal> {
+        let (Service { id, stamper, topics, switch, .. }, mut salt) = (&*self.service, [0; _]);
+        aws_lc_rs::rand::fill(&mut salt).expect("the system supplies randomness");
+        let (payload, sent_at) = (&Piece::payload(salt, data), stamper.next(clock::wall_clock()));
+        let hash = Hash::of(payload);
+        let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
+        let record = topics.seal_alone(hash.topic(), draft)?;
+        let piece = Piece { hash, key: record.key(), size: data.len() as u16 };
+        self.user.check()?;
+        let mut charge = Charge::new(self.user.clone(), record.topic().into(), payload)?;
+        let line = switch.connect_user(&self.user);
+        switch.submit([(line.call(0), Command::Publish(record))]);
+        outcome(&line, |item| match item {
+            Item::Reply(Reply::Tried { may_be_kept }) => {
+                charge.on_try(may_be_kept);
+                None
+            }
+            Item::Reply(Reply::Published(result)) => {
+                Some(result.map(|_| piece).map_err(|reason| charge.on_refusal(reason)))
+            }
+            _ => None,
+        })
+        .await
+    }
+
+    async fn fetch(&self, piece: Piece) -> Result<Bytes, Refusal> {
+        let (topic, line) = (piece.hash.topic(), self.service.switch.connect_user(&self.user));
+        // A page before a cursor includes the message at it.
+        let (place, start) = (topic.id().into(), Start::Before(Cursor::at(topic.id(), piece.key)));
+        let command = Command::History {
+            topic,
+            start,
+            limit: 1,
+            max_bytes: base::MAX_RECORD,
+            partial: false,
+        };
+        self.service.switch.read(
+            &self.user,
+            line.call(0),
+            Read { topic: place, command, opening: None },
+        );
+        let gone =
+            || Refusal::new(Code::NotFound, "that file has expired, or was never stored whole");
+        outcome(&line, |item| match item {
+            Item::Page(page, _) => {
+                Some(page.messages.iter().find_map(|it| piece.open(&it.payload)).ok_or_else(gone))
+            }
+            Item::Reply(Reply::Page(Err(reason))) => Some(Err(refused(reason))),
+            Item::Refusal(refusal) => Some(Err(refusal)),
+            _ => None,
+        })
+        .await
+    }
+}
+
+/// Gives `take` what comes on the `line`, until it has a result.
+async fn outcome<T>(
+    line: &Line,
+    mut take: impl FnMut(Item) -> Option<Result<T, Refusal>>,
+) -> Result<T, Refusal> {
+    let result = async {
+        loop {
+            let letters = line.mailbox.take().await?.letters;
+            if let Some(result) = letters.into_iter().find_map(|it| take(it.item)) {
+                return result;
+            }
+        }
+    };
+    tokio::time::timeout(DEADLINE, result).await.map_err(|_| too_late())?
+}

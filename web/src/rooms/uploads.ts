@@ -1,0 +1,92 @@
+// Our files that are on their way to rooms.
+
+import { PIECE, sendFile } from "../client/files.ts";
+import { button, h } from "../page/dom.ts";
+import { sentence } from "../page/format.ts";
+import type { Account } from "./account.ts";
+import { draw, isPicture, PREVIEW_PX } from "./files.ts";
+
+interface Upload {
+  room: string;
+  file: File;
+  done: number;
+  stop: AbortController;
+  problem?: unknown;
+}
+
+export class Uploads {
+  private readonly all = new Set<Upload>();
+  /** They go one at a time, and so keep their order. */
+  private last = Promise.resolve();
+
+  constructor(private readonly account: Account) {}
+
+  get isBusy(): boolean {
+    return [...this.all].some(({ problem }) => !problem);
+  }
+
+  add(room: string, file: File): void {
+    const upload = { room, file, done: 0, stop: new AbortController() };
+    this.all.add(upload);
+    this.last = this.last.then(() => this.send(upload));
+    this.account.changed();
+  }
+
+  rows(room: string): Element[] {
+    return [...this.all].filter((it) => it.room === room).map((it) => this.row(it));
+  }
+
+  private row(upload: Upload): Element {
+    const { room, file, done, problem } = upload;
+    const cancel = () => {
+      upload.stop.abort();
+      this.all.delete(upload);
+      this.account.changed();
+    };
+    const retry = () => {
+      cancel();
+      this.add(room, file);
+    };
+    return h(
+      "p",
+      "upload",
+      h("bdi", "file-name", file.name),
+      problem
+        ? [h("span", { class: "bad", role: "alert" }, sentence(problem)), button("Retry", retry)]
+        : h("progress", { max: file.size, value: done, "aria-label": "Sent" }),
+      button(problem ? "Discard" : "Cancel", cancel, { class: "quiet" }),
+    );
+  }
+
+  private async send(upload: Upload): Promise<void> {
+    const { room, file, stop } = upload;
+    const onProgress = (bytes: number) => {
+      upload.done = bytes;
+      this.account.changed();
+    };
+    try {
+      const preview = await previewOf(file).catch(() => undefined);
+      await sendFile(this.account, room, file, {
+        name: file.name,
+        preview,
+        onProgress,
+        signal: stop.signal,
+      });
+      this.all.delete(upload);
+    } catch (error) {
+      upload.problem = error;
+    }
+    this.account.changed();
+  }
+}
+
+async function previewOf(file: File): Promise<Blob | undefined> {
+  if (!isPicture(file.name)) return;
+  const canvas = await draw(file, PREVIEW_PX);
+  for (const quality of [0.8, 0.3]) {
+    const jpeg = await new Promise<Blob | null>((done) =>
+      canvas.toBlob(done, "image/jpeg", quality),
+    );
+    if (jpeg && jpeg.size <= PIECE) return jpeg;
+  }
+}
