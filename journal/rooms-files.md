@@ -35,7 +35,7 @@ Every byte is compared. These are all three runs, in ms.
 | 25 MB | 3,834, 3,317, 3,436 | 4,701, 4,640, 4,676 | 68, 62, 61 | 130, 118, 97 |
 | 2 MB, on lines of 20 Mbit/s with a queue of 500 ms | 3,280, 3,481, 3,360 | 1,575, 974, 969 | 136, 108, 110 | 656, 977, 611 |
 
-The sending node's memory peaked at 41 MB.
+The sending node's memory peaked at 41 MB. What the window of pieces gains by itself was not measured: no run was made without it.
 
 A small file needs two round trips to go up, and takes them. On the slow line three copies of 2 MB need 2.4 s, and those of one piece 77 ms, which a message may have to wait for.
 The worst messages there took far longer than that, and I have not traced why.
