@@ -12,23 +12,30 @@ pub enum Cap {
     EchoMessage,
     LabeledResponse,
     MessageTags,
+    /// Nothing to do, since there is one prefix.
+    MultiPrefix,
+    ReadMarker,
     Redaction,
     Sasl,
     ServerTime,
     StandardReplies,
+    UserhostInNames,
 }
 
-const OFFERED: [(Cap, &str); 10] = [
+const OFFERED: [(Cap, &str); 13] = [
     (Cap::Batch, "batch"),
     (Cap::Notify, "cap-notify"),
     (Cap::ChatHistory, "draft/chathistory"),
     (Cap::Redaction, "draft/message-redaction"),
+    (Cap::ReadMarker, "draft/read-marker"),
     (Cap::EchoMessage, "echo-message"),
     (Cap::LabeledResponse, "labeled-response"),
     (Cap::MessageTags, "message-tags"),
+    (Cap::MultiPrefix, "multi-prefix"),
     (Cap::Sasl, "sasl"),
     (Cap::ServerTime, "server-time"),
     (Cap::StandardReplies, "standard-replies"),
+    (Cap::UserhostInNames, "userhost-in-names"),
 ];
 
 /// The capabilities that a client has enabled.
@@ -46,9 +53,16 @@ impl Caps {
 
     /// A client that waits to hear what became of its commands is new enough to know `FAIL`.
     pub fn knows_fail(self) -> bool {
-        [Cap::StandardReplies, Cap::LabeledResponse, Cap::EchoMessage, Cap::ChatHistory]
-            .into_iter()
-            .any(|cap| self.has(cap))
+        [
+            Cap::StandardReplies,
+            Cap::LabeledResponse,
+            Cap::EchoMessage,
+            Cap::ChatHistory,
+            Cap::ReadMarker,
+            Cap::Redaction,
+        ]
+        .into_iter()
+        .any(|cap| self.has(cap))
     }
 
     /// `None` unless all of `request` can be granted.

@@ -6,16 +6,18 @@ use ::client::Refusal;
 use ::client::wire::{Notice, Request, Tag};
 use base::Key;
 
+use super::caps::Cap;
 use super::client::Client;
-use super::names::{CHANNEL_RULE, Channel, time};
+use super::names::{CHANNEL_RULE, Channel, parse_timestamp, time};
 use super::numeric;
 use super::output::{Batch, Label, Output};
-use crate::service::Delivery;
+use crate::service::{Delivery, Session};
 
 /// A user at the default rate can join this many at once.
 pub const MAX_CHANNELS: usize = 100;
 /// A message that was refused may never come back, so the oldest are forgotten past this.
 const MAX_OWN: usize = 16_384;
+pub const MARK_USAGE: &str = "Expected a channel or a nick, and perhaps timestamp=TIME";
 const HELD_UP: &str = "Messages are held up";
 const LIVE: &str = "Live again";
 
@@ -78,6 +80,21 @@ impl Client {
                     joining: Some(batch),
                     flow: Flow::Live,
                 });
+            }
+        }
+    }
+
+    pub(super) fn mark_read(&self, params: &[&str], out: &mut Output) {
+        let Some(name) = params.first() else {
+            return out.fail("MARKREAD", "NEED_MORE_PARAMS", &[MARK_USAGE]);
+        };
+        match (Channel::parse(name), params.get(1).map(|it| parse_timestamp(it))) {
+            (None, _) | (_, Some(None)) => {
+                out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE])
+            }
+            (Some(channel), time) => {
+                let read = self.session.mark_on_trail(channel.id(&self.session), time.flatten());
+                out.read_mark(channel.name(), read);
             }
         }
     }
@@ -147,12 +164,15 @@ impl Channels {
         out.send("NOTICE", &[channel.name(), &text]);
     }
 
-    pub fn on_live(&mut self, tag: Tag, out: &mut Output) {
+    pub fn on_live(&mut self, tag: Tag, session: &Session, out: &mut Output) {
         let Some(index) = self.index(tag) else { return };
         let Seat { channel, joining, .. } = &mut self.seats[index];
         let Some(batch) = joining.take() else { return };
         out.within(batch, |out| {
             out.relay("JOIN", &[channel.name()]);
+            if out.caps.has(Cap::ReadMarker) {
+                out.read_mark(channel.name(), session.mark_on_trail(channel.id(session), None));
+            }
             self::names(channel.name(), true, out);
         });
         self.close_if_done(batch, out);
@@ -220,7 +240,8 @@ fn tell_of_refused(channel: &Channel, message: Key, out: &mut Output) {
 /// No node knows who reads a topic, so a client sees only itself.
 pub fn names(channel: &str, joined: bool, out: &mut Output) {
     if joined {
-        out.reply(numeric::NAMES_REPLY, &["=", channel, &out.nick.clone()]);
+        let name = if out.caps.has(Cap::UserhostInNames) { out.source() } else { out.nick.clone() };
+        out.reply(numeric::NAMES_REPLY, &["=", channel, &name]);
     }
     out.reply(numeric::END_OF_NAMES, &[channel, "End of NAMES list"]);
 }

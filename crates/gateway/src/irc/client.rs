@@ -57,7 +57,9 @@ impl Client {
 
     pub fn may_start(&self, command: &Command) -> bool {
         let may_join_in = match &*command.verb {
-            _ if Rooms::takes(command) => false,
+            _ if Rooms::target(command).is_some() => {
+                return self.is_idle() && !self.rooms.is_starting();
+            }
             "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
             "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),
             "JOIN" => self.channels.is_joining() && command.params.first() != Some(&"0"),
@@ -75,7 +77,9 @@ impl Client {
             (verb, _) if let Some(flaw) = command.flaw => {
                 out.respond(label, |out| out.reject(verb, flaw));
             }
-            _ if Rooms::takes(command) => self.rooms.obey(command, label, out),
+            _ if let Some(target) = Rooms::target(command) => {
+                self.rooms.obey(command, target, label, out)
+            }
             ("PRIVMSG", params) => self.publish("PRIVMSG", params, label, out),
             ("NOTICE", params) => self.publish("NOTICE", params, label, out),
             ("CHATHISTORY", params) => self.query(params, label, out),
@@ -83,9 +87,8 @@ impl Client {
             ("PART", [names, reason @ ..]) => {
                 out.respond(label, |out| self.part(names, reason, out))
             }
-            (verb, params) => {
-                out.respond(label, |out| info::answer(verb, params, &self.channels, out))
-            }
+            ("MARKREAD", params) => out.respond(label, |out| self.mark_read(params, out)),
+            (verb, params) => out.respond(label, |out| info::answer(verb, params, self, out)),
         }
         Ok(())
     }
@@ -93,7 +96,7 @@ impl Client {
     pub fn on_outcome(&mut self, tag: Tag, outcome: Outcome, out: &mut Output) {
         match outcome {
             Outcome::Event(delivery) => self.channels.on_delivery(tag, &delivery, out),
-            Outcome::Subscribed(_) => self.channels.on_live(tag, out),
+            Outcome::Subscribed(_) => self.channels.on_live(tag, &self.session, out),
             Outcome::Notice(notice) => self.channels.on_notice(tag, &notice, out),
             Outcome::Published(_) => self.on_published(tag, Ok(())),
             Outcome::Page(_, page, _) => self.on_page(tag, Ok(*page), out),

@@ -35,7 +35,7 @@ const NO_TRAIL: &str = "You may not have been in this channel here when that mes
 /// A message is held as found, as written, and while it is tagged.
 const COPIES: usize = 3;
 const VERB: &str = "CHATHISTORY";
-const USAGE: &str = "Expected a subcommand, a channel, msgid=ID or timestamp=TIME, and a limit";
+pub const USAGE: &str = "Expected a subcommand, a channel, msgid=ID or timestamp=TIME, and a limit";
 
 pub struct Query {
     label: Label,
@@ -48,8 +48,8 @@ pub struct Query {
 
 enum Subject {
     Messages(Channel),
-    /// The joined channels whose latest message lies in this window.
-    Targets(Window),
+    /// The joined channels whose latest message lies in this window, and those of these rooms.
+    Targets(Window, Vec<(Key, String)>),
 }
 
 /// Up to `limit` messages between two bounds.
@@ -199,7 +199,8 @@ impl Client {
         };
         let (subject, plan): (_, Vec<_>) = if subcommand == "TARGETS" {
             let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
-            (Subject::Targets(windows[0]), self.channels.joined().map(latest).collect())
+            let subject = Subject::Targets(windows[0], self.rooms.latest().collect());
+            (subject, self.channels.joined().map(latest).collect())
         } else if let Some(channel) = Channel::parse(params[1]) {
             let plan = windows.into_iter().map(|window| (channel.clone(), window)).collect();
             (Subject::Messages(channel), plan)
@@ -209,7 +210,7 @@ impl Client {
         };
         let position = match &subject {
             Subject::Messages(channel) => self.session.trail_position(channel.id(&self.session)),
-            Subject::Targets(_) => 0,
+            Subject::Targets(..) => 0,
         };
         let scans = plan.into_iter().flat_map(|(it, window)| self.scan(it, window)).collect();
         self.queries.push_back(Query { label, subcommand, subject, scans, position });
@@ -536,11 +537,11 @@ impl Query {
         }
         let batch = match &subject {
             Subject::Messages(channel) => out.open(label, &["chathistory", channel.name()]),
-            Subject::Targets(_) => out.open(label, &["draft/chathistory-targets"]),
+            Subject::Targets(..) => out.open(label, &["draft/chathistory-targets"]),
         };
         out.within(batch, |out| match subject {
             Subject::Messages(_) => scans.iter().for_each(|scan| scan.write(out)),
-            Subject::Targets(window) => list_targets(&scans, window, out),
+            Subject::Targets(window, rooms) => list_targets(&scans, &rooms, window, out),
         });
         out.close(batch);
         for (channel, why) in scans.iter().filter_map(|it| Some((&it.channel, it.lacks_late?))) {
@@ -550,8 +551,10 @@ impl Query {
     }
 }
 
-fn list_targets(scans: &[Scan], window: Window, out: &mut Output) {
-    let latest = scans.iter().flat_map(|scan| scan.found.keys().map(|key| (key, &scan.channel)));
+fn list_targets(scans: &[Scan], rooms: &[(Key, String)], window: Window, out: &mut Output) {
+    let latest =
+        scans.iter().flat_map(|scan| scan.found.keys().map(|key| (key, scan.channel.name())));
+    let latest = latest.chain(rooms.iter().map(|(key, name)| (key, &**name)));
     let targets: BTreeMap<_, _> = latest.filter(|(key, _)| window.contains(key)).collect();
     let mut times = targets.keys().copied().map(millisecond);
     let within = match window.forwards {
@@ -560,6 +563,6 @@ fn list_targets(scans: &[Scan], window: Window, out: &mut Output) {
     };
     for (key, channel) in targets.into_iter().filter(|(key, _)| within.contains(&millisecond(key)))
     {
-        out.send(VERB, &["TARGETS", channel.name(), &names::time(key.sent_at)]);
+        out.send(VERB, &["TARGETS", channel, &names::time(key.sent_at)]);
     }
 }

@@ -1,6 +1,7 @@
 //! Commands that need nothing from the network. Clients send most of them unasked.
 
 use super::channels::{self, Channels, MAX_CHANNELS};
+use super::client::Client;
 use super::history::MAX_MESSAGES;
 use super::names::{self, MAX_CHANNEL, MAX_NICK};
 use super::output::Output;
@@ -10,8 +11,22 @@ const VERSION: &str = concat!("ledgerpost-", env!("CARGO_PKG_VERSION"));
 const MOTD: [&str; 3] = [
     "Channels are shared by the whole network. Anyone who knows a channel's name can read it. \
      For rooms with members and moderators: /msg RoomServ help",
-    "Nobody sees who is in a channel. A nick like ada|1f2e3d4c is ada of node 1f2e3d4c.",
+    "Nobody sees who is in a #channel. There, a nick like ada|1f2e3d4c is ada of node 1f2e3d4c.",
     "To read what you missed: /quote CHATHISTORY LATEST #channel * 50",
+];
+const ONLY_ROOMS: &str = "That takes a room: /msg RoomServ create NAME";
+const HELP: [&str; 11] = [
+    "JOIN #channel, JOIN &LINK, or JOIN &room when you are invited",
+    "PRIVMSG TARGET :TEXT writes to a channel, a room or a nick, who must first accept",
+    "NOTICE TARGET :TEXT does the same, for programs",
+    "CHATHISTORY LATEST TARGET * 50 shows what you missed",
+    "MARKREAD TARGET timestamp=TIME says how far you have read",
+    "NAMES &room lists its members, with @ for moderators and owners",
+    "TOPIC &room :TEXT sets its description, if you own it",
+    "INVITE NICK &room invites somebody, and INVITE alone lists your invitations",
+    "KICK &room NICK removes a member",
+    "MODE &room +b NICK bans, +o NICK makes a moderator, and b lists the bans",
+    "REDACT TARGET MSGID deletes a message in a room or to a nick",
 ];
 
 pub fn welcome(out: &mut Output) {
@@ -19,11 +34,11 @@ pub fn welcome(out: &mut Output) {
     out.reply(numeric::WELCOME, &[&format!("Welcome to Ledgerpost, {}", out.nick)]);
     out.reply(numeric::YOUR_HOST, &[&format!("Your host is {server}, running {VERSION}")]);
     out.reply(numeric::CREATED, &[&format!("This is node {}", out.node)]);
-    out.reply(numeric::MY_INFO, &[&server, VERSION, "i", "t"]);
+    out.reply(numeric::MY_INFO, &[&server, VERSION, "i", "bimnot"]);
     let support = format!(
-        "CASEMAPPING=ascii CHANLIMIT=#:{MAX_CHANNELS} CHANMODES=,,,t CHANNELLEN={MAX_CHANNEL} \
+        "CASEMAPPING=ascii CHANLIMIT=#:{MAX_CHANNELS} CHANMODES=b,,,imnt CHANNELLEN={MAX_CHANNEL} \
          CHANTYPES=#& CHATHISTORY={MAX_MESSAGES} CLIENTTAGDENY=* MSGREFTYPES=msgid,timestamp \
-         NETWORK=Ledgerpost NICKLEN={MAX_NICK} PREFIX= TARGMAX=JOIN:,PART:,PRIVMSG:1,NOTICE:1 \
+         NETWORK=Ledgerpost NICKLEN={MAX_NICK} PREFIX=(o)@ TARGMAX=JOIN:,PART:,PRIVMSG:1,NOTICE:1 \
          UTF8ONLY"
     );
     let tokens: Vec<_> = support.split(' ').chain(["are supported by this server"]).collect();
@@ -39,8 +54,8 @@ pub fn pong(out: &mut Output, params: &[&str]) {
     }
 }
 
-pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output) {
-    let nick = out.nick.clone();
+pub fn answer(verb: &str, params: &[&str], client: &Client, out: &mut Output) {
+    let (nick, channels) = (out.nick.clone(), &client.channels);
     match (verb, params) {
         ("PING", _) => pong(out, params),
         ("PONG" | "TAGMSG", _) => {}
@@ -57,15 +72,30 @@ pub fn answer(verb: &str, params: &[&str], channels: &Channels, out: &mut Output
         ("NAMES", [list, ..]) => {
             list.split(',').for_each(|it| channels::names(it, channels.find(it).is_some(), out));
         }
-        ("LIST", _) => list(params.first().copied(), channels, out),
+        ("LIST", _) => list(params.first().copied(), client, out),
         ("WHO", [mask, ..]) => who(mask, channels, out),
-        ("WHOIS", [.., target]) => whois(target, out),
+        ("WHOIS", [.., target]) => {
+            out.reply(numeric::NO_SUCH_NICK, &[target, "Name one nick"]);
+            out.reply(numeric::END_OF_WHOIS, &[target, "End of WHOIS list"]);
+        }
+        ("WHOWAS", [target, ..]) => {
+            out.reply(numeric::WAS_NO_SUCH_NICK, &[target, "No record of visits is kept"]);
+            out.reply(numeric::END_OF_WHOWAS, &[target, "End of WHOWAS"]);
+        }
+        ("OPER", [_, _, ..]) => {
+            out.reply(numeric::NO_OPER_HOST, &["A node is run through its API"])
+        }
+        ("HELP" | "HELPOP", _) => help(params.first().copied(), out),
+        ("INVITE", []) => {
+            client.rooms.invitations().for_each(|it| out.reply(numeric::INVITE_LIST, &[&it]));
+            out.reply(numeric::END_OF_INVITE_LIST, &["End of INVITE list"]);
+        }
+        ("REDACT", [name, _, ..]) => out.fail(verb, "INVALID_TARGET", &[name, ONLY_ROOMS]),
         ("MODE", [target, modes @ ..]) => mode(target, modes, out),
         ("TOPIC", [name]) => out.reply(numeric::NO_TOPIC, &[name, "No topic is set"]),
-        ("TOPIC" | "KICK", [name, _, ..]) => no_operators(name, out),
-        ("JOIN" | "PART" | "WHO" | "WHOIS" | "MODE" | "TOPIC" | "KICK", _) => {
-            out.too_few_params(verb)
-        }
+        ("TOPIC" | "KICK", [name, _, ..]) | ("INVITE", [_, name, ..]) => no_operators(name, out),
+        ("JOIN" | "PART" | "WHO" | "WHOIS" | "MODE" | "TOPIC" | "KICK", _)
+        | ("INVITE" | "REDACT" | "WHOWAS" | "OPER", _) => out.too_few_params(verb),
         _ => out.reply(numeric::UNKNOWN_COMMAND, &[verb, "Unknown command"]),
     }
 }
@@ -76,10 +106,26 @@ fn motd(out: &mut Output) {
     out.reply(numeric::END_OF_MOTD, &["End of MOTD"]);
 }
 
-fn list(wanted: Option<&str>, channels: &Channels, out: &mut Output) {
-    for name in channels.joined().map(|channel| channel.name()) {
+fn help(wanted: Option<&str>, out: &mut Output) {
+    let subject = wanted.unwrap_or("*");
+    let start = wanted.map(|it| it.to_ascii_uppercase() + " ").unwrap_or_default();
+    let lines: Vec<_> = HELP.into_iter().filter(|it| it.starts_with(&start)).collect();
+    if lines.is_empty() {
+        return out.reply(numeric::HELP_NOT_FOUND, &[subject, "HELP alone lists the commands"]);
+    }
+    out.reply(
+        numeric::HELP_START,
+        &[subject, "A #channel is open to all, and a &room has members"],
+    );
+    lines.iter().for_each(|line| out.reply(numeric::HELP_TEXT, &[subject, line]));
+    out.reply(numeric::END_OF_HELP, &[subject, "For all else: /msg RoomServ help"]);
+}
+
+fn list(wanted: Option<&str>, client: &Client, out: &mut Output) {
+    let channels = client.channels.joined().map(|channel| (channel.name(), 1, ""));
+    for (name, count, topic) in channels.chain(client.rooms.list()) {
         if wanted.is_none_or(|list| list.split(',').any(|it| it.eq_ignore_ascii_case(name))) {
-            out.reply(numeric::LIST, &[name, "1", ""]);
+            out.reply(numeric::LIST, &[name, &count.to_string(), topic]);
         }
     }
     out.reply(numeric::LIST_END, &["Only channels that you are in can be listed"]);
@@ -93,16 +139,6 @@ fn who(mask: &str, channels: &Channels, out: &mut Output) {
         out.reply(numeric::WHO_REPLY, &row);
     }
     out.reply(numeric::END_OF_WHO, &[mask, "End of WHO list"]);
-}
-
-fn whois(target: &str, out: &mut Output) {
-    let nick = out.nick.clone();
-    if target.eq_ignore_ascii_case(&nick) {
-        out.reply(numeric::WHOIS_USER, &[&nick, &nick, &names::host(&out.node), "*", &nick]);
-    } else {
-        out.reply(numeric::NO_SUCH_NICK, &[target, "Other users cannot be looked up"]);
-    }
-    out.reply(numeric::END_OF_WHOIS, &[target, "End of WHOIS list"]);
 }
 
 /// Every user is invisible, and nobody can set a channel's topic.
@@ -120,5 +156,5 @@ fn mode(target: &str, modes: &[&str], out: &mut Output) {
 }
 
 fn no_operators(channel: &str, out: &mut Output) {
-    out.reply(numeric::OPERATOR_NEEDED, &[channel, "Channels have no operators, topics or modes"]);
+    out.reply(numeric::OPERATOR_NEEDED, &[channel, ONLY_ROOMS]);
 }

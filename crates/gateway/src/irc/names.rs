@@ -75,6 +75,10 @@ pub fn time(at: Stamp) -> String {
     humantime::format_rfc3339_millis(crate::json::calendar_time(at.0)).to_string()
 }
 
+pub fn parse_timestamp(param: &str) -> Option<Stamp> {
+    parse_time(param.strip_prefix("timestamp=")?)
+}
+
 /// A time before 1970, which clients use for "the start", counts as 1970.
 pub fn parse_time(text: &str) -> Option<Stamp> {
     if text.get(..4)?.parse::<u16>().ok()? < 1970 {

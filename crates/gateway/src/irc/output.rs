@@ -1,7 +1,7 @@
 //! Lines on their way to a client. Whatever text goes in, only whole, valid lines come out.
 
 use ::client::Refusal;
-use base::NodeId;
+use base::{NodeId, Stamp};
 
 use super::caps::{Cap, Caps};
 use super::input::{Command, Flaw};
@@ -75,8 +75,17 @@ impl Output {
 
     /// A line from the client's own user.
     pub fn relay(&mut self, verb: &str, params: &[&str]) {
-        let source = self.source();
-        write_line(&mut self.text, &source, verb, params);
+        self.say(&self.source(), verb, params);
+    }
+
+    /// A line from anybody.
+    pub fn say(&mut self, source: &str, verb: &str, params: &[&str]) {
+        write_line(&mut self.text, source, verb, params);
+    }
+
+    pub fn read_mark(&mut self, target: &str, read: Option<Stamp>) {
+        let time = read.map_or("*".into(), |it| format!("timestamp={}", names::time(it)));
+        self.send("MARKREAD", &[target, &time]);
     }
 
     /// A notice to the client from a service of this node.

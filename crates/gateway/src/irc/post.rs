@@ -28,17 +28,16 @@ impl Post {
         let source =
             names::source(&message.sender, message.verified.then_some(&message.origin), here);
         let (channel, key) = (["#", topic].concat(), message.key);
-        Self::of(&source, &channel, &message.payload, key.sent_at, names::msgid(key))
+        Self::of([&source, "PRIVMSG", &channel], &message.payload, key.sent_at, names::msgid(key))
     }
 
     pub(super) fn of(
-        source: &str,
-        channel: &str,
+        [source, verb, target]: [&str; 3],
         payload: &[u8],
         at: Stamp,
         msgid: String,
     ) -> Self {
-        let start = [":", source, " PRIVMSG ", channel, " :"].concat();
+        let start = [":", source, " ", verb, " ", target, " :"].concat();
         let note = |note: String| [&start, "[", &note, "]\r\n"].concat();
         let lines = match str::from_utf8(payload) {
             Err(_) => vec![note(format!("{} bytes of binary data", payload.len()))],

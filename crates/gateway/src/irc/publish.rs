@@ -17,7 +17,6 @@ use super::output::{Label, Output};
 use super::{Post, numeric, post};
 use crate::service::{Time, invalid};
 
-const NO_DIRECT_MESSAGES: &str = "Only channels carry messages; share one with a secret name";
 /// The longest from a command to its echo, if only the channel is late. A command is answered in 10 s.
 const ECHO_WAIT: Duration = Duration::from_secs(8);
 
@@ -49,7 +48,7 @@ impl Client {
                 None if target.starts_with('#') => {
                     (numeric::NO_SUCH_CHANNEL, &[target, CHANNEL_RULE])
                 }
-                None => (numeric::NO_SUCH_NICK, &[target, NO_DIRECT_MESSAGES]),
+                None => (numeric::NO_SUCH_NICK, &[target, "Name one channel or nick"]),
             },
         };
         // Programs send notices, and could answer an error with another for ever.

@@ -51,6 +51,8 @@ struct Member {
     /// The greatest key that they have had in an answer, and the cursor after it.
     answer: Option<(Key, String)>,
     last_seen: Stamp,
+    /// How far they say that they have read.
+    read: Option<Stamp>,
     #[serde(skip)]
     seats: usize,
 }
@@ -143,6 +145,13 @@ impl Trail {
     pub fn on_whole_history(&mut self, user: &str) {
         let stays = self.members.get_mut(user).into_iter().flat_map(|it| &mut it.stays);
         stays.for_each(|it| it.has_gap = false);
+    }
+
+    /// Moves the read mark of `user` on, and returns it. One who has never joined has none.
+    pub(super) fn mark(&mut self, user: &str, read: Option<Stamp>) -> Option<Stamp> {
+        let member = self.members.get_mut(user)?;
+        member.read = member.read.max(read);
+        member.read
     }
 
     /// Where it is, for [`Self::on_shown`].

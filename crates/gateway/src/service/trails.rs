@@ -16,7 +16,7 @@ use super::trail::Trail;
 use super::{Session, clock};
 
 pub const FOLDER: &str = "trails";
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const SAVE_INTERVAL: Duration = Duration::from_secs(15);
 /// The entries that all trails are thinned to. Each may grow to twice its part.
 const MAX_ENTRIES: usize = 1 << 17;
@@ -168,6 +168,14 @@ impl Session {
         let state = self.service.trails.state.lock();
         let shown = state.all.get(&topic).map(|it| it.shown(&self.user.key, named));
         shown.into_iter().flatten().take(most).collect()
+    }
+
+    /// Returns this user's read mark, once it has moved on to `read`. A read-only token does not move it.
+    pub fn mark_on_trail(&self, topic: TopicId, read: Option<Stamp>) -> Option<Stamp> {
+        let read = read.filter(|_| self.user.device.as_ref().is_none_or(|it| !it.read_only));
+        let (read, mut mark) = (read.min(Some(clock::wall_clock() + mesh::MAX_AHEAD)), None);
+        self.service.trails.state.lock().change(topic, |it| mark = it.mark(&self.user.key, read));
+        mark
     }
 
     pub fn trail_position(&self, topic: TopicId) -> u64 {

@@ -28,6 +28,19 @@ impl Irc {
         self.after(part).await
     }
 
+    /// All that is said before the answer to a `PING` behind `lines`.
+    async fn all(&mut self, lines: &str) -> Vec<String> {
+        let start = self.heard.len();
+        self.ask(&format!("{lines}\nPING done"), " PONG ").await;
+        self.heard[start..self.heard.len() - 1].iter().map(|it| it.trim().into()).collect()
+    }
+
+    /// The texts of the answer, end to end.
+    async fn history(&mut self, query: &str) -> String {
+        let lines = self.all(&format!("CHATHISTORY {query}")).await;
+        lines.iter().map(|it| it.rsplit(" :").next().unwrap()).collect()
+    }
+
     /// What follows `part` in the next line that has it.
     async fn after(&mut self, part: &str) -> String {
         loop {
@@ -60,7 +73,7 @@ async fn an_irc_client_is_put_in_its_rooms_and_hears_of_deletions_and_of_its_rem
     assert!(line.ends_with(&format!("PRIVMSG {channel} :one")));
     old.after(&format!("PRIVMSG {channel} :QUIT")).await;
 
-    modern.ask(&format!("REDACT {channel} {id}"), "FAIL REDACT FORBIDDEN").await;
+    modern.ask(&format!("REDACT {channel} {id}"), "FAIL REDACT REDACT_FORBIDDEN").await;
     modern.ask(&format!("PART {channel}"), "FAIL PART").await;
     ada.call("delete", json!({ "room": room, "message": id })).await;
     modern.after(&format!("REDACT {channel} :{id}")).await;
@@ -81,9 +94,9 @@ async fn an_organiser_makes_and_moderates_a_room_from_irc_alone() {
     let mut bob = Irc::log_in(&Person::new(nodes[1], "bob").await, "message-tags").await;
     let channel = ada.ask("PRIVMSG RoomServ :create 'Our garden'", " JOIN ").await;
     let account = bob.ask("PRIVMSG roomserv :me", ":account ").await;
-    ada.ask(&format!("PRIVMSG RoomServ :invite {channel} {}", &account[..64]), ":Done.").await;
-    let advice = bob.after("/msg RoomServ ").await;
-    assert_eq!(bob.ask(&format!("PRIVMSG RoomServ :{advice}"), " JOIN ").await, channel);
+    ada.ask(&format!("INVITE {} {channel}", &account[..64]), " 341 ").await;
+    let invited = bob.after(" INVITE bob :").await;
+    assert_eq!(bob.ask(&format!("JOIN {invited}"), " JOIN ").await, channel);
 
     bob.ask(&format!("PRIVMSG {channel} :spam\nPING done"), "PONG").await;
     let line = ada.after("@msgid=").await;
@@ -119,4 +132,130 @@ async fn replies_edits_and_reactions_show_as_lines_and_can_be_made_from_irc() {
     irc.ask("PRIVMSG RoomServ :me", "Garden  (1 unread, 1 for you)").await;
     irc.ask(&format!("PRIVMSG RoomServ :mark-read {channel}"), ":Done.").await;
     assert_eq!(bob.me().await["rooms"][0]["unread"], 0);
+
+    ada.endpoint().send_file(&room, "plan.txt", b"rows", "", drop).await.unwrap();
+    irc.after(&format!(":(file: plan.txt, 4 B, at /#message={room}.")).await;
+}
+
+fn tag<'a>(line: &'a str, name: &str) -> &'a str {
+    line.split([' ', ';', '@']).find_map(|it| it.strip_prefix(name)?.strip_prefix('=')).unwrap()
+}
+
+#[tokio::test]
+async fn names_topic_kicks_and_bans_reach_irc_clients_on_other_nodes_and_need_the_role() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let cy = Person::new(&ada.node, "cy").await;
+    let link = text(&ada.call("link", json!({ "room": room })).await["link"]);
+    eventually(["ada", "bob"], async || ada.names(&room).await).await;
+    let (channel, far) = (format!("&garden-{}", &room[..8]), bob.id().await);
+    let nick = format!("bob|{}", &far[..8]);
+    let (mut owner, mut member) =
+        (Irc::log_in(&ada, "batch").await, Irc::log_in(&bob, "batch").await);
+    let names = owner.after(&format!(" 353 ada = {channel} :")).await;
+    assert!([format!("@ada {nick}"), format!("{nick} @ada")].contains(&names), "{names}");
+    let mut third = Irc::log_in(&cy, "batch").await;
+    third.ask(&format!("JOIN &{link}"), " 366 ").await;
+    assert!(owner.after(":cy!cy@").await.ends_with(&format!("JOIN {channel}")));
+
+    let top = format!("ada|{}", &ada.id().await[..8]);
+    for (verb, rest) in [("TOPIC", ":mine"), ("KICK", &*top), ("MODE", "+o bob")] {
+        member.ask(&format!("{verb} {channel} {rest}"), " 482 ").await;
+    }
+    owner.ask(&format!("KICK {channel} nobody"), " 401 ").await;
+    owner.ask(&format!("KICK {channel} admin"), " 441 ").await;
+    owner.ask(&format!("MODE {channel} +b *!*@*"), " 401 ").await;
+    owner.all(&format!("TOPIC {channel} :Seeds\nMODE {channel} +oo ada {nick}")).await;
+    assert_eq!(ada.me().await["rooms"][0]["role"], "owner");
+    third.after(&format!("MODE {channel} +o :{nick}")).await;
+    member.after(&format!("TOPIC {channel} :Seeds")).await;
+
+    owner.all(&format!("MODE {channel} +b *!account@{}", &far[..32])).await;
+    member.after(&format!("KICK {channel} bob :Banned")).await;
+    third.after(&format!("KICK {channel} {nick} :Banned")).await;
+    assert!(
+        third.ask(&format!("MODE {channel} b"), " 367 ").await.ends_with(&format!("{nick}!*@*"))
+    );
+    member.ask(&format!("JOIN &{link}"), " 474 ").await;
+    owner.all(&format!("MODE {channel} -b {nick}!*@*\nKICK {channel} CY")).await;
+    third.after(&format!("KICK {channel} cy :Removed")).await;
+    assert_eq!(ada.names(&room).await, ["ada"]);
+    ada.say(&room, "alone").await;
+    owner.after(":alone").await;
+    let count = |verb| owner.heard.iter().filter(|it| it.split(' ').nth(1) == Some(verb)).count();
+    assert_eq!(["TOPIC", "MODE", "KICK", "PART", "JOIN"].map(count), [1, 3, 2, 0, 2]);
+}
+
+#[tokio::test]
+async fn private_messages_wait_for_their_request_to_be_accepted_and_then_come_once() {
+    let (cluster, _dir) = network(&[]).await;
+    let nodes = RELAYS.map(|it| &cluster.nodes()[it]);
+    let ada = Person::new(nodes[0], "ada").await;
+    let (near, far) = (Person::new(nodes[0], "bob").await, Person::new(nodes[1], "bob").await);
+    let mut sender = Irc::log_in(&ada, "echo-message message-tags").await;
+    let from_afar = format!("ada|{}", &ada.id().await[..8]);
+    for (bob, to, from) in [(&near, "Bob", "ada"), (&far, &*far.id().await, &*from_afar)] {
+        let mut irc = Irc::log_in(bob, "draft/message-redaction").await;
+        let echo = sender.all(&format!("PRIVMSG {to} :first")).await.pop().unwrap();
+        irc.after(&format!(":{from} asks for direct messages")).await;
+        assert_eq!(irc.all("").await, [""; 0]);
+        irc.ask(&format!("NOTICE {from} :second"), "PRIVMSG bob :first").await;
+        sender.after("NOTICE ada :second").await;
+        let (id, nick) = (tag(&echo, "msgid"), echo.split(' ').nth(3).unwrap());
+        let source = sender.heard.last().unwrap().split([':', '!']).nth(1).unwrap().to_owned();
+        sender.all(&format!("PRIVMSG {nick} :third\nREDACT {source} {id}")).await;
+        irc.after(&format!("REDACT bob :{id}")).await;
+        irc.all(&format!("PRIVMSG {from} :fourth")).await;
+        let count = |text| irc.heard.iter().filter(|it| it.trim().ends_with(text)).count();
+        assert_eq!([":first", ":second"].map(count), [1, 0]);
+        let room = text(&bob.me().await["rooms"][0]["id"]);
+        bob.sees(&room, &["/notice second", "third", "fourth"]).await;
+        let mut later = Irc::log_in(bob, "sasl").await;
+        let advice = later.after("/quote CHATHISTORY ").await;
+        assert_eq!(later.history(&advice).await, "secondthirdfourth");
+    }
+}
+
+#[tokio::test]
+async fn a_rooms_history_and_read_mark_are_the_same_in_irc_as_elsewhere() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut irc = Irc::log_in(&bob, "message-tags server-time draft/read-marker").await;
+    let (channel, mut lines) = (irc.after(" JOIN ").await, Vec::new());
+    for digit in 0..6 {
+        ada.say(&room, &digit.to_string()).await;
+        irc.after(&format!("PRIVMSG {channel} :{digit}")).await;
+        lines.extend(irc.heard.pop());
+        // A timestamp names a whole millisecond.
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    }
+    for (kind, name) in [("msgid", "msgid"), ("timestamp", "time")] {
+        let at = |index: usize| format!("{kind}={}", tag(&lines[index], name));
+        for (way, rest, expected) in [
+            ("LATEST", "* 2".into(), "45"),
+            ("LATEST", format!("{} 9", at(2)), "345"),
+            ("BEFORE", format!("{} 2", at(3)), "12"),
+            ("AFTER", format!("{} 2", at(1)), "23"),
+            ("AROUND", format!("{} 3", at(3)), "234"),
+            ("BETWEEN", format!("{} {} 2", at(0), at(4)), "12"),
+            ("BETWEEN", format!("{} {} 2", at(4), at(0)), "23"),
+        ] {
+            assert_eq!(irc.history(&format!("{way} {channel} {rest}")).await, expected, "{way}");
+        }
+    }
+    let time = |index: usize| format!("timestamp={}", tag(&lines[index], "time"));
+    let targets = format!("TARGETS {} timestamp=2999-01-01T00:00:00.000Z 9", time(0));
+    assert_eq!(irc.history(&targets).await, tag(&lines[5], "time"));
+
+    for index in [3, 1] {
+        let mark = irc.ask(&format!("MARKREAD {channel} {}", time(index)), " MARKREAD ").await;
+        assert_eq!(mark, format!("{channel} :{}", time(3)));
+    }
+    assert_eq!(bob.me().await["rooms"][0]["unread"], 2);
+    bob.call("mark_read", json!({ "room": room })).await;
+    assert_eq!(irc.after(&format!("MARKREAD {channel} :")).await, time(5));
+
+    assert_eq!(irc.ask("JOIN #a", "MARKREAD #a :").await, "*");
+    irc.all(&format!("MARKREAD #a {}\nMARKREAD #a {}\nPART #a", time(3), time(1))).await;
+    assert_eq!(irc.ask("JOIN #a", "MARKREAD #a :").await, time(3));
 }

@@ -50,7 +50,7 @@ use serde_json::{Value, json};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub use call::Call;
-pub use names::handle;
+pub use names::{find, handle};
 pub use words::lines;
 
 use super::session::REQUEST_COST;
@@ -197,11 +197,8 @@ impl Caller {
     /// Answers a client's call, which counts in its user's rate.
     pub async fn call(self, call: Call) -> Result<Value, Refusal> {
         let Self { service, user } = &self;
-        if user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(Instant::now()), 1)) {
-            return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
-        }
-        let busy = || service.shed(Code::Overloaded, "this user has too many unanswered calls");
-        let memory = user.in_flight.take(REQUEST_COST + call.size()).ok_or_else(busy)?;
+        self.check_rate()?;
+        let memory = self.lease(REQUEST_COST + call.size())?;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         let owner = user.name.clone();
@@ -243,6 +240,21 @@ impl Caller {
             }
             call => self.ask(call).await,
         }
+    }
+
+    fn check_rate(&self) -> Result<(), Refusal> {
+        let Self { service, user } = self;
+        if user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(Instant::now()), 1)) {
+            return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
+        }
+        Ok(())
+    }
+
+    /// Memory for a call, or for its answer.
+    pub fn lease(&self, bytes: usize) -> Result<Lease, Refusal> {
+        let busy =
+            || self.service.shed(Code::Overloaded, "this user has too many unanswered calls");
+        self.user.in_flight.take(bytes).ok_or_else(busy)
     }
 
     /// A call that a protocol makes for its own needs.

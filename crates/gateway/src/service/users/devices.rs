@@ -131,6 +131,16 @@ impl Users {
             .collect()
     }
 
+    /// With their own token. It may wait for the disk.
+    pub fn named(&self, name: &str) -> Option<Arc<User>> {
+        let state = self.state.lock();
+        let all = self.by_token_hash.read();
+        match state.config.admin_name.eq_ignore_ascii_case(name) {
+            true => all.values().find(|it| it.is_admin && it.device.is_none()).cloned(),
+            false => all.get(&state.file.get(name)?.token_hash).cloned(),
+        }
+    }
+
     pub(super) fn end_tokens<'a>(&self, hashes: impl Iterator<Item = &'a String>) {
         hashes.filter_map(|it| self.by_token_hash.write().remove(it)).for_each(|it| it.revoke());
     }

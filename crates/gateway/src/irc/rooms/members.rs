@@ -1,0 +1,237 @@
+//! Who is in a room: `JOIN`, `NAMES`, `WHO`, `WHOIS`, `INVITE`, `KICK` and `MODE`.
+
+use ::client::{Code, Refusal};
+use rooms::AccountId;
+use rooms::record::Role;
+use serde_json::Value;
+
+use super::people::{Source, parts, unmask};
+use super::seat::{self, Member, People};
+use super::task::{Failure, Outcome, Task, error};
+use crate::irc::numeric;
+use crate::service::chat::answer::Members;
+use crate::service::chat::{Call, find};
+
+/// `NAMES` and `WHO` list at most so many.
+const MAX_LISTED: usize = 1000;
+const NO_WAY_IN: &str = "A room is joined by an invitation or by JOIN &LINK";
+const NO_NICK: &str = "Name one user of this node, somebody in your rooms, or a whole account id";
+
+impl Task {
+    pub async fn join(&mut self) -> Outcome {
+        let call = match self.acceptance()? {
+            _ if self.room.is_some() => return Ok(()),
+            _ if self.target.contains('.') => Call::Join { link: self.target[1..].into() },
+            None => return Err(error(numeric::INVITE_ONLY, &[&self.target, NO_WAY_IN])),
+            Some(call) => call,
+        };
+        let banned = rooms::Error::<Refusal>::Banned.to_string();
+        self.call(call).await.map_err(|it| match it.code {
+            _ if it.message == banned => error(numeric::BANNED, &[&self.target, &it.message]),
+            Code::Forbidden => error(numeric::INVITE_ONLY, &[&self.target, &it.message]),
+            _ => it.into(),
+        })?;
+        self.catch_up().await;
+        Ok(())
+    }
+
+    pub async fn names(&mut self) -> Outcome {
+        if self.room.is_none() {
+            self.reply(numeric::END_OF_NAMES, &[&self.target.clone(), "End of NAMES list"]);
+            return Ok(());
+        }
+        let people = self.people(|_, _| true).await?;
+        self.update(|seat, out| seat.names(Some(people), out));
+        Ok(())
+    }
+
+    pub async fn who(&mut self) -> Outcome {
+        let (people, channel) =
+            (self.people(|_, it| it.role.is_some()).await?, self.target.clone());
+        self.then(move |_, out| {
+            let server = out.server.clone();
+            for (account, member) in people {
+                let [nick, user, host] = parts(&member.source.0);
+                let (flags, name) = (format!("H{}", member.prefix()), format!("0 {account}"));
+                out.reply(
+                    numeric::WHO_REPLY,
+                    &[&channel, user, host, &server, nick, &flags, &name],
+                );
+            }
+            out.reply(numeric::END_OF_WHO, &[&channel, "End of WHO list"]);
+        });
+        Ok(())
+    }
+
+    /// Knows this node's users, and the members of followed rooms. Their real name is their account's id.
+    pub async fn whois(&mut self) -> Outcome {
+        let (local, target) =
+            (self.reader.caller.user_named(&self.target).await?, self.target.clone());
+        self.then(move |rooms, out| {
+            let mut found = local.map(|it| (Source::of_user(&it.name, &out.node), it.name.clone()));
+            let mut channels = Vec::new();
+            for seat in rooms.seats.values() {
+                for (account, it) in seat.people.iter().flatten() {
+                    if it.role.is_some() && it.source.nick().eq_ignore_ascii_case(&target) {
+                        found = Some((it.source.clone(), account.to_string()));
+                        channels.push([it.prefix(), &seat.name].concat());
+                    }
+                }
+            }
+            match found.as_ref().map(|(source, name)| (parts(&source.0), name)) {
+                Some(([nick, user, host], name)) => {
+                    out.reply(numeric::WHOIS_USER, &[nick, user, host, "*", name]);
+                    let lines = channels.chunks(8).map(|it| it.join(" "));
+                    lines.for_each(|it| out.reply(numeric::WHOIS_CHANNELS, &[nick, &it]));
+                }
+                None => out.reply(numeric::NO_SUCH_NICK, &[&target, NO_NICK]),
+            }
+            out.reply(numeric::END_OF_WHOIS, &[&target, "End of WHOIS list"]);
+        });
+        Ok(())
+    }
+
+    pub async fn invite(&mut self, nick: &str) -> Outcome {
+        let (room, channel) = (self.id()?, self.target.clone());
+        if self.person(nick).await?.is_some_and(|it| it.1.role.is_some()) {
+            return Err(error(numeric::USER_ON_CHANNEL, &[nick, &channel, "They are in already"]));
+        }
+        self.call_for(nick, |who| Call::Invite { room, who }).await?;
+        self.reply(numeric::INVITING, &[nick, &channel]);
+        Ok(())
+    }
+
+    pub async fn kick(&mut self, nick: &str, reason: Option<&str>) -> Outcome {
+        let (room, (account, member)) = (self.id()?, self.member(nick).await?);
+        self.call(removal(room, account.to_string(), false)).await?;
+        self.confirm(&[member.source.nick(), reason.unwrap_or("Removed")]);
+        self.update(move |seat, _| seat.set_member(account, None));
+        Ok(())
+    }
+
+    /// Makes one change after another, up to the first that fails.
+    pub async fn mode(&mut self, params: &[&str]) -> Outcome {
+        let (modes, channel) = (seat::modes(self.room()?), self.target.clone());
+        let Some((letters, mut arguments)) = params.split_first() else {
+            self.reply(numeric::CHANNEL_MODE_IS, &[&channel, modes]);
+            return Ok(());
+        };
+        let mut is_on = true;
+        for letter in letters.chars() {
+            let argument = "bo".contains(letter).then(|| arguments.split_off_first()).flatten();
+            match (letter, argument) {
+                ('+' | '-', _) => is_on = letter == '+',
+                ('b', None) => return self.list_bans().await,
+                ('b', Some(mask)) if is_on => self.ban(&unmask(mask, &self.here)).await?,
+                ('b', Some(mask)) => self.unban(&unmask(mask, &self.here)).await?,
+                ('o', Some(nick)) => self.set_operator(nick, is_on).await?,
+                ('o', None) => {
+                    return Err(error(numeric::NEED_MORE_PARAMS, &["MODE", "Name a nick"]));
+                }
+                ('i' | 'm' | 'n' | 't', _) if modes.contains(letter) == is_on => {}
+                _ => {
+                    let problem = "Only the modes b and o of a room can be changed";
+                    return Err(error(numeric::UNKNOWN_MODE, &[&letter.to_string(), problem]));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a call about the one whom `nick` names.
+    pub async fn call_for(&self, nick: &str, call: impl FnOnce(String) -> Call) -> Outcome<Value> {
+        let answer = self.call(call(self.account(nick).await?)).await;
+        answer.map_err(|it| if it.code == Code::NotFound { no_nick(nick) } else { it.into() })
+    }
+
+    async fn list_bans(&mut self) -> Outcome {
+        let channel = self.target.clone();
+        for banned in self.people(|_, it| it.role.is_none()).await?.values() {
+            self.reply(numeric::BAN_LIST, &[&channel, &banned.source.mask()]);
+        }
+        self.reply(numeric::END_OF_BAN_LIST, &[&channel, "End of ban list"]);
+        Ok(())
+    }
+
+    async fn ban(&mut self, nick: &str) -> Outcome {
+        let (room, before) = (self.id()?, self.person(nick).await?);
+        self.call_for(nick, |who| removal(room, who, true)).await?;
+        let Some((account, banned)) = self.person(nick).await? else { return Ok(()) };
+        self.confirm(&["+b", &banned.source.mask()]);
+        self.update(move |seat, out| {
+            if let Some((_, member)) = before.filter(|it| it.1.role.is_some()) {
+                out.relay("KICK", &[&seat.name, member.source.nick(), "Banned"]);
+            }
+            seat.set_member(account, Some(banned));
+        });
+        Ok(())
+    }
+
+    async fn unban(&mut self, nick: &str) -> Outcome {
+        if let Some((account, banned)) = self.person(nick).await?.filter(|it| it.1.role.is_none()) {
+            self.call(Call::Unban { room: self.id()?, who: account.to_string() }).await?;
+            self.confirm(&["-b", &banned.source.mask()]);
+            self.update(move |seat, _| seat.set_member(account, None));
+        }
+        Ok(())
+    }
+
+    async fn set_operator(&mut self, nick: &str, is_on: bool) -> Outcome {
+        let (account, mut member) = self.member(nick).await?;
+        // An owner is one already, and must not be made a moderator.
+        if member.is_operator() != is_on {
+            let role = *member.role.insert(if is_on { Role::Moderator } else { Role::Member });
+            self.call(Call::SetRole { room: self.id()?, who: account.to_string(), role }).await?;
+            self.confirm(&[if is_on { "+o" } else { "-o" }, member.source.nick()]);
+            self.update(move |seat, _| seat.set_member(account, Some(member)));
+        }
+        Ok(())
+    }
+
+    /// What calls take for the one whom `nick` names.
+    async fn account(&self, nick: &str) -> Outcome<String> {
+        if nick.contains('|') || nick.parse::<AccountId>().is_ok() {
+            return Ok(nick.into());
+        }
+        let user = self.reader.caller.user_named(nick).await?.ok_or_else(|| no_nick(nick))?;
+        Ok(self.reader.caller.account_of(user).await?.to_string())
+    }
+
+    async fn member(&self, nick: &str) -> Outcome<(AccountId, Member)> {
+        let absent =
+            || error(numeric::USER_NOT_IN_CHANNEL, &[nick, &self.target, "They are not in it"]);
+        self.person(nick).await?.filter(|it| it.1.role.is_some()).ok_or_else(absent)
+    }
+
+    /// `None` if they have neither joined nor been banned.
+    async fn person(&self, nick: &str) -> Outcome<Option<(AccountId, Member)>> {
+        let who = self.account(nick).await?;
+        let mut people =
+            self.people(|id, _| find("account", &who, [id].into_iter()).is_ok()).await?;
+        if people.len() > 1 {
+            find("account", &who, people.keys())?;
+        }
+        Ok(people.pop_first())
+    }
+
+    async fn people(&self, is_wanted: impl Fn(AccountId, &Member) -> bool) -> Outcome<People> {
+        let (mut people, mut after) = (People::new(), None);
+        loop {
+            let part: Members = self.ask(Call::Members { room: self.id()?, after }).await?;
+            let all = seat::people(&self.reader.caller, &part.members, &self.here).into_iter();
+            people.extend(all.filter(|it| is_wanted(it.0, &it.1)).take(MAX_LISTED - people.len()));
+            after = part.next.map(|it| it.to_string());
+            if after.is_none() || people.len() == MAX_LISTED {
+                return Ok(people);
+            }
+        }
+    }
+}
+
+fn removal(room: String, who: String, ban: bool) -> Call {
+    Call::Remove { room, who, ban, purge: false, undo: false }
+}
+
+fn no_nick(nick: &str) -> Failure {
+    error(numeric::NO_SUCH_NICK, &[nick, NO_NICK])
+}

@@ -1,0 +1,269 @@
+//! What has happened in a user's rooms, and the lines that tell a client of it.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ::client::Refusal;
+use base::Stamp;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use rooms::{Kind, RoomId};
+
+use super::history::page;
+use super::people::Source;
+use super::seat::{self, Seat};
+use super::{Event, PREFIX, Rooms, SERVICE, tell};
+use crate::irc::Post;
+use crate::irc::caps::Cap;
+use crate::irc::history::MAX_MESSAGES;
+use crate::irc::output::Output;
+use crate::service::chat::answer::{Invitation, Me, Members, Page, Room, Updates};
+use crate::service::chat::{Call, Caller};
+
+const REBUILT: &str =
+    "The node has read your rooms again. Their history has anything that you missed";
+
+/// Asks for what a client has not been told.
+#[derive(Clone)]
+pub struct Reader {
+    pub caller: Caller,
+    cursor: Option<u64>,
+    /// The rooms that the client is in, with whether their members are followed.
+    known: Arc<BTreeMap<RoomId, bool>>,
+}
+
+pub struct News {
+    updates: Updates,
+    me: Option<Me>,
+    /// Of the rooms that are new or have changed, as far as the node could tell.
+    members: BTreeMap<RoomId, Members>,
+    /// The last messages of those that are new.
+    ends: BTreeMap<RoomId, Page>,
+}
+
+impl Reader {
+    pub fn new(caller: Caller) -> Self {
+        Self { caller, cursor: None, known: Arc::default() }
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.cursor.is_none() && self.caller.has_account()
+    }
+
+    /// Moves on past `news`, and returns whether there is more.
+    pub fn pass(&mut self, news: &News) -> bool {
+        self.cursor = Some(news.updates.cursor);
+        news.updates.more
+    }
+
+    pub fn listen(self, rest: Duration) -> BoxFuture<'static, Event> {
+        let news = async move {
+            if !rest.is_zero() {
+                tokio::time::sleep(rest).await;
+            }
+            self.caller.await_account().await;
+            Box::pin(self.read(true)).await
+        };
+        news.map(Event::News).boxed()
+    }
+
+    pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
+        let Self { caller, cursor, known } = self;
+        let mut updates = match *cursor {
+            None => Updates { me: true, ..Updates::default() },
+            Some(after) if waits => caller.clone().await_updates(after).await?,
+            after => caller.ask(Call::Updates { after, wait: false }).await?,
+        };
+        let (mut members, mut ends) = <(BTreeMap<_, _>, BTreeMap<_, _>)>::default();
+        if !updates.me && !updates.rebuilt {
+            return Ok(News { updates, me: None, members, ends }.into());
+        }
+        let me: Me = caller.ask(Call::Me {}).await?;
+        // The repeats could be a month's.
+        if cursor.is_none() || updates.rebuilt && updates.more {
+            let (rebuilt, rooms) = (updates.rebuilt, known.keys().copied().collect());
+            updates = Updates { cursor: me.cursor, rebuilt, rooms, ..Updates::default() };
+        }
+        for Room { id, peer, .. } in me.rooms.iter().filter(|it| it.role.is_some()) {
+            let is_followed = known.get(id);
+            if peer.is_none() && is_followed.is_none_or(|it| *it && updates.rooms.contains(id)) {
+                let list = caller.ask(Call::Members { room: id.to_string(), after: None }).await;
+                members.extend(list.map(|it| (*id, it)));
+            }
+            if is_followed.is_none() {
+                // Updates need not bring what was written to the user before they accepted.
+                let limit = if peer.is_some() && cursor.is_some() { MAX_MESSAGES } else { 1 };
+                ends.extend(caller.ask(page(*id, limit, &[])).await.map(|it| (*id, it)));
+            }
+        }
+        Ok(News { updates, me: Some(me), members, ends }.into())
+    }
+}
+
+impl Rooms {
+    pub(super) fn on_news(&mut self, mut news: News, out: &mut Output) {
+        if let Some(me) = news.me.take() {
+            self.tell_of_hold_up(&me, out);
+            self.leave_all_but(&me.rooms, out);
+            for room in me.rooms.into_iter().filter(|it| it.role.is_some()) {
+                self.follow(room, &news, out);
+            }
+            self.tell_of_invitations(me.invitations, out);
+            self.reader.known =
+                Arc::new(self.seats.iter().map(|it| (*it.0, !it.1.is_large)).collect());
+        }
+        self.reader.pass(&news);
+        tell(news.updates.rebuilt.then_some(REBUILT), out);
+        self.tell_of_posts(&news.updates, out);
+        self.tell_of_deletions(&news.updates, out);
+        for it in news.updates.unread {
+            self.seats.entry(it.room).and_modify(|seat| seat.follow_mark(it.counts.read, out));
+        }
+    }
+
+    fn tell_of_posts(&mut self, updates: &Updates, out: &mut Output) {
+        let caller = &self.reader.caller;
+        for message in &updates.messages {
+            let Some(seat) = self.seats.get_mut(&message.room) else { continue };
+            let is_repeat = updates.rebuilt && message.position <= seat.latest;
+            seat.latest = seat.latest.max(message.position);
+            if !self.posts.remove(message.id) && !is_repeat {
+                out.post(&seat.post(caller, message, out));
+            }
+        }
+        // IRC cannot change a line, so each of these is one of its own. Its id ends in that of the message,
+        // and calls take it for that. Its time is the room's last, so that history from there skips nothing.
+        let edits =
+            updates.edited.iter().map(|it| (it.room, it.id, it.account, &it.name, it.plain()));
+        let reactions = updates.reactions.iter().filter(|it| it.on).map(|it| {
+            let text = format!("/me reacted {} to {}", it.emoji, it.message);
+            (it.room, it.message.id, it.account, &it.name, text)
+        });
+        for (index, (room, id, account, name, text)) in edits.chain(reactions).enumerate() {
+            let Some(seat) = self.seats.get(&room) else { continue };
+            let source = Source::new(caller, account, name, &out.node);
+            let head = [&*source.0, "PRIVMSG", seat.target(account, out)];
+            let id = format!("{}_{index}-{id}", updates.cursor);
+            out.post(&Post::of(head, text.as_bytes(), Stamp(seat.latest), id));
+        }
+    }
+
+    fn tell_of_deletions(&mut self, updates: &Updates, out: &mut Output) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for deleted in updates.deleted.iter().filter(|it| !self.deletions.remove(it.id)) {
+            let Some(seat) = self.seats.get(&deleted.room) else { continue };
+            let id = deleted.id.to_string();
+            match seat.room.peer {
+                _ if !out.caps.has(Cap::Redaction) => *counts.entry(&seat.name).or_default() += 1,
+                None => out.send("REDACT", &[&seat.name, &id]),
+                // A client finds the talk by who the line is from.
+                Some(peer) => {
+                    let source = Source::new(&self.reader.caller, peer, &seat.room.name, &out.node);
+                    out.say(&source.0, "REDACT", &[&out.nick.clone(), &id]);
+                }
+            }
+        }
+        for (name, count) in counts {
+            match name.starts_with(PREFIX) {
+                true => out.send("NOTICE", &[name, &format!("Messages deleted here: {count}")]),
+                false => tell([format!("Messages deleted in your talk with {name}: {count}")], out),
+            }
+        }
+    }
+
+    fn tell_of_hold_up(&mut self, me: &Me, out: &mut Output) {
+        let hold_up = me.rooms.iter().find_map(|room| room.held_up.as_ref());
+        match (mem::replace(&mut self.is_cut_off, hold_up.is_some()), hold_up) {
+            (false, Some(reason)) => {
+                tell([format!("Messages in your rooms are held up: {reason}")], out)
+            }
+            (true, None) => tell(["Your rooms are live again"], out),
+            _ => {}
+        }
+    }
+
+    fn leave_all_but(&mut self, rooms: &[Room], out: &mut Output) {
+        self.seats.retain(|id, seat| {
+            match rooms.iter().find(|room| room.id == *id) {
+                Some(room) if room.role.is_some() => return true,
+                _ if !seat.is_channel() => {}
+                None => out.relay("PART", &[&seat.name]),
+                Some(room) => {
+                    let reason = if room.banned { "Banned" } else { "Removed" };
+                    out.send("KICK", &[&seat.name, &out.nick.clone(), reason]);
+                }
+            }
+            false
+        });
+    }
+
+    /// Puts the client in a room, or tells it what has changed there.
+    fn follow(&mut self, room: Room, news: &News, out: &mut Output) {
+        let caller = &self.reader.caller;
+        let people =
+            news.members.get(&room.id).map(|it| seat::people(caller, &it.members, &out.node));
+        let peer = room.peer.map(|it| Source::new(caller, it, &room.name, &out.node));
+        let peer = peer.map(|it| it.nick().to_owned());
+        if let Some(seat) = self.seats.get_mut(&room.id) {
+            people.into_iter().for_each(|it| seat.follow_people(it, out));
+            if room.description != seat.room.description {
+                out.send("TOPIC", &[&seat.name, &room.description]);
+            }
+            seat.follow_mark(room.counts.read, out);
+            peer.into_iter().for_each(|nick| seat.name = nick);
+            seat.room = room;
+            return;
+        }
+        let short = seat::channel(&room.name, room.id);
+        let is_taken = self.seats.values().any(|it| it.name == short);
+        let channel = if is_taken { format!("{PREFIX}room-{}", room.id) } else { short };
+        let end = news.ends.get(&room.id).map_or(&[][..], |it| &it.messages);
+        let mut seat = Seat::new(room, peer.unwrap_or(channel));
+        seat.latest = end.last().map_or(0, |it| it.position);
+        if seat.is_channel() {
+            seat.join(people, out);
+        } else {
+            let (counts, has_begun) = (seat.room.counts, self.reader.cursor.is_some());
+            let unread = end.iter().filter(|it| has_begun && it.position > counts.read);
+            for message in unread.clone() {
+                if !self.posts.remove(message.id) {
+                    out.post(&seat.post(caller, message, out));
+                }
+                self.posts.add(message.id);
+            }
+            if counts.unread as usize
+                > unread.filter(|it| Some(it.account) == seat.room.peer).count()
+            {
+                let (nick, count) = (&seat.name, counts.unread);
+                let advice = format!("/quote CHATHISTORY LATEST {nick} * {MAX_MESSAGES}");
+                tell(
+                    [format!("Unread messages from {nick}: {count}. To read them: {advice}")],
+                    out,
+                );
+            }
+        }
+        self.seats.insert(seat.room.id, seat);
+    }
+
+    fn tell_of_invitations(&mut self, all: Vec<Invitation>, out: &mut Output) {
+        let told = mem::replace(&mut self.invitations, all);
+        for it in self.invitations.iter().filter(|it| told.iter().all(|old| old.id != it.id)) {
+            let from = Source::new(&self.reader.caller, it.from, &it.from_name, &out.node);
+            if it.kind == Kind::Direct {
+                let advice = format!("write to them, or /msg {SERVICE} accept {}", it.id);
+                tell(
+                    [format!("{} asks for direct messages. To get them, {advice}", from.nick())],
+                    out,
+                );
+            } else {
+                out.say(
+                    &from.0,
+                    "INVITE",
+                    &[&out.nick.clone(), &seat::channel(&it.room_name, it.room)],
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A room as its client knows it, and the lines that tell of it.
+
+use std::collections::BTreeMap;
+
+use base::Stamp;
+use rooms::record::Role;
+use rooms::{AccountId, Kind, RoomId};
+
+use super::PREFIX;
+use super::people::Source;
+use crate::irc::caps::Cap;
+use crate::irc::output::Output;
+use crate::irc::{Post, numeric};
+use crate::service::chat::answer::{Message, Person, Room};
+use crate::service::chat::{Caller, handle};
+
+/// Each change of members costs each client a whole list, so larger rooms are listed only on request.
+const MAX_FOLLOWED: usize = 250;
+/// How a notice is stored, so that it reads well outside IRC.
+pub const STORED_NOTICE: &str = "/notice ";
+/// The bytes of names that fit in any line.
+const NAMES_A_LINE: usize = 380;
+
+pub struct Seat {
+    pub room: Room,
+    /// Its channel, which keeps its name while the client is in it. For a direct room, the other's nick.
+    pub name: String,
+    /// `None` if they are not followed, or not yet known.
+    pub people: Option<People>,
+    /// Of its members, when they were last listed.
+    pub count: usize,
+    pub is_large: bool,
+    /// The position of its last message, and that at which the last answer of history ended.
+    pub latest: u64,
+    pub edge: u64,
+}
+
+pub type People = BTreeMap<AccountId, Member>;
+
+/// One who has joined, or is banned.
+#[derive(Clone)]
+pub struct Member {
+    pub source: Source,
+    /// `None` if banned.
+    pub role: Option<Role>,
+}
+
+impl Member {
+    pub fn is_operator(&self) -> bool {
+        self.role >= Some(Role::Moderator)
+    }
+
+    pub fn prefix(&self) -> &str {
+        if self.is_operator() { "@" } else { "" }
+    }
+}
+
+pub fn people(caller: &Caller, list: &[Person], here: &base::NodeId) -> People {
+    let member = |it: &Person| {
+        let source = Source::new(caller, it.account, it.name.as_deref().unwrap_or_default(), here);
+        (it.account, Member { source, role: it.role })
+    };
+    list.iter().filter(|it| it.name.is_some() || it.role.is_none()).map(member).collect()
+}
+
+pub fn channel(name: &str, id: RoomId) -> String {
+    format!("{PREFIX}{}", handle(name, &id)).to_ascii_lowercase()
+}
+
+pub fn modes(room: &Room) -> &'static str {
+    match room.kind {
+        Kind::Private | Kind::Direct => "+int",
+        Kind::Public => "+nt",
+        Kind::Announcements => "+mnt",
+    }
+}
+
+impl Seat {
+    pub fn new(room: Room, name: String) -> Self {
+        Self { room, name, people: None, count: 0, is_large: false, latest: 0, edge: 0 }
+    }
+
+    pub fn is_channel(&self) -> bool {
+        self.room.peer.is_none()
+    }
+
+    /// Whom a line by `author` is to.
+    pub fn target<'a>(&'a self, author: AccountId, out: &'a Output) -> &'a str {
+        if self.room.peer == Some(author) { &out.nick } else { &self.name }
+    }
+
+    /// Its time is its position, so times never go back, and each names a place in the room.
+    pub fn post(&self, caller: &Caller, message: &Message, out: &Output) -> Post {
+        let source = Source::new(caller, message.account, &message.name, &out.node);
+        let is_notice = message.text.as_ref().is_some_and(|it| it.starts_with(STORED_NOTICE));
+        let mut text = message.plain().replacen(STORED_NOTICE, "", is_notice.into());
+        // A client highlights only its own nick.
+        if message.mentions_me {
+            text += &format!(" [{}]", out.nick);
+        }
+        let verb = if is_notice { "NOTICE" } else { "PRIVMSG" };
+        let head = [&*source.0, verb, self.target(message.account, out)];
+        Post::of(head, text.as_bytes(), Stamp(message.position), message.id.to_string())
+    }
+
+    pub fn join(&mut self, people: Option<People>, out: &mut Output) {
+        out.relay("JOIN", &[&self.name]);
+        if !self.room.description.is_empty() {
+            out.reply(numeric::TOPIC, &[&self.name, &self.room.description]);
+        }
+        if out.caps.has(Cap::ReadMarker) {
+            self.tell_mark(out);
+        }
+        self.names(people, out);
+    }
+
+    pub fn tell_mark(&self, out: &mut Output) {
+        out.read_mark(&self.name, Some(Stamp(self.room.counts.read)).filter(|it| it.0 > 0));
+    }
+
+    pub fn follow_mark(&mut self, read: u64, out: &mut Output) {
+        if read > self.room.counts.read {
+            self.room.counts.read = read;
+            if out.caps.has(Cap::ReadMarker) {
+                self.tell_mark(out);
+            }
+        }
+    }
+
+    /// A client takes this list in place of the one that it has.
+    pub fn names(&mut self, people: Option<People>, out: &mut Output) {
+        let mut lines = Vec::<String>::new();
+        for member in people.iter().flat_map(People::values).filter(|it| it.role.is_some()) {
+            let source = &member.source;
+            let name = if out.caps.has(Cap::UserhostInNames) { &source.0 } else { source.nick() };
+            match lines.last_mut().filter(|it| it.len() + name.len() < NAMES_A_LINE) {
+                Some(line) => line.extend([" ", member.prefix(), name]),
+                None => lines.push([member.prefix(), name].concat()),
+            }
+        }
+        lines.iter().for_each(|line| out.reply(numeric::NAMES_REPLY, &["=", &self.name, line]));
+        out.reply(numeric::END_OF_NAMES, &[&self.name, "End of NAMES list"]);
+        people.into_iter().for_each(|it| self.keep(it));
+    }
+
+    /// Tells what has changed. A list does not say who did it, so the server is said to have.
+    pub fn follow_people(&mut self, new: People, out: &mut Output) {
+        let (Some(old), channel) = (&self.people, &*self.name) else {
+            return self.names(Some(new), out);
+        };
+        for id in old.keys().filter(|it| !new.contains_key(it)).chain(new.keys()) {
+            let both = [old.get(id), new.get(id)];
+            match both.map(|it| it.filter(|it| it.role.is_none())) {
+                [None, Some(it)] => out.send("MODE", &[channel, "+b", &it.source.mask()]),
+                [Some(it), None] => out.send("MODE", &[channel, "-b", &it.source.mask()]),
+                _ => {}
+            }
+            let [was, is] = both.map(|it| it.filter(|it| it.role.is_some()));
+            match (was.map(|it| &it.source), is.map(|it| &it.source)) {
+                // The client's own coming and going follow its list of rooms.
+                (Some(it), _) | (_, Some(it)) if it.nick() == out.nick => {}
+                (None, Some(is)) => out.say(&is.0, "JOIN", &[channel]),
+                (Some(was), None) if new.contains_key(id) => {
+                    out.send("KICK", &[channel, was.nick(), "Banned"]);
+                }
+                (Some(was), None) => out.say(&was.0, "PART", &[channel, "Left, or was removed"]),
+                // One `NICK` would count in every channel, and each room hears of a name by itself.
+                (Some(was), Some(is)) if was != is => {
+                    out.say(&was.0, "PART", &[channel, &format!("Is now {}", is.nick())]);
+                    out.say(&is.0, "JOIN", &[channel]);
+                }
+                _ => {}
+            }
+            if let Some(is) = is
+                && is.is_operator()
+                    != was.is_some_and(|it| it.is_operator() && it.source == is.source)
+            {
+                let mode = if is.is_operator() { "+o" } else { "-o" };
+                out.send("MODE", &[channel, mode, is.source.nick()]);
+            }
+        }
+        self.keep(new);
+    }
+
+    /// Notes what the client has been told of its own command.
+    pub fn set_member(&mut self, account: AccountId, member: Option<Member>) {
+        if let Some(people) = &mut self.people {
+            people.remove(&account);
+            people.extend(member.map(|it| (account, it)));
+        }
+    }
+
+    fn keep(&mut self, people: People) {
+        self.count = people.values().filter(|it| it.role.is_some()).count();
+        self.is_large = people.len() > MAX_FOLLOWED;
+        self.people = (!self.is_large).then_some(people);
+    }
+}

@@ -1,0 +1,104 @@
+//! `PRIVMSG`, `NOTICE`, `REDACT` and `TOPIC`, and the words that go to the service.
+
+use ::client::Code;
+use clap::Parser;
+use rooms::RoomId;
+
+use super::seat::STORED_NOTICE;
+use super::task::{NO_ROOM, Outcome, Task, fail};
+use super::{PREFIX, SERVICE, tell};
+use crate::irc::caps::Cap;
+use crate::irc::{numeric, post};
+use crate::service::chat::answer::Message;
+use crate::service::chat::{Call, lines};
+use crate::service::invalid;
+
+#[derive(Parser)]
+#[command(name = SERVICE, about = None, no_binary_name = true, color = clap::ColorChoice::Never)]
+struct Words {
+    #[command(subcommand)]
+    call: Call,
+}
+
+impl Task {
+    /// Makes any call, in the words of the command line.
+    pub async fn serve(&mut self, text: &str) -> Outcome {
+        let said = match shlex::split(text).map(Words::try_parse_from) {
+            Some(Ok(Words { call })) => self.call(call.clone()).await.map(|it| lines(&call, it)),
+            Some(Err(help)) => Ok(help.to_string().lines().map(Into::into).collect()),
+            None => Err(invalid("a quotation mark is not closed")),
+        };
+        let said = said.unwrap_or_else(|refusal| vec![format!("Refused: {}", refusal.message)]);
+        self.then(|_, out| tell(said, out));
+        Ok(())
+    }
+
+    pub async fn send(&mut self, text: &str) -> Outcome {
+        let mut text = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"))?;
+        if self.verb == "NOTICE" {
+            text.insert_str(0, STORED_NOTICE);
+        }
+        let room = match &self.room {
+            Some(room) => room.id.to_string(),
+            // The node says why not.
+            None if self.target.starts_with(PREFIX) => self.target.clone(),
+            None => self.open_talk().await?.to_string(),
+        };
+        let sent: Message = self.ask(Call::Send { room, text, key: None, reply_to: None }).await?;
+        self.sent = Some(sent.id);
+        // A client goes on from the last line that it saw, so an echo must not overtake others' messages.
+        self.catch_up().await;
+        self.then(move |rooms, out| {
+            let seat = rooms.seats.get(&sent.room).filter(|_| out.caps.has(Cap::EchoMessage));
+            seat.into_iter().for_each(|it| out.post(&it.post(&rooms.reader.caller, &sent, out)));
+        });
+        Ok(())
+    }
+
+    /// Accepts the target's request for direct messages, or sends them one.
+    async fn open_talk(&self) -> Outcome<RoomId> {
+        let mut opened = match self.acceptance()? {
+            Some(call) => self.call(call).await?,
+            None => self.call_for(&self.target, |who| Call::Direct { who }).await?,
+        };
+        let room = serde_json::from_value(opened["room"].take()).map_err(invalid)?;
+        // What they have written must be read before the answer to it is placed.
+        self.read_to_end(room).await?;
+        Ok(room)
+    }
+
+    pub async fn redact(&mut self, id: &str, reason: Option<&str>) -> Outcome {
+        let room = self.id().map_err(|_| fail("INVALID_TARGET", &[&self.target, NO_ROOM]))?;
+        self.call(Call::Delete { room, message: id.into() }).await.map_err(|it| match it.code {
+            Code::Forbidden => fail("REDACT_FORBIDDEN", &[&self.target, id, &it.message]),
+            Code::NotFound => fail("UNKNOWN_MSGID", &[&self.target, id, &it.message]),
+            _ => it.into(),
+        })?;
+        // Otherwise the updates tell of it.
+        let Ok(whole) = id.parse() else { return Ok(()) };
+        let (target, reason) = (self.target.clone(), reason.map(str::to_owned));
+        self.then(move |rooms, out| {
+            if out.caps.has(Cap::Redaction) {
+                rooms.deletions.add(whole);
+                let id = whole.to_string();
+                out.relay("REDACT", &[&[&*target, &id], reason.as_deref().as_slice()].concat());
+            }
+        });
+        Ok(())
+    }
+
+    pub async fn topic(&mut self, text: Option<&str>) -> Outcome {
+        let (channel, old) = (self.target.clone(), self.room()?.description.clone());
+        match text.map(str::to_owned) {
+            None if old.is_empty() => self.reply(numeric::NO_TOPIC, &[&channel, "No topic is set"]),
+            None => self.reply(numeric::TOPIC, &[&channel, &old]),
+            Some(text) => {
+                let (room, description) = (self.id()?, Some(text.clone()));
+                self.call(Call::Describe { room, name: None, description, open: None }).await?;
+                self.confirm(&[&text]);
+                self.update(|seat, _| seat.room.description = text);
+            }
+        }
+        Ok(())
+    }
+}

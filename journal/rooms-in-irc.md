@@ -1,0 +1,42 @@
+# Rooms' commands in IRC
+
+**The problem.** A room could be read and written from IRC, but its members, topic, invitations, bans and history went through a service's words. A client's nick list and its
+`/kick`, `/ban` and `/query` did nothing. Options without numbers were weighed on paper.
+
+Each command makes the calls that HTTP makes, and IRC checks no role itself. The node gained only a room's id in its invitation, and a way between a user's name and their account.
+
+| question | chosen | what lost |
+|---|---|---|
+| Do `#` channels get operators? | No. They stay topics. | Making the first to join an owner needs an agreed order, which the network lacks, and would change what released channels do. |
+| Which time has a message? | Its position. `MARKREAD` and `CHATHISTORY` name times, and rooms go by positions, so each is then a range. | With its own time, a late message lies behind a mark that never saw it, and rooms would need the topics' [trail](a-trail-for-irc.md). The price: after a fast clock, times run up to 15 minutes ahead. |
+| How does a client learn who came and went? | Each connection compares lists of members, for rooms of up to 250. | Events from the engine would name who acted and cost less, but a roster is judged anew from all its records and has none. So others' acts come from the server, and a removal looks like a `PART`. |
+| Are users of one node strangers? | Yes: a private message is a request there too. | Accepting for them would pass more of irctest, and give IRC a way round the rule. |
+| How is a notice stored? | As `/notice TEXT`, like an action. In `#` channels it stays an ordinary message, as released. | A new kind of content would reach every protocol, for a difference that only IRC draws. |
+| Does a rename give a `NICK`? | No: a `PART` and a `JOIN` in each room. | A `NICK` counts in all channels at once, and each room hears of the name by itself. |
+
+An echo first takes in the news. Otherwise it overtakes others' messages, and a client that goes on from it skips them. That costs each send one more call to the engine.
+
+## What failed
+
+- With the news ahead of the echo, a sender saw their message twice. Its id must be noted before the news is told.
+- Writing back to a stranger of another node did nothing. A short id is looked up among those in one's rooms, and the sender of a request is in none. It now accepts their request.
+- In WeeChat, the answer to a request stood above the request's own message, which the node had yet to read. The first answer now waits for that read.
+- A line about the account in `WHOIS` failed three more tests than it passed, and went.
+
+## Checks
+
+Two WeeChats on two nodes did `/topic`, `/invite`, `/join`, `/op`, `/names`, `/notice`, `/query`, `/ban` and `/unban`, with their default masks.
+
+By hand, in a room that 300 joined, a client was shown 250 joins, and `NAMES` gave all 301 in 4 ms. Of 400 messages sent 40 at a time, up to 23 shared a millisecond.
+Paging by time in both directions, by 1, 7 and 200, gave each once and in the live order.
+
+| irctest, of 437 | before | after |
+|---|---|---|
+| with tokens | 82 pass, 172 fail | @C@ |
+| with channels as rooms | 70 pass, 184 fail | @D@ |
+
+More tests apply now, since fewer skip themselves. A test that is marked as expected to fail and passes counts as passed, and an error as failed. These are single runs on a busy machine, and a test that waits only 0.1 s for a delivery can go either way.
+One test that passed now fails in both rows: it wants voice in any `PREFIX`. Two more do in the second, which want another numeric for a room that one is not in.
+
+Of those that fail with tokens, about 60 want modes, operators, members, topics or deletions in a `#` channel, and about 40 presence or real names (`WHO`, `WHOIS`, `WHOWAS`, `AWAY`, `LUSERS`).
+Most others want a private message with no request, nick changes, server operators, client tags, a second login, or the server to be called `My.Little.Server`.
