@@ -1175,7 +1175,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
-      summary: Prometheus metrics. Admin only.
+      summary: Prometheus metrics. Takes the admin token or the metrics token.
       responses:
         "200":
           description: The text format, version 0.0.4.
