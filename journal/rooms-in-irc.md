@@ -32,10 +32,11 @@ Paging by time in both directions, by 1, 7 and 200, gave each once and in the li
 
 | irctest, of 437 | before | after |
 |---|---|---|
-| with tokens | 82 pass, 172 fail | @C@ |
-| with channels as rooms | 70 pass, 184 fail | @D@ |
+| with tokens | 82 pass, 172 fail | 111 pass, 162 fail |
+| with channels as rooms | 70 pass, 184 fail | 132 pass, 146 fail |
 
 More tests apply now, since fewer skip themselves. A test that is marked as expected to fail and passes counts as passed, and an error as failed. These are single runs on a busy machine, and a test that waits only 0.1 s for a delivery can go either way.
+Two earlier builds passed 112 and 132, and 108 and 129.
 One test that passed now fails in both rows: it wants voice in any `PREFIX`. Two more do in the second, which want another numeric for a room that one is not in.
 
 Of those that fail with tokens, about 60 want modes, operators, members, topics or deletions in a `#` channel, and about 40 presence or real names (`WHO`, `WHOIS`, `WHOWAS`, `AWAY`, `LUSERS`).
