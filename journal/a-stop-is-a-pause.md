@@ -29,3 +29,16 @@ So a stop keeps the life in groups of five, and in those of four with no fence (
 Two stores that crash and are moved have the hole that [two twins](lives-and-fences.md#groups-of-three-and-four) have.
 
 **Tests.** `a_store_that_is_stopped_and_started_beside_two_dead_ones…`, `three_of_four_that_were_stopped_cleanly…`, `two_stopped_stores_that_ran_elsewhere…`, and `two_restored_stores_of_four…` with and without markers.
+
+## Is such a store a twin?
+
+The guarantees came to count it as one, which allows one in a group where two old disks were allowed. That is more than is needed. The worry is that two such stores write with the keeper that missed their move.
+
+| how they moved | why that fails |
+|---|---|
+| that keeper was excused first | Their old folders have its fence, and two fellows cannot save its return. |
+| in turn | The second's old folder knows the first's new life. |
+| together | Neither catches up on its new machine without that keeper, so nothing was written there. |
+
+**Wrong guess: that a second move would show a hole.** In the third case the old machines do acknowledge, and the message stayed in history when the others returned. After a second move the page was refused.
+`two_stopped_stores_that_wrote_elsewhere…` tries each way among three, four and five stores. Stores that crash and are moved remain twins, as they were.

@@ -24,6 +24,14 @@ These stores hold almost nothing, so their spares stand in at once. One of 15 GB
 
 - **Its cost in a large network is not measured.** Each vote is some 15 records that go to every node. By arithmetic, 6,000 stores with outages of three minutes would make about 20 records a second, or 26 GB a month for each node.
 - **It changed the outcome of tests that keep two keepers down,** and only half of the simulator's had run. One expects a refusal that no longer comes. Two [found a hole](copy-first.md#what-went-wrong) that any vote could reach, which is mended.
-  One is not explained: `a_new_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down`.
+  The last is explained below: `a_new_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down`.
 
-It is the only thing so far that brings refusals under 0.3%. Explain that test first.
+It is the only thing so far that brings refusals under 0.3%.
+
+## That test
+
+The vote is not at fault. The stream began with an unsure cursor, and gives the last earlier message once a read is sure. The vote makes reads sure at 30 s. With no vote, starting the two keepers again gives the very same message:
+`a_new_stream_gives_no_old_message_once_those_keepers_are_back` is expected to fail.
+
+The branch `replace-early-2` is rebased, and waits 30 s for each 200 stores. By the arithmetic above, 200 stores cost each node under 1 GB a month, and at 6,000 an outage under 15 minutes causes no vote. Neither is measured.
+It also fails `a_keeper_that_returns_to_two_fellows…`, which was not traced. Only 97 of the simulator's tests have run with the early vote.

@@ -43,7 +43,7 @@ pub struct Position {
     pub has_chapters: bool,
     /// Otherwise it may have left to others a message that it once acknowledged.
     pub holds_all: bool,
-    /// For a fetch: it has caught up so lately that another disk may hold a try which can still be retried.
+    /// For a fetch. See [`Finding::renewed`].
     pub renewed: bool,
     /// If it was asked for.
     pub load: Option<Load>,

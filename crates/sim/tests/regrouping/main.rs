@@ -491,6 +491,33 @@ fn two_stopped_stores_that_ran_elsewhere_serve_no_hole_from_their_old_machines()
     });
 }
 
+/// They move together or in turn, and the keeper that misses it has been excused or not.
+#[test]
+fn two_stopped_stores_that_wrote_elsewhere_acknowledge_nothing_from_their_old_machines() {
+    assert_none(12, |turn| {
+        let (stores, is_excused, in_turn) = (3 + turn as usize / 4, turn & 1 == 1, turn & 2 == 2);
+        let mut world = filled(lossy(turn, stores));
+        let all = world.stores();
+        let absent = (stores > 3).then_some(all[stores - 1]);
+        world.relays().into_iter().chain(absent).for_each(|node| world.stop(node));
+        world.run_for(30 * SECOND * u32::from(is_excused));
+        for &store in &all[..2] {
+            world.stop(store);
+            let moved = world.add_twin(store, true);
+            world.start(moved);
+            world.run_for(6 * SECOND * u32::from(in_turn));
+        }
+        world.run_for(30 * SECOND);
+        world.publish(all[2], &topic(0), b"new").ok()?;
+        let running = Vec::from_iter(world.nodes().filter(|it| world.is_running(*it)));
+        running.into_iter().for_each(|node| world.stop(node));
+        all[..2].iter().copied().chain(absent).for_each(|store| world.start(store));
+        world.run_for(30 * SECOND);
+        let is_acknowledged = world.publish(all[0], &topic(0), b"old").is_ok();
+        Some(is_acknowledged || world.history(all[0], &topic(0)).is_ok())
+    });
+}
+
 /// A guest joins a group of five that cannot become ready, and goes again with nothing. Two of the
 /// group have lost power, so those that remember the guest need every keeper of that group to answer.
 fn guest_goes_with_nothing(seed: u64, revoked: bool) -> Option<bool> {
