@@ -89,6 +89,12 @@ pub struct Traffic {
     /// Further topics, which have the median number of subscribers and no traffic.
     #[serde(default)]
     pub quiet_topics: u32,
+    /// The bench's publishes carry no stamps.
+    // Off by default. Sixteen publishes can then share a signature, which saves CPU at high rates.
+    // It is off because both clients stamp, so that they can retry. Turn it on to compare with
+    // figures that were taken without. See journal/eight-signatures-at-once.md.
+    #[serde(default)]
+    pub unstamped: bool,
     #[serde(default, rename = "burst")]
     pub bursts: Vec<Burst>,
 }

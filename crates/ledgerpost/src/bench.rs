@@ -39,12 +39,15 @@ pub struct Args {
     /// Keeps the nodes' data and logs in this new folder, instead of a temporary one.
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// The build that the nodes run, instead of this one.
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| scratch.path().to_owned());
-    let binary = std::env::current_exe()?;
+    let binary = args.program.map_or_else(std::env::current_exe, Ok)?;
     let options = Options { binary, dir, settings: args.settings, record: args.record };
     let (text, violations) =
         if let Some(mut workload) = args.resize.load_community(&args.workload)? {

@@ -120,6 +120,20 @@ impl Link {
     }
 }
 
+/// Gives rising stamps by the clock in the node's greeting, as the clients do.
+struct Stamper {
+    greeted: (Instant, u64),
+    last: u64,
+}
+
+impl Stamper {
+    fn next(&mut self) -> wire::Stamp {
+        let (then, clock) = self.greeted;
+        self.last = (clock + then.elapsed().as_micros() as u64).max(self.last + 1);
+        wire::Stamp { sent_at: self.last, salt: fastrand::u32(..) }
+    }
+}
+
 /// Keeps the connection to `node` up, for ever.
 pub async fn maintain(driver: Arc<Driver>, node: u32) {
     loop {
@@ -137,9 +151,10 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
 }
 
 async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
-    let (sender, receiver, _) = connection::open(driver.target.endpoint(node as usize)).await?;
+    let (sender, receiver, hello) = connection::open(driver.target.endpoint(node as usize)).await?;
+    let stamper = Stamper { greeted: (Instant::now(), hello.now), last: 0 };
     let Err(error) = tokio::select! {
-        failure = write(driver, node, sender) => failure,
+        failure = write(driver, node, sender, stamper) => failure,
         failure = read(driver, node, receiver) => failure,
     };
     // A connection that merely breaks shows as a fault, a failed node or silence.
@@ -149,7 +164,12 @@ async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
     Err(error)
 }
 
-async fn write(driver: &Driver, node: u32, mut sender: Sender) -> Result<Infallible, Error> {
+async fn write(
+    driver: &Driver,
+    node: u32,
+    mut sender: Sender,
+    mut stamper: Stamper,
+) -> Result<Infallible, Error> {
     let wake = driver.state().links[node as usize].wake.clone();
     let (mut payload, mut retry_at) = (String::new(), Instant::now());
     loop {
@@ -172,7 +192,9 @@ async fn write(driver: &Driver, node: u32, mut sender: Sender) -> Result<Infalli
                     Ticket::Publish(id) => {
                         payload.clear();
                         checker.write_payload(id, &mut payload);
-                        Request::Publish { topic, stamp: None, payload: payload.as_bytes() }
+                        let stamp =
+                            (!target.plan.workload.traffic.unstamped).then(|| stamper.next());
+                        Request::Publish { topic, stamp, payload: payload.as_bytes() }
                     }
                     Ticket::Read(_) => {
                         let limit = target.plan.workload.traffic.history_page;
