@@ -32,6 +32,7 @@ impl Bucket {
     }
 
     /// Negative after an overdraft.
+    #[inline]
     pub fn left(&self, now: Instant, rate: Rate) -> f64 {
         rate.burst - self.missing(now, rate)
     }
@@ -42,6 +43,7 @@ impl Bucket {
     }
 
     /// Takes `cost` tokens if there are that many.
+    #[inline]
     pub fn take(&mut self, now: Instant, rate: Rate, cost: f64) -> bool {
         let allowed = self.left(now, rate) >= cost;
         if allowed {
@@ -51,6 +53,7 @@ impl Bucket {
     }
 
     /// Takes `cost` tokens if there are any, so that nothing is too large ever to pass.
+    #[inline]
     pub fn overdraw(&mut self, now: Instant, rate: Rate, cost: f64) -> bool {
         let allowed = self.left(now, rate) > 0.0;
         if allowed {
@@ -60,6 +63,7 @@ impl Bucket {
     }
 
     /// Takes `cost` tokens whatever is left. A negative cost gives tokens back.
+    #[inline]
     pub fn spend(&mut self, now: Instant, rate: Rate, cost: f64) {
         *self = Self { spent: (self.missing(now, rate) + cost).max(0.0), at: now.max(self.at) };
     }
@@ -72,6 +76,7 @@ impl Bucket {
         }
     }
 
+    #[inline]
     fn missing(&self, now: Instant, rate: Rate) -> f64 {
         (self.spent - rate.per_second * (now - self.at).as_secs_f64()).max(0.0)
     }

@@ -16,7 +16,30 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect(INFALLIBLE);
+    postcard::serialize_with_flavor(value, Appending(buffer)).expect(INFALLIBLE);
+}
+
+/// Unlike a writer, it pushes single bytes, as those of ids are, without a call of `memcpy`.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> Result<(), Error> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {

@@ -14,6 +14,7 @@ pub struct Fading {
 }
 
 impl Fading {
+    #[inline]
     pub fn new(now: Instant, delay: Duration) -> Self {
         Self { delay, at: now }
     }

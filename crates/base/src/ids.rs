@@ -1,5 +1,7 @@
 //! Fixed-size identifiers: hex in text formats, raw bytes in binary ones.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::{fmt, str::FromStr};
 
 use serde::de::{self, SeqAccess, Visitor};
@@ -9,11 +11,34 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 macro_rules! byte_id {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq)]
         pub struct $name(pub [u8; $len]);
+
+        /// The order of the bytes, found without a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                words(&self.0).cmp(words(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+
+        impl Hash for $name {
+            #[inline]
+            fn hash<H: Hasher>(&self, state: &mut H) {
+                words(&self.0).for_each(|word| state.write_u128(word));
+            }
+        }
 
         impl $name {
             /// The first eight bytes, as a big-endian number.
+            #[inline]
             pub fn prefix(&self) -> u64 {
                 u64::from_be_bytes(*self.0.first_chunk().expect("ids have eight bytes or more"))
             }
@@ -45,6 +70,7 @@ macro_rules! byte_id {
         }
 
         impl Serialize for $name {
+            #[inline]
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
                     return serializer.collect_str(self);
@@ -64,6 +90,12 @@ macro_rules! byte_id {
             }
         }
     };
+}
+
+#[inline]
+fn words<const N: usize>(bytes: &[u8; N]) -> impl Iterator<Item = u128> {
+    const { assert!(N.is_multiple_of(16)) };
+    bytes.as_chunks().0.iter().map(|word| u128::from_be_bytes(*word))
 }
 
 byte_id!(
@@ -102,18 +134,22 @@ impl TopicId {
     }
 
     /// The id of the list of its chapters, which has the same keepers as the topic.
+    #[inline]
     pub fn contents(self) -> Self {
         self.ending(CONTENTS)
     }
 
+    #[inline]
     pub fn is_chapter(self) -> bool {
         self.0.ends_with(CHAPTER)
     }
 
+    #[inline]
     pub fn is_contents(self) -> bool {
         self.0.ends_with(CONTENTS)
     }
 
+    #[inline]
     fn ending(mut self, end: &[u8]) -> Self {
         self.0[16 - end.len()..].copy_from_slice(end);
         self
@@ -129,6 +165,7 @@ impl<'de, const N: usize> Visitor<'de> for Raw<N> {
         write!(f, "{N} bytes")
     }
 
+    #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<[u8; N], A::Error> {
         let mut bytes = [0; N];
         for (index, byte) in bytes.iter_mut().enumerate() {

@@ -8,10 +8,13 @@ mod fading;
 mod hash;
 mod ids;
 mod keys;
+#[cfg_attr(not(target_arch = "x86_64"), path = "lanes/absent.rs")]
+mod lanes;
 mod ranked;
 mod record;
 mod refusal;
 mod ring;
+mod signatures;
 mod signers;
 mod size;
 mod stakes;

@@ -152,6 +152,7 @@ impl Record {
     }
 
     /// Its bytes as they were sealed.
+    #[inline]
     pub fn bare(&self) -> &[u8] {
         bare(&self.bytes)
     }
@@ -167,27 +168,33 @@ impl Record {
         self.bare()[0] == SIGNED
     }
 
+    #[inline]
     pub fn id(&self) -> MessageId {
         self.key.id
     }
 
+    #[inline]
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
 
     /// Where it is kept: its topic, or a chapter of that.
+    #[inline]
     pub fn topic(&self) -> TopicId {
         self.topic
     }
 
+    #[inline]
     pub fn sent_at(&self) -> Stamp {
         self.key.sent_at
     }
 
+    #[inline]
     pub fn origin(&self) -> NodeId {
         NodeId(field(self.bare(), ORIGIN_AT))
     }
 
+    #[inline]
     pub fn key(&self) -> Key {
         self.key
     }
@@ -227,6 +234,7 @@ pub(crate) fn header(
     bytes
 }
 
+#[inline]
 fn bare(bytes: &[u8]) -> &[u8] {
     let envelope = match bytes.first() {
         Some(&ENVELOPED) => ENVELOPE,
@@ -236,6 +244,7 @@ fn bare(bytes: &[u8]) -> &[u8] {
     bytes.get(envelope..).unwrap_or(bytes)
 }
 
+#[inline]
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
     *bytes[at..].first_chunk().expect("the header is whole")
 }

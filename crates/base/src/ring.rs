@@ -12,6 +12,7 @@ pub struct Span {
 impl Span {
     pub const ALL: Self = Self { first: 0, last: u64::MAX };
 
+    #[inline]
     pub fn contains(&self, position: u64) -> bool {
         position.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
     }

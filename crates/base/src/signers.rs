@@ -9,8 +9,8 @@ use curve25519_dalek::scalar::HalfWidthScalar;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::VerifyingKey;
 use hashlink::LruCache;
-use sha2::{Digest, Sha512};
 
+use crate::signatures::challenge;
 use crate::{NodeId, Signature};
 
 /// About 2 MB, if all of them sign often.
@@ -74,9 +74,7 @@ impl Signer {
         let Some(response) = Scalar::from_canonical_bytes(*response).into_option() else {
             return false;
         };
-        let hash = Sha512::new().chain_update(commitment).chain_update(self.key.as_bytes());
-        let challenge =
-            Scalar::from_bytes_mod_order_wide(&hash.chain_update(bytes).finalize().into());
+        let challenge = challenge(commitment, &NodeId(self.key.to_bytes()), bytes);
         let halves = challenge.as_bytes().as_chunks().0;
         let [low, high] = [0, 1].map(|at| HalfWidthScalar::from(u128::from_le_bytes(halves[at])));
         let point = -self.key.to_edwards();
@@ -94,6 +92,7 @@ impl Signer {
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
+    use sha2::{Digest, Sha512};
 
     use super::*;
     use crate::Identity;

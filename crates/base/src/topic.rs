@@ -6,7 +6,7 @@
 //! record, which hides nothing.
 
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrayvec::ArrayVec;
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, UnboundKey};
@@ -51,7 +51,8 @@ struct TopicParts {
     name: String,
     id: TopicId,
     secret: [u8; 32],
-    key: LessSafeKey,
+    /// Made at its first use, since it is large and most topics are quiet.
+    key: OnceLock<Box<LessSafeKey>>,
     /// Whether its history may go back to before records were signed.
     has_unsigned: bool,
     is_part: bool,
@@ -85,10 +86,14 @@ impl Topic {
     }
 
     fn keyed(name: &str, secret: [u8; 32], has_unsigned: bool, part: Option<TopicId>) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM_SIV, &secret).expect("the key has 32 bytes");
-        let (name, key, is_part) = (name.to_owned(), LessSafeKey::new(key), part.is_some());
+        let (name, key, is_part) = (name.to_owned(), OnceLock::new(), part.is_some());
         let id = part.unwrap_or_else(|| TopicId(short_hash(&secret)));
         Self(Arc::new(TopicParts { name, id, secret, key, has_unsigned, is_part }))
+    }
+
+    fn key(&self) -> &LessSafeKey {
+        let key = || UnboundKey::new(&AES_256_GCM_SIV, &self.0.secret).expect("it has 32 bytes");
+        self.0.key.get_or_init(|| Box::new(LessSafeKey::new(key())))
     }
 
     /// Only those of its messages that are kept under `id`: a chapter's, or its own.
@@ -140,14 +145,24 @@ impl Topic {
         attestation.inspect(|it| it.write(room));
         room.extend_from_slice(content);
         let (nonce, body) = (nonce(header), &mut room[HEADER..]);
-        let tag = self.0.key.seal_in_place_separate_tag(nonce, Aad::from(header), body);
+        let tag = self.key().seal_in_place_separate_tag(nonce, Aad::from(header), body);
         room.extend_from_slice(tag.expect("the body is short enough to seal").as_ref());
         Record::parse(room.split().freeze()).expect("the draft was within the limits")
     }
 
     /// `None` if the record was not sealed for this topic, or its signature is not its origin's.
     pub fn open(&self, record: &Record) -> Option<Message> {
-        let (content, claim) = self.decrypt(record)?;
+        self.accept(record, self.decrypt(record)?)
+    }
+
+    /// The same for each of `records`, but cheaper, since their signatures are checked together.
+    pub fn open_all<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Vec<Option<Message>> {
+        let all: Vec<_> = records.map(|record| (record, self.decrypt(record))).collect();
+        attestation::check_together(all.iter().filter_map(|it| it.1.as_ref()?.1));
+        all.into_iter().map(|(record, plain)| self.accept(record, plain?)).collect()
+    }
+
+    fn accept(&self, record: &Record, (content, claim): (Bytes, Option<Claim>)) -> Option<Message> {
         let start = 1 + usize::from(*content.first()?);
         let sender = str::from_utf8(content.get(1..start)?).ok()?.to_owned();
         let (key, origin, payload) = (record.key(), record.origin(), content.slice(start..));
@@ -167,7 +182,7 @@ impl Topic {
     fn decrypt(&self, record: &Record) -> Option<(Bytes, Option<Claim>)> {
         let (header, sealed) = record.bare().split_at(HEADER);
         let mut body = sealed.to_vec();
-        let plain = self.0.key.open_in_place(nonce(header), Aad::from(header), &mut body).ok()?;
+        let plain = self.key().open_in_place(nonce(header), Aad::from(header), &mut body).ok()?;
         let (mut range, mut claim) = (0..plain.len(), None);
         if header[0] == SIGNED {
             let (attestation, content) = Attestation::read(plain)?;
@@ -199,45 +214,54 @@ impl Draft<'_> {
     }
 }
 
-/// Drafts that will share a signature. A record's id depends on the whole batch, so a message that
-/// may have to be sealed again must be [sealed alone](Topic::seal).
+/// Drafts that will be signed together.
 #[derive(Default)]
 pub struct Batch {
     drafts: Vec<(Topic, [u8; HEADER], Range<usize>)>,
+    leaves: Vec<Hash>,
     contents: Vec<u8>,
+    is_repeatable: bool,
 }
 
 impl Batch {
+    /// Each record will be the one that [`Topic::seal`] gives. In any other batch they share one
+    /// signature, which is cheaper, but makes each id depend on the whole batch.
+    pub fn repeatable() -> Self {
+        Self { is_repeatable: true, ..Self::default() }
+    }
+
     pub fn is_full(&self) -> bool {
         self.drafts.len() == MAX_BATCH
     }
 
+    /// Returns a hash of the draft and its topic.
+    ///
     /// # Panics
     /// If the batch is full.
-    pub fn add(&mut self, topic: Topic, draft: Draft<'_>) -> Result<(), RecordError> {
+    pub fn add(&mut self, topic: Topic, draft: Draft<'_>) -> Result<[u8; 32], RecordError> {
         assert!(!self.is_full());
         let (start, header) = (self.contents.len(), draft.header(SIGNED, &topic));
         draft.write_content(&mut self.contents)?;
+        let leaf = attestation::leaf(&topic.0.secret, &header, &self.contents[start..]);
+        self.leaves.push(leaf);
         self.drafts.push((topic, header, start..self.contents.len()));
-        Ok(())
+        Ok(leaf)
     }
 
     /// Empties the batch, in the order that it was filled. The records take their bytes from the spare
     /// capacity of `room`: those that lie end to end are much cheaper for another core to read.
     pub fn seal(&mut self, signer: &Identity, room: &mut BytesMut) -> ArrayVec<Record, MAX_BATCH> {
-        if self.drafts.is_empty() {
-            return ArrayVec::new();
-        }
-        let Self { drafts, contents } = self;
-        let leaf = |(topic, header, range): &(Topic, [u8; HEADER], Range<usize>)| {
-            attestation::leaf(&topic.0.secret, header, &contents[range.clone()])
+        let Self { drafts, leaves, contents, is_repeatable } = self;
+        let attestations: ArrayVec<_, MAX_BATCH> = match *is_repeatable || leaves.is_empty() {
+            true => attestation::attest_each(signer, leaves).collect(),
+            false => attestation::attest(signer, leaves).collect(),
         };
-        let leaves: ArrayVec<Hash, MAX_BATCH> = drafts.iter().map(leaf).collect();
-        let signed = drafts.drain(..).zip(attestation::attest(signer, &leaves));
+        let signed = drafts.drain(..).zip(attestations);
         let records = signed.map(|((topic, header, range), attestation)| {
             topic.encrypt(room, &header, Some(attestation), &contents[range])
         });
         let records = records.collect();
+        leaves.clear();
         contents.clear();
         records
     }
@@ -259,8 +283,9 @@ mod tests {
 
     fn full_batch(topic: &Topic, draft: Draft<'_>) -> ArrayVec<Record, MAX_BATCH> {
         let mut batch = Batch::default();
-        (0..MAX_BATCH as u32)
-            .for_each(|salt| batch.add(topic.clone(), Draft { salt, ..draft }).unwrap());
+        for salt in 0..MAX_BATCH as u32 {
+            batch.add(topic.clone(), Draft { salt, ..draft }).unwrap();
+        }
         batch.seal(&ORIGIN, &mut BytesMut::new())
     }
 
@@ -285,6 +310,29 @@ mod tests {
     fn the_documented_record_keeps_its_id() {
         let record = general().seal(draft(b"hello"), &ORIGIN).unwrap();
         assert_eq!(record.id().to_string(), "46a9bb9557ce91e303871894004d0fc2");
+    }
+
+    #[test]
+    fn a_repeatable_batch_of_any_size_gives_the_records_of_its_drafts_alone() {
+        let (mut batch, topic) = (Batch::repeatable(), general());
+        for count in 0..=MAX_BATCH as u32 {
+            let drafts = (0..count).map(|salt| Draft { salt, ..draft(b"hello") });
+            drafts.clone().for_each(|it| _ = batch.add(topic.clone(), it).unwrap());
+            let alone = drafts.map(|it| topic.seal(it, &ORIGIN).unwrap());
+            assert!(alone.eq(batch.seal(&ORIGIN, &mut BytesMut::new())), "{count}");
+        }
+    }
+
+    #[test]
+    fn a_forgery_among_records_that_are_opened_together_fails_alone() {
+        let (topic, forger) = (general(), Identity::from_seed([8; 32]));
+        let seal = |salt| {
+            let signer = if salt == 5 { &forger } else { &*ORIGIN };
+            topic.seal(Draft { salt, ..draft(b"together") }, signer).unwrap()
+        };
+        let records: Vec<_> = (0..12).map(seal).collect();
+        let opened = topic.open_all(records.iter());
+        assert!(opened.iter().map(Option::is_some).eq((0..12).map(|it| it != 5)));
     }
 
     #[test]
@@ -320,7 +368,7 @@ mod tests {
         assert!(records.iter().all(|it| topic.open(it).is_some_and(|it| it.verified)));
         let (header, sealed) = records[5].bytes().split_at(HEADER);
         let mut plain = sealed.to_vec();
-        topic.0.key.open_in_place(nonce(header), Aad::from(header), &mut plain).unwrap();
+        topic.key().open_in_place(nonce(header), Aad::from(header), &mut plain).unwrap();
         let original = [header, &plain[..plain.len() - TAG]].concat();
         let reseal = |bytes: &[u8]| {
             let (header, body) = bytes.split_first_chunk().unwrap();

@@ -70,7 +70,7 @@ pub(crate) fn most_close(
     arrivals: impl Iterator<Item = Stretch> + Clone,
     own: Option<Stamp>,
 ) -> usize {
-    let fits = |start: Stamp, it: Stretch| it.first >= start && it.last() - start <= CLOSE;
+    let fits = |start: Stamp, it: Stretch| it.first >= start && it.last() <= start + CLOSE;
     let starts = arrivals.clone().map(|it| it.first);
     let starts = starts.filter(|start| own.is_none_or(|own| fits(*start, Stretch::at(own))));
     starts.map(|start| arrivals.clone().filter(|it| fits(start, *it)).count()).max().unwrap_or(0)

@@ -99,3 +99,26 @@ async fn what_a_start_on_a_full_disk_leaves_keeps_retries_signed() {
     node.restart();
     assert_eq!(id_at(&node, at).await, first);
 }
+
+#[tokio::test]
+async fn a_stamped_publish_that_came_among_others_is_the_same_message_when_retried_alone() {
+    let node = Node::start();
+    let (mut sender, mut receiver, hello) =
+        client::connection::open(&node.endpoint(TOKEN)).await.unwrap();
+    let sent_at = |tag| hello.now - 100 + tag;
+    for tag in 1..=40 {
+        let stamp = (tag % 4 > 0).then(|| wire::Stamp { sent_at: sent_at(tag), salt: 7 });
+        sender.push(tag, &Request::Publish { topic: "a", stamp, payload: b"m" });
+    }
+    sender.flush().await.unwrap();
+    let mut ids = Vec::new();
+    while ids.len() < 40 {
+        for answer in receiver.next().await.unwrap().answers() {
+            let (tag, Answer::Published(receipt)) = answer.unwrap() else { panic!("no receipt") };
+            ids.push((tag, receipt.id.0));
+        }
+    }
+    for (tag, id) in ids.into_iter().filter(|it| it.0 % 4 > 0) {
+        assert_eq!(id_at(&node, sent_at(tag)).await, id, "publish {tag}");
+    }
+}

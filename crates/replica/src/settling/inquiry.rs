@@ -79,8 +79,8 @@ pub(super) struct Inquiry {
     pub arrived: Stamp,
     /// The group that is asked. One that has changed is still asked once, since it took the publish.
     pub view: View,
-    /// In the order of its [`Panel::fellows`].
-    pub words: [Word; GROUP],
+    /// Apart, since they come last, and a busy store goes through its inquiries many times before.
+    words: Option<Box<[Word; GROUP]>>,
     /// We took it in a home's place, so the homes should fetch it.
     pub is_stray: bool,
     /// Its origin may yet owe for copies that repair makes.
@@ -178,8 +178,13 @@ impl Inquiry {
         self.splits = [u8::MAX; GROUP];
     }
 
+    /// In the order of its [`Panel::fellows`].
+    pub fn words(&self) -> &[Word; GROUP] {
+        self.words.as_deref().unwrap_or(&[Word::Unknown; GROUP])
+    }
+
     pub fn on_word(&mut self, fellow: usize, word: Word) {
-        self.words[fellow] = word;
+        self.words.get_or_insert_default()[fellow] = word;
         self.asked |= 1 << fellow;
         self.answered |= 1 << fellow;
     }
@@ -203,13 +208,14 @@ impl Inquiry {
         self.rounds = self.rounds.saturating_add(1);
         self.single_out();
         // Whoever lacked it may have it by the next.
-        self.words.iter_mut().filter(|it| **it == Word::Lacks).for_each(|it| *it = Word::Unknown);
+        let words = self.words.iter_mut().flat_map(|it| it.iter_mut());
+        words.filter(|it| **it == Word::Lacks).for_each(|it| *it = Word::Unknown);
     }
 
     /// Goes on with another group.
     pub fn regroup(&mut self, old: &Panel, view: View, fellows: impl Iterator<Item = NodeId>) {
-        let words = std::mem::take(&mut self.words);
-        for (word, id) in self.words.iter_mut().zip(fellows) {
+        let words = self.words.take().unwrap_or_default();
+        for (word, id) in self.words.get_or_insert_default().iter_mut().zip(fellows) {
             *word = old.fellows.iter().position(|it| *it == id).map_or(*word, |at| words[at]);
         }
         (self.view, self.asked, self.answered) = (view, 0, 0);

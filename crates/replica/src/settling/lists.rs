@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, NodeId, Stamp, codec, short_hash};
+use base::{COPIES, NodeId, Stamp};
 use membership::View;
 use store::Entry;
 
@@ -181,7 +181,7 @@ impl Settling {
         let open = &self.marks.open;
         let unshown = open.iter().enumerate().filter(|(_, (entry, it))| {
             entry.key.sent_at <= until
-                && of(homes, it.view).is_some_and(|at| it.words[at].arrived().is_none())
+                && of(homes, it.view).is_some_and(|at| it.words()[at].arrived().is_none())
         });
         let mut unshown: Vec<_> = unshown.map(|(at, (it, _))| (it.key.sent_at, at)).collect();
         unshown.sort_unstable_by_key(|it| it.0);
@@ -192,10 +192,14 @@ impl Settling {
     }
 
     fn run(&self, places: &[usize]) -> Run {
+        // An id covers its message's time. Thousands of them hash quickest with BLAKE3.
+        let names = places.iter().map(|at| self.marks.open.keys()[*at]);
+        let names: Vec<_> = names.map(|it| [it.topic.0, it.key.id.0]).collect();
+        let hash = blake3::hash(names.as_flattened().as_flattened());
         Run {
             sent: Stretch::of(places.iter().map(|at| self.sent_at(*at))),
             arrived: Stretch::of(places.iter().map(|at| self.marks.open[*at].arrived)),
-            digest: short_hash(&codec::encode(&self.entries(places))),
+            digest: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"),
         }
     }
 

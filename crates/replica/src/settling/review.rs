@@ -74,7 +74,7 @@ impl Settling {
                 return true;
             }
             let (panel, position) = (panel(it.view), entry.topic.prefix());
-            let words = &it.words[..panel.fellows.len()];
+            let words = &it.words()[..panel.fellows.len()];
             let (verdict, copies) = (judge(it.arrived, words), most_publishes(words));
             let is_heard = it.is_due(now) && panel.can_sit() && it.is_answered(panel);
             let is_final = verdict == Verdict::Settled || (is_heard && it.rounds > 0);
@@ -90,6 +90,7 @@ impl Settling {
                 Verdict::Later(arrival) if is_final => renewals.add(*entry, Some(arrival)),
                 Verdict::Short if is_final && cx.can_copy() => {
                     // A settled copy stays as it is, or one liar could have any message repeated.
+                    let words = &it.words()[..panel.fellows.len()];
                     let marks = words.iter().map(|it| it.shown().is_some_and(|it| it.is_settled));
                     let settled: u8 = (0..).zip(marks).map(|(at, is)| u8::from(is) << at).sum();
                     let takers = panel.takers[usize::from(it.rounds > 1)] & !settled;

@@ -333,8 +333,8 @@ impl Paging {
         let entries = &mut round.merged.entries;
         for (_, finding) in findings {
             let Found::Fetched(fetched) = &finding.found else { continue };
-            self.topic.prepare_to_open(fetched.iter().map(|it| &it.0));
-            for (record, _) in fetched.iter().filter(|it| self.topic.open(&it.0).is_some()) {
+            let opened = self.topic.open_all(fetched.iter().map(|it| &it.0));
+            for ((record, _), _) in fetched.iter().zip(opened).filter(|it| it.1.is_some()) {
                 if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
                     entry.1 = Ok(record.clone());
                 }
@@ -361,13 +361,16 @@ impl Paging {
 
     fn take_whole(&mut self, Round { merged, through, mut recalled, .. }: Round) -> Step {
         let new = merged.entries.iter().filter(|it| self.cached(it.0).is_none());
-        self.topic.prepare_to_open(new.filter_map(|it| it.1.as_ref().ok()));
+        let mut opened = self.topic.open_all(new.filter_map(|it| it.1.as_ref().ok())).into_iter();
         for (key, record) in &merged.entries {
             self.pass(*key, &mut recalled);
             if merged.lone.contains(key) {
                 self.lone.add(Print::of(*key));
             }
-            self.add(*key, record.as_ref().ok());
+            let record = record.as_ref().ok();
+            let message =
+                self.cached(*key).cloned().or_else(|| record.and_then(|_| opened.next()?));
+            self.add(record, message);
         }
         self.pass(through, &mut recalled);
         if merged.more {
@@ -409,8 +412,7 @@ impl Paging {
     }
 
     /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.
-    fn add(&mut self, key: Key, record: Option<&Record>) {
-        let message = self.cached(key).cloned().or_else(|| self.topic.open(record?));
+    fn add(&mut self, record: Option<&Record>, message: Option<Message>) {
         self.bytes += record.map_or(0, |record| record.bytes().len());
         if let Some(message) = message {
             self.messages.push(message);
