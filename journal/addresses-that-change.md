@@ -87,5 +87,5 @@ In the simulator two and four homes follow within 60 s, in eight seeds of eight.
 
 ## Left out
 
-Fellows that talk through a neighbour, and hole punching. A catch-up would cross the neighbour unpaid, by the gigabyte, so the ledger needs a rule for it first.
+Fellows that talk through a neighbour [came later](tunnels.md). Hole punching did not.
 A store behind a carrier's NAT would have to keep a mapping alive for each of about 1,250 clients. At one packet in 25 s that is 50 a second, where an idle store now sends half a frame.

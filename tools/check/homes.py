@@ -174,6 +174,59 @@ def a_store_is_reached_over_ipv6_where_ipv4_is_cut(net: Internet) -> None:
     serves(relay, net.first)
 
 
+def two_stores_that_cannot_reach_each_other_catch_up_through_the_third(net: Internet) -> None:
+    add_server(net)
+    site = net.site()
+    rule = f"ip saddr {net.first.site.ip} drop"
+    site.nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+    way_in = f"--bootstrap={net.hosts[1].site.ip}:{PORT}"
+    apart = [net.first, net.host(site, STORE, f"--address={site.ip}:{PORT}", way_in).start()]
+    all_ready(net)
+    sent = fill(net.hosts[1].node, 32, 8, bytes(8000))
+    for host in apart:
+        host.cut_power()
+    shutil.rmtree(apart[1].home / "data")
+    for host in apart:
+        host.start()
+    all_ready(net)
+    for fault in holes([it.node for it in net.hosts], sent):
+        raise AssertionError(fault)
+
+    def logged(words: str) -> int:
+        return sum((it.home / "node.log").read_text().count(words) for it in apart)
+
+    tunnels = logged("through another")
+    net.hosts[1].cut_power()
+    net.hosts[1].start()
+    within(30, "a new tunnel follows its carrier's restart", lambda: logged("through another") > tunnels)
+    all_ready(net)
+    serves(*apart)
+    # A dial from before the tunnel would find the direct way by itself.
+    time.sleep(4)
+    site.nft("delete table ip cut")
+    within(20, "they go direct", lambda: logged("directly again"))
+    serves(*apart)
+
+
+def two_stores_that_move_together_follow_though_a_tunnel_joins_them(net: Internet) -> None:
+    routers = [net.router(), net.router()]
+    homes = [net.host(net.site(it), STORE) for it in routers]
+    for router, home in zip(routers, homes, strict=True):
+        router.forward(home)
+        home.start()
+    all_ready(net)
+    # Until they have their tunnel, one home is closed to all but the server.
+    rule = f"iifname eth0 ip saddr != {net.first.site.ip} drop"
+    routers[0].nft(f"table ip cut {{ chain on {{ type filter hook forward priority 0; {rule}; }}; }}")
+    for router in routers:
+        router.reconnect()
+    logs = [it.home / "node.log" for it in homes]
+    within(45, "they have a tunnel", lambda: any("through another" in it.read_text() for it in logs))
+    routers[0].nft("delete table ip cut")
+    wanted = [[f"{it.ip}:{PORT}"] for it in routers]
+    within(60, "both follow", lambda: [status(it)["address"]["given_out"] for it in homes] == wanted)
+
+
 def drain(server: socket.socket) -> None:
     with server.accept()[0] as link:
         while link.recv(1 << 16):
@@ -216,6 +269,8 @@ CASES = {
         two_stores_behind_one_router_come_back_from_a_power_cut,
         two_of_three_stores_follow_their_one_router,
         a_store_is_reached_over_ipv6_where_ipv4_is_cut,
+        two_stores_that_cannot_reach_each_other_catch_up_through_the_third,
+        two_stores_that_move_together_follow_though_a_tunnel_joins_them,
         a_little_chat_is_served_while_another_device_fills_the_uplink,
     )
 }

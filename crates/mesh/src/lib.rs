@@ -24,7 +24,7 @@ pub use api::*;
 pub use health::mismatch;
 pub use keeper::chapter_limit;
 pub use machine::*;
-pub use overlay::is_private;
+pub use overlay::{Tunnel, is_private};
 pub use wire::bundle::Bundle;
 pub use wire::cursor::{Cursor, CursorError, Marks};
 pub use wire::frame::{Frame, MAX_FRAME, Urgency, Wait};

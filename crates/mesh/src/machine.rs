@@ -137,6 +137,11 @@ pub enum Output {
         address: SocketAddr,
         token: u64,
     },
+    /// Has the transport take a packet that came through a [tunnel](crate::Tunnel).
+    Unwrapped {
+        from: SocketAddr,
+        packet: bytes::Bytes,
+    },
     /// The tokens that are wanted, in place of any others.
     AwaitCalls(Vec<u64>),
     /// Frames already sent get a moment to arrive. No [`Input::LinkDown`] follows.

@@ -232,6 +232,8 @@ impl Host {
             Output::Dial { address, peer } => self.transport.dial(turn, address, peer),
             Output::Knock { address, peer } => transport::knock(turn, address, peer),
             Output::CallBack { address, token } => transport::call_back(turn, address, token),
+            // These links have no packets, so no knock at a tunnel is answered.
+            Output::Unwrapped { .. } => {}
             // Nobody floods a host with others.
             Output::AwaitCalls(_) => {}
             Output::Close { link } => self.transport.close(turn, link),

@@ -70,7 +70,7 @@ impl Overlay {
     pub(super) fn on_where(&mut self, cx: &Context, id: LinkId, store: NodeId) {
         if cx.links[id].member
             && let Some(listed) = cx.gossip.directory().live_store(&store)
-            && let Some((_, link)) = cx.links.to(&store)
+            && let Some((_, link)) = cx.links.direct_to(&store)
             && link.reached_at.ip() != listed.address.ip()
             && may_name(cx.links[id].reached_at, link.reached_at)
         {
@@ -81,7 +81,7 @@ impl Overlay {
     /// One witness's word is worth one dial, which only the holder of the store's key can answer.
     pub(super) fn on_sighted(&mut self, cx: &Context, id: LinkId, store: NodeId, ip: IpAddr) {
         if self.whereabouts.take_question(id, store)
-            && cx.links.to(&store).is_none()
+            && cx.links.direct_to(&store).is_none()
             && !self.greetings.has(&store)
             && let Some(listed) = cx.gossip.directory().live_store(&store)
             && let address = SocketAddr::new(ip, listed.address.port())

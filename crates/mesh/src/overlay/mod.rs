@@ -22,6 +22,7 @@ mod signers;
 mod silence;
 #[cfg(test)]
 mod tests;
+mod tunnels;
 pub mod twin;
 mod vetting;
 mod whereabouts;
@@ -48,6 +49,8 @@ use self::plan::Plan;
 pub use self::scope::is_private;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;
+pub use self::tunnels::Tunnel;
+use self::tunnels::Tunnels;
 use self::vetting::Vetting;
 pub use self::whereabouts::Whereabouts;
 use crate::link::{Link, Links, Role};
@@ -125,6 +128,7 @@ pub struct Overlay {
     callers: Callers,
     further: Further,
     hearsay: Hearsay,
+    tunnels: Tunnels,
     rng: fastrand::Rng,
     plan: Plan,
     /// The stores that the replica needs links to, beside its fellows.
@@ -177,6 +181,7 @@ impl Overlay {
             callers: Callers::default(),
             further: Further::default(),
             hearsay: Hearsay::default(),
+            tunnels: Tunnels::default(),
             rng: fastrand::Rng::with_seed(config.seed),
             plan: Plan::new(id, config.cells),
             wanted: Set::default(),
@@ -313,6 +318,8 @@ impl Overlay {
             Note::Where(store) => self.on_where(cx, id, store),
             Note::Sighted(store, ip) => self.on_sighted(cx, id, store, ip),
             Note::Moved(address) => self.unsaved |= cx.links.set_address(id, address) && member,
+            Note::Carry(to, packet) => self.on_carry(cx, id, to, packet),
+            Note::Carried(from, packet) => self.on_carried(cx, id, from, packet),
             Note::Hear(store) if cx.links[id].is_neighbour() => {
                 let link = self.hearsay.on_question(cx.now.instant, cx.links, id, store);
                 link.into_iter().for_each(|link| self.send(link, Note::Ping));
@@ -334,6 +341,7 @@ impl Overlay {
 
     pub fn on_knock_answered(&mut self, now: Instant, address: SocketAddr) {
         self.further.on_knock_answered(now, address);
+        self.tunnels_on_knock_answered(address);
         if self.absent.on_knock_answered(now, address) | self.dialer.on_knock_answered(address) {
             self.dial_soon(now);
         }
@@ -372,6 +380,7 @@ impl Overlay {
             self.call_bootstrap(cx);
         }
         self.address_tick(cx);
+        self.tunnels_tick(cx);
         if !self.complete {
             self.dial_missing(cx);
         }

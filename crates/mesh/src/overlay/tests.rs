@@ -304,3 +304,32 @@ fn one_serials_many_keys_leave_few_partners_to_dial() {
     let kept = [&near[..1], &near[16..]].concat().into_iter().map(|node| rig.id(node));
     assert!(rig.overlay.absent.all().map(|it| it.id).eq(kept));
 }
+
+/// Store 0, whose fellows are 1, 2 and 3. It has links of those numbers to 1 and 2, and to node 100.
+fn among_fellows() -> Rig {
+    let mut rig = Rig::new(0);
+    rig.overlay.set_wanted(rig.now.instant, (1..=3).map(|it| rig.id(it)).collect());
+    [1, 2, 100].into_iter().for_each(|it| _ = rig.meet(it as u64, it, false, None));
+    rig
+}
+
+#[test]
+fn a_store_carries_packets_only_between_its_fellows_and_only_so_many() {
+    let mut rig = among_fellows();
+    let mut carried = |from: u64, to: usize| {
+        let note = Note::Carry((&rig.id(to)).into(), vec![0; 1000].into());
+        let mut ask = || rig.call(|overlay, cx| overlay.on_note(cx, LinkId(from), note.clone()));
+        (0..1500).map(|_| ask().len()).sum::<usize>()
+    };
+    assert_eq!([carried(100, 1), carried(1, 100), carried(1, 3), carried(1, 2)], [0, 0, 0, 1000]);
+}
+
+#[test]
+fn a_store_takes_carried_packets_only_from_a_fellow_and_by_a_fellow() {
+    let mut rig = among_fellows();
+    let mut taken = |carrier: u64, from: usize| {
+        let note = Note::Carried((&rig.id(from)).into(), vec![0; 10].into());
+        rig.call(|overlay, cx| overlay.on_note(cx, LinkId(carrier), note)).len()
+    };
+    assert_eq!([taken(100, 3), taken(1, 100), taken(1, 3)], [0, 0, 1]);
+}

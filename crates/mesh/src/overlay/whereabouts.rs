@@ -312,7 +312,7 @@ impl Whereabouts {
     ) {
         let Some(link) = test.answering().next() else { return };
         let lost: Set<_> =
-            stores.iter().map(|it| it.id).filter(|it| links.to(it).is_none()).collect();
+            stores.iter().map(|it| it.id).filter(|it| links.direct_to(it).is_none()).collect();
         let first = self.tests as usize * WITNESSES % lost.len().max(1);
         for &store in lost.iter().cycle().skip(first).take(WITNESSES.min(lost.len())) {
             test.questions.insert((link, store));
@@ -397,7 +397,8 @@ impl Test {
             let operator = store.operator_seat();
             if self.witnesses.len() < WITNESSES
                 && self.witnesses.iter().all(|it| it.store.operator_seat() != operator)
-                && let Some((link, _)) = links.to(&store.id).filter(|it| it.1.welcomed.is_some())
+                && let Some((link, _)) =
+                    links.direct_to(&store.id).filter(|it| it.1.welcomed.is_some())
             {
                 let (store, calls) = (store.clone(), Map::default());
                 self.witnesses.push(Witness { link, store, calls, unanswered: 0, sees: None });

@@ -215,6 +215,12 @@ impl Frame {
         matches!(self, Self::Request(request) if request.path.paid() == 0)
     }
 
+    /// Whether it holds a packet of a [tunnel](crate::Tunnel), and so may be dropped.
+    pub fn wraps_packet(&self) -> bool {
+        use meeting::Note::{Carried, Carry};
+        matches!(self, Self::Overlay(note) if matches!(**note, Carry(..) | Carried(..)))
+    }
+
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Hello(hello) if hello.checkpoint.is_some() => Urgency::First,
@@ -229,6 +235,7 @@ impl Frame {
             | Self::Ledger(_) => Urgency::Urgent,
             Self::Replica(note) if note.is_bulk() => Urgency::Bulk,
             Self::Gossip(_) => Urgency::Bulk,
+            _ if self.wraps_packet() => Urgency::Bulk,
             _ => Urgency::Normal,
         }
     }

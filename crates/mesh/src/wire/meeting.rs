@@ -4,9 +4,11 @@ use std::net::{IpAddr, SocketAddr};
 
 use arrayvec::ArrayVec;
 use base::{NodeId, Stamp};
+use bytes::Bytes;
 use membership::{Abilities, Credential};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::frame::ShortId;
 use crate::wire::grid::Cell;
 
 /// The first frame of a link. Frames that overtake it wait for it.
@@ -92,6 +94,10 @@ pub enum Note {
     Where(NodeId),
     /// Its packets come from there, and not from where it is listed.
     Sighted(NodeId, IpAddr),
+    /// A packet to pass on to this fellow, which the sender cannot dial.
+    Carry(ShortId, Bytes),
+    /// One that this fellow has asked the sender to pass on.
+    Carried(ShortId, Bytes),
 }
 
 /// Each with the token to send there.

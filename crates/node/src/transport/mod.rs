@@ -19,6 +19,7 @@ mod packet;
 mod rest;
 mod socket;
 mod traffic;
+mod tunnels;
 mod turns;
 mod voices;
 mod wire;
@@ -49,6 +50,7 @@ pub use self::socket::KERNEL_BUFFER;
 use self::socket::Socket;
 use self::traffic::Kind;
 pub use self::traffic::Traffic;
+use self::tunnels::Tunnelled;
 use self::turns::{NEWCOMER, Readers, Writers};
 use self::voices::Voice;
 use self::wire::Train;
@@ -72,7 +74,7 @@ const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Transport {
     id: NodeId,
-    socket: Box<dyn Wire>,
+    socket: Tunnelled,
     buffer: Vec<u8>,
     greeter: Greeter,
     pace: Pace,
@@ -110,7 +112,7 @@ impl Transport {
         let Options { identity, network, reachable, uplink, .. } = options;
         Self {
             id: identity.id(),
-            socket,
+            socket: Tunnelled::new(socket),
             buffer: Vec::new(),
             greeter: Greeter::new(identity, network),
             pace: Pace::new(),
@@ -433,7 +435,7 @@ impl Transport {
     ) {
         self.traffic.count(Kind::Handshake, packet.len());
         self.writers.on_sent(now, packet.len());
-        let mut train = Train::new((&mut *self.socket, &mut self.buffer), now, to, local_ip);
+        let mut train = Train::new((&mut self.socket, &mut self.buffer), now, to, local_ip);
         train.push(|buffer| buffer.extend(packet));
         train.send();
     }
@@ -509,6 +511,12 @@ impl Transport {
             Output::CallBack { address, token } => self.call_back(now, address, token),
             Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
             Output::Close { link } => self.close(now, link),
+            Output::Unwrapped { from, packet } => {
+                self.on_datagram(now, Datagram { from, local_ip: None, bytes: packet.into() })
+            }
+            Output::Send { link, frame } if frame.wraps_packet() => {
+                self.send_wrapped(now, link, &frame)
+            }
             Output::Send { link, frame } => {
                 let encode = |batch: &mut _| codec::encode_into(&frame, batch);
                 let age = frame.live_messages().next().map(|record| wall - record.sent_at());
@@ -532,11 +540,12 @@ impl Transport {
                 now,
                 may_copy,
                 &mut self.lateness,
-                ((&mut *self.socket, &mut self.buffer), &mut self.traffic),
+                ((&mut self.socket, &mut self.buffer), &mut self.traffic),
             );
             self.writers.on_sent(now, sent);
             if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }
         }
+        self.wrap_packets(now);
         while let Some(id) = self.links.largest_above(MAX_BACKLOG) {
             self.abort(now, id, "the node is out of buffer space");
         }
