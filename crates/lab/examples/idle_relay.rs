@@ -25,6 +25,8 @@ const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 /// Long enough for the first probes and their checkpoints.
 const SETTLE: Duration = Duration::from_secs(90);
 const IDLE: Duration = Duration::from_secs(120);
+/// So many stores then join far away, this far apart.
+const JOINS: (usize, Duration) = (6, Duration::from_secs(10));
 
 struct Network {
     mint: Mint,
@@ -128,12 +130,15 @@ async fn main() -> Result<()> {
     let blocked = network.dir.join("blocked");
     std::fs::write(&blocked, addresses.iter().map(|it| format!("{it}\n")).collect::<String>())?;
     let mut keys = (1..).map(|number| mint::identity(1, "relay", number));
-    for line in cell.others().chain(cell.others()) {
+    let mut visit = |network: &mut Network, line: Cell, directory: &Directory| {
         let key = keys.find(|key| line.distance(key.id().prefix()) == 0).expect("keys never end");
         let (member, own) = (network.admit(key), network.address());
         let mut config = Config { bootstrap: vec![address.into()], ..network.config(own) };
         config.impairment.get_or_insert_default().blocked = Some(blocked.clone());
-        neighbours.push(network.start(config, member, &directory)?);
+        network.start(config, member, directory)
+    };
+    for line in cell.others().chain(cell.others()) {
+        neighbours.push(visit(&mut network, line, &directory)?);
     }
     sleep(SETTLE).await;
 
@@ -147,6 +152,16 @@ async fn main() -> Result<()> {
     println!("peak resident since its start: {:.1} MiB", peak_rss_mb / 1.048_576);
     println!("idle: {:.2}% of a core", 100.0 * (cpu_s - cpu_before) / seconds);
     println!("idle: {:.0} bytes sent a second", sent as f64 / seconds);
+
+    for (number, line) in (STORES..).zip(cell.others()).take(JOINS.0) {
+        let (key, credential) = network.admit(mint::identity(1, "store", number));
+        let news = directory.and(&mint::provision(&charter, [(&key, credential, absent)]));
+        neighbours.push(visit(&mut network, line, &news)?);
+        sleep(JOINS.1).await;
+    }
+    let (cpu_ms, last) = (1000.0 * (usage()?.cpu_s - cpu_s), endpoint.status().await?);
+    let packets = last.counters["packets_sent"] - after.counters["packets_sent"];
+    println!("{} joins: {cpu_ms:.0} ms of CPU, {packets} packets sent", last.stores - after.stores);
     Ok(())
 }
 
@@ -170,6 +185,7 @@ fn spawn(
     files::write_key(&config.resolve(&config.key), &identity)?;
     files::write_json(&config.resolve(&config.charter), network.mint.charter())?;
     files::write_json(&home.join("credential.json"), &credential)?;
+    gateway::vouch_for_new_key(home, &identity)?;
     config.save(&home.join("node.toml"))?;
     let mut command = Command::new(binary);
     Process::spawn(
