@@ -10,8 +10,7 @@ use base::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Body, Key};
-use crate::table::Table;
-use crate::{Directory, Store};
+use crate::{Directory, Record, Store};
 
 pub const MAX_ADDRESSES: usize = 4;
 
@@ -26,8 +25,13 @@ pub(crate) struct Addresses {
 impl Addresses {
     pub const ATTRIBUTE: u8 = 1;
 
-    pub fn of(table: &Table, store: &Store) -> Option<Self> {
-        let said: Self = match table.get(&Key::Attribute(store.seat(), Self::ATTRIBUTE))?.body() {
+    pub fn key(store: &Store) -> Key {
+        Key::Attribute(store.seat(), Self::ATTRIBUTE)
+    }
+
+    /// Takes the record that has that key.
+    pub fn of(record: &Record, store: &Store) -> Option<Self> {
+        let said: Self = match record.body() {
             Body::Attribute(it, _) if it.id == store.id => {
                 codec::extensible::decode(&it.value).ok()?
             }
@@ -40,7 +44,9 @@ impl Addresses {
 impl Directory {
     /// [`Store::address`], and then any others.
     pub fn addresses(&self, store: &Store) -> ArrayVec<SocketAddr, MAX_ADDRESSES> {
-        Addresses::of(self.table(), store)
+        self.table()
+            .get(&Addresses::key(store))
+            .and_then(|record| Addresses::of(record, store))
             .map_or_else(|| [store.address].into_iter().collect(), |it| it.all)
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use arrayvec::ArrayVec;
-use base::{Disk, Identity, Map, NodeId, OperatorId, Span, Stakes, Straits};
+use base::{Disk, GROUP, Identity, Map, NodeId, OperatorId, Span, Stakes, Straits};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::credential::Seat;
@@ -409,10 +409,13 @@ impl Snapshot {
     fn build(table: Table, digest: Digest, lineage: Arc<Lineage>) -> Self {
         let revoked = Revoked::new(table.records());
         let (places, room) = seating::places(&table, &revoked);
-        let mut stores = Map::default();
+        let mut stores = Map::with_capacity_and_hasher(room.len(), <_>::default());
         for (first, store) in (0..).zip(&places).filter(|(_, it)| it.place == 0) {
             let room = room.get(&store.id).copied().unwrap_or(1);
-            stores.insert(store.id, Entry { first, places: 0, room, kept: Vec::new() });
+            stores.insert(
+                store.id,
+                Entry { first, places: 0, room, kept: Vec::with_capacity(2 * GROUP) },
+            );
         }
         let live: Vec<_> = places.iter().filter(|store| store.live).collect();
         live.iter().for_each(|place| stores[&place.id].places += 1);

@@ -150,6 +150,10 @@ impl Revoked {
         Self { invitations, ranges }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.invitations.is_empty() && self.ranges.is_empty()
+    }
+
     pub fn covers(&self, pedigree: &Pedigree) -> bool {
         let (founder, invitations) = (pedigree.seat.founder, &pedigree.invitations);
         let is_named =

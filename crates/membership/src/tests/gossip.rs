@@ -228,6 +228,18 @@ fn figures() {
 }
 
 #[test]
+#[ignore = "prints a figure"]
+fn figure_of_a_snapshot() {
+    let table = seeded(6000, 2, 6000).directory(0).table().clone();
+    let time = |_| {
+        let started = std::time::Instant::now();
+        drop(crate::Directory::default().successor(table.clone()));
+        started.elapsed()
+    };
+    println!("a snapshot of 6,000 stores: {:?}", (0..300).map(time).min());
+}
+
+#[test]
 fn a_store_of_unusual_size_says_so_once_and_changes_no_group() {
     let mut network = seeded(8, 4, 4);
     let groups = network.directory(7).groups().to_vec();
