@@ -14,6 +14,8 @@ use crate::wire::frame::{Halt, Halts};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A slow start ends its halts one by one. Word of them waits longer each time, within these bounds.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// Links that are told in one tick. A store has hundreds, and is mostly halted for want of CPU.
+const TOLD_AT_ONCE: usize = 16;
 /// Both kinds, for all spans of a store with the most places.
 const MAX_HALTS: usize = 512;
 
@@ -41,11 +43,16 @@ impl Standstill {
         }
         if self.own.all.is_empty() {
             self.backoff.ease();
-            return self.told.drain(..).map(|(link, _)| (link, self.own.clone())).collect();
+            let first = ..self.told.len().min(TOLD_AT_ONCE);
+            return self.told.drain(first).map(|(link, _)| (link, self.own.clone())).collect();
         }
         let number = self.own.number;
-        let untold = links.iter().filter(|(id, _)| self.told.insert(*id, number) != Some(number));
-        untold.map(|(id, _)| (id, self.own.clone())).collect()
+        let mut untold = links.ids();
+        untold.retain(|id| self.told.get(id) != Some(&number));
+        untold.sort_by_key(|id| self.told.get(id).copied());
+        untold.truncate(TOLD_AT_ONCE);
+        self.told.extend(untold.iter().map(|&id| (id, number)));
+        untold.into_iter().map(|id| (id, self.own.clone())).collect()
     }
 
     pub fn handle_word(&mut self, link: LinkId, word: Halts) {
@@ -62,5 +69,33 @@ impl Standstill {
 
     pub fn of(&self, link: LinkId) -> &[Halt] {
         self.heard.get(&link).map_or(&[], |word| &word.all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use base::{Identity, NetworkId, NodeId};
+    use ledger::{Admission, Ledger};
+
+    use super::*;
+
+    #[test]
+    fn many_neighbours_are_told_of_a_halt_and_its_end_a_few_at_a_time() {
+        let (identity, start) = (Arc::new(Identity::from_seed([0; 32])), Instant(0));
+        let mut ledger =
+            Ledger::new(<_>::default(), identity, NetworkId([0; 32]), Vec::new(), start);
+        let (mut links, mut standstill) = (Links::default(), Standstill::default());
+        for number in 1..=20 {
+            let peer = NodeId([number; 32]);
+            let account = ledger.open(start, peer, Admission::Stranger, None).unwrap();
+            links.add_neighbour(LinkId(number.into()), peer, account, <_>::default());
+        }
+        let told = [0, 10, 11, 12, 20, 21, 22].map(|second| {
+            let halts = (second < 20).then_some(Halt::Reads(0)).into_iter().collect();
+            standstill.tick(Instant(second * 1_000_000), halts, &links).len()
+        });
+        assert_eq!(told, [0, 16, 4, 0, 16, 4, 0]);
     }
 }
