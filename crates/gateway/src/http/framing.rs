@@ -1,9 +1,11 @@
 //! A WebSocket's handshake and messages, in memory that is bounded or counted.
 //!
-//! The library's buffers grow to the longest frame and never shrink. So long messages leave
-//! past it, and the longest that has come in counts against its user for as long as they stay.
+//! The library's buffers grow to the longest frame and never shrink. So messages leave past it,
+//! and the longest that has come in counts against its user for as long as they stay. The buffers
+//! that save system calls are here, and an idle connection has none.
 
 use std::io::{self, IoSlice};
+use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -22,19 +24,21 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
-use tokio_tungstenite::tungstenite::protocol::frame::{Frame, FrameHeader};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 pub use tokio_tungstenite::tungstenite::{Error, Message};
 
 use super::head;
 use crate::service::{Lease, invalid, no_buffers};
 
-/// Every connection has one, and it is cleared before each read.
-const READ_BUFFER: usize = 8 << 10;
+/// The library's. Every connection has one, and it is cleared before each read.
+const READ_BUFFER: usize = 512;
+/// The most that is read from the socket at once.
+const READ: usize = 8 << 10;
 /// Input up to this length is part of any connection's cost.
-const FREE_INPUT: usize = 2 * READ_BUFFER;
-/// Messages up to this length gather in the library's buffer.
+const FREE_INPUT: usize = 2 * READ;
+/// Messages up to this length gather for one write.
 const SHORT: usize = 16 << 10;
 pub const FRAME_HEADER: usize = 6;
 const NONCE: usize = 16;
@@ -54,7 +58,13 @@ pub fn handshake(request: &Request, protocols: &[&'static str]) -> Result<Respon
     Ok(response)
 }
 
-pub struct Framed(WebSocketStream<Metered>);
+pub struct Framed {
+    stream: WebSocketStream<Metered>,
+    /// Whole frames.
+    unsent: Vec<u8>,
+    /// The library may have written only part of a pong.
+    was_pinged: bool,
+}
 
 impl Framed {
     /// Long input counts in `memory`, if there is one.
@@ -64,14 +74,17 @@ impl Framed {
             .write_buffer_size(SHORT)
             .max_frame_size(Some(MAX_FRAME))
             .max_message_size(Some(MAX_FRAME));
-        let io = Metered { io: TokioIo::new(upgraded), memory, buffered: 0, paid: FREE_INPUT };
-        Self(WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await)
+        let (io, unread) = (TokioIo::new(upgraded), Bytes::new());
+        let io = Metered { io, unread, memory, buffered: 0, paid: FREE_INPUT };
+        let stream = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
+        Self { stream, unsent: Vec::new(), was_pinged: false }
     }
 
     /// `None` once the client has gone. Safe to cancel.
     pub async fn receive(&mut self) -> Option<Result<Message, Refusal>> {
-        let message = self.0.next().await?;
-        let buffered = &mut self.0.get_mut().buffered;
+        let message = self.stream.next().await?;
+        self.was_pinged |= matches!(message, Ok(Message::Ping(_)));
+        let buffered = &mut self.stream.get_mut().buffered;
         *buffered = match &message {
             // One of these may come between the fragments of a message.
             Ok(control @ (Message::Ping(_) | Message::Pong(_))) => {
@@ -88,12 +101,15 @@ impl Framed {
     }
 
     /// Queues a message, or writes it.
-    pub async fn feed(&mut self, kind: Data, message: impl Into<Bytes>) -> Result<(), Error> {
-        let message = message.into();
+    pub async fn feed(&mut self, kind: Data, message: impl AsRef<[u8]>) -> Result<(), Error> {
+        let message = message.as_ref();
         if message.len() > SHORT {
             return self.write(kind, message.len(), [message]).await;
         }
-        self.0.feed(Message::Frame(Frame::message(message, OpCode::Data(kind), true))).await
+        self.unsent.reserve(FRAME_HEADER + message.len());
+        self.begin(kind, message.len())?;
+        self.unsent.extend_from_slice(message);
+        if self.unsent.len() > SHORT { self.send(&[]).await } else { Ok(()) }
     }
 
     /// Writes a message of `length` bytes, which is `pieces` end to end.
@@ -103,32 +119,46 @@ impl Framed {
         length: usize,
         pieces: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(), Error> {
-        self.flush().await?;
-        let mut head = Vec::new();
-        let header = FrameHeader { opcode: OpCode::Data(kind), ..FrameHeader::default() };
-        header.format(length as u64, &mut head)?;
+        self.begin(kind, length)?;
         for piece in pieces {
-            self.0.get_mut().write_all_buf(&mut Buf::chain(&head[..], piece.as_ref())).await?;
-            head.clear();
+            self.send(piece.as_ref()).await?;
         }
         Ok(())
     }
 
+    fn begin(&mut self, kind: Data, length: usize) -> Result<(), Error> {
+        let header = FrameHeader { opcode: OpCode::Data(kind), ..FrameHeader::default() };
+        header.format(length as u64, &mut self.unsent)
+    }
+
+    /// Writes what is queued, and then `more`.
+    async fn send(&mut self, more: &[u8]) -> Result<(), Error> {
+        if mem::take(&mut self.was_pinged) {
+            self.stream.flush().await?;
+        }
+        let unsent = mem::take(&mut self.unsent);
+        Ok(self.stream.get_mut().write_all_buf(&mut Buf::chain(&unsent[..], more)).await?)
+    }
+
     pub async fn flush(&mut self) -> Result<(), Error> {
-        self.0.flush().await
+        self.send(&[]).await?;
+        Ok(self.stream.get_mut().flush().await?)
     }
 
     /// With no reason, this answers the client's own close.
     pub async fn close(&mut self, reason: Option<CloseFrame>) -> Result<(), Error> {
+        self.send(&[]).await?;
         match reason {
-            Some(_) => self.0.close(reason).await,
-            None => SinkExt::close(&mut self.0).await,
+            Some(_) => self.stream.close(reason).await,
+            None => SinkExt::close(&mut self.stream).await,
         }
     }
 }
 
 struct Metered {
     io: TokioIo<Upgraded>,
+    /// What the library has yet to take of the last read.
+    unread: Bytes,
     memory: Option<Lease>,
     /// Read since the last whole message.
     buffered: usize,
@@ -142,9 +172,20 @@ impl AsyncRead for Metered {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
-        self.buffered += buffer.filled().len() - before;
+        let mut unread = mem::take(&mut self.unread);
+        if unread.is_empty() {
+            let mut room = [MaybeUninit::uninit(); READ];
+            let mut read = ReadBuf::uninit(&mut room);
+            ready!(Pin::new(&mut self.io).poll_read(cx, &mut read))?;
+            unread = Bytes::copy_from_slice(read.filled());
+        }
+        let count = unread.len().min(buffer.remaining());
+        buffer.put_slice(&unread[..count]);
+        if count < unread.len() {
+            unread.advance(count);
+            self.unread = unread;
+        }
+        self.buffered += count;
         let growth = self.buffered.saturating_sub(self.paid);
         self.paid += growth;
         // A buffer doubles as it grows.

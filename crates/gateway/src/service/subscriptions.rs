@@ -153,7 +153,7 @@ impl Session {
             return Err(invalid("this tag was in use by a subscription, which has now ended"));
         }
         let now = self.admit()?;
-        let topic = self.topic(name)?;
+        let mut topic = self.topic(name)?;
         let after = after.map(|text| cursor(text, &topic)).transpose()?;
         self.user.usage.check_request()?;
         if !self.subscriptions.lease.take(1) {
@@ -170,7 +170,7 @@ impl Session {
             None => {
                 self.expect(call.number, now, 0, Wait::Subscription)?;
                 let kind = self.subscriptions.listener;
-                Way::Shared(self.service.hub.join(&topic, kind, call, &self.line.mailbox))
+                Way::Shared(self.service.hub.join(&mut topic, kind, call, &self.line.mailbox))
             }
         };
         let subscription = Subscription { tag, topic, way, is_announced: false, had: None };
@@ -237,6 +237,8 @@ impl Session {
         }
         if any {
             self.screen(first);
+            let waiting = &mut self.subscriptions.waiting;
+            waiting.shrink_to(2 * waiting.len());
         }
         any
     }

@@ -58,7 +58,7 @@ impl Listener {
 #[derive(Default)]
 struct State {
     /// By the number of the call that subscribed, which is never reused.
-    feeds: HashMap<u64, Feed>,
+    feeds: HashMap<u64, Box<Feed>>,
     topics: HashMap<TopicId, Feeds>,
     next_number: u64,
 }
@@ -74,6 +74,12 @@ struct Feeds {
 
 /// Each with the feed's `count` when it came.
 type Subscribers = Map<Call, (Arc<Mailbox>, u64)>;
+
+/// Most topics have a few subscribers, so it leaves little room to spare.
+fn enrol(among: &mut Subscribers, call: Call, mailbox: &Arc<Mailbox>, count: u64) {
+    among.reserve_exact(base::growth(among.len(), among.capacity()));
+    among.insert(call, (mailbox.clone(), count));
+}
 
 struct Feed {
     topic: Topic,
@@ -111,10 +117,11 @@ impl Hub {
         Self { shown, line, switch, tails, trails, state: Mutex::default() }
     }
 
-    /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed.
+    /// `mailbox` gets [`Reply::Subscribed`] and then deliveries, or a refusal. Returns the feed, and
+    /// replaces `topic` by that one's copy, so that all its subscribers keep one key.
     pub fn join(
         &self,
-        topic: &Topic,
+        topic: &mut Topic,
         kind: Listener,
         listener: Call,
         mailbox: &Arc<Mailbox>,
@@ -139,6 +146,7 @@ impl Hub {
                 (number, feed)
             }
         };
+        *topic = feed.topic.clone();
         if let Some(reason) = feed.interruption.filter(|&reason| kind.is_ended_by(reason)) {
             mailbox.refuse(listener.number, refused(reason));
             return number;
@@ -149,7 +157,7 @@ impl Hub {
         });
         let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
         live.chain(held_up).for_each(|reply| mailbox.pass_on(listener.number, reply));
-        feed.listeners.insert(listener, (mailbox.clone(), feed.count));
+        enrol(&mut feed.listeners, listener, mailbox, feed.count);
         number
     }
 
@@ -294,7 +302,7 @@ impl State {
             waiting,
             unsent,
         };
-        (self.next_number, self.feeds.entry(self.next_number).or_insert(feed))
+        (self.next_number, self.feeds.entry(self.next_number).or_insert(feed.into()))
     }
 
     fn remove(&mut self, number: u64) -> Feed {
@@ -304,7 +312,7 @@ impl State {
         if known.feeds.is_empty() {
             self.topics.remove(&feed.topic.id());
         }
-        feed
+        *feed
     }
 }
 

@@ -8,7 +8,7 @@ use client::{Code, Refusal};
 use mesh::{Call, Command, Cursor, Page};
 
 use super::tail::{Cause, Replay};
-use super::{Feed, Hub, Source, State};
+use super::{Feed, Hub, Source, State, enrol};
 use crate::service::User;
 use crate::service::limits::Lease;
 use crate::service::mailbox::{Delivery, Mailbox};
@@ -61,10 +61,10 @@ pub struct Backlog {
 }
 
 impl Hub {
-    /// Serves the subscription `call` from a feed, as far as one can.
+    /// Serves the subscription `call` from a feed, as far as one can. `topic` is as in [`Self::join`].
     pub fn resume(
         &self,
-        topic: &Topic,
+        topic: &mut Topic,
         seeker: &mut Seeker,
         (call, user, mailbox): (Call, &Arc<User>, &Arc<Mailbox>),
     ) -> Found {
@@ -78,6 +78,7 @@ impl Hub {
         let found = match place {
             Some((number, at)) => {
                 let feed = state.feeds.get_mut(&number).expect("it was just found");
+                *topic = feed.topic.clone();
                 feed.serve((number, at), seeker, call, mailbox)
             }
             None => {
@@ -205,8 +206,8 @@ impl Feed {
         let is_live = self.source != Source::Stopped;
         let replay = (self.source != Source::Reading).then(|| self.tail.replay(at, is_live));
         let joins = is_live && replay.as_ref().is_some_and(|it| it.is_last);
-        if joins { &mut self.listeners } else { &mut self.waiting }
-            .insert(call, (mailbox.clone(), self.count));
+        let among = if joins { &mut self.listeners } else { &mut self.waiting };
+        enrol(among, call, mailbox, self.count);
         seeker.waits_at = (!joins).then_some(number);
         let Some(replay) = replay else {
             (seeker.has_waited, seeker.may_start) = (true, false);
