@@ -28,6 +28,8 @@ pub struct Arrival {
     pub cpu_s: f64,
     /// Subscriptions and connections.
     pub refused: u64,
+    /// Messages from before the crash that were given again.
+    pub repeated: u64,
     pub bystander_publishes: u64,
     pub bystander_refused: u64,
     pub bystander_worst_ms: u128,
@@ -38,6 +40,8 @@ pub struct Listening {
     pub publishes: usize,
     pub refused: usize,
     pub deliveries: u64,
+    /// Given again by a stream that was resumed.
+    pub repeated: u64,
     pub deliveries_per_cpu_s: u64,
     /// From the scheduled send.
     pub p50_ms: usize,

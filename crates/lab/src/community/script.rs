@@ -32,6 +32,7 @@ pub struct Script {
     acts: [Range<u32>; 3],
     /// How many deliveries have taken each number of milliseconds.
     delays: Vec<AtomicU64>,
+    repeated: AtomicU64,
     violations: Mutex<Violations>,
 }
 
@@ -58,7 +59,16 @@ struct Post {
 /// Which of its topic's posts one subscription has had.
 pub struct Inbox {
     pub topic: u32,
-    has: Vec<bool>,
+    /// The stream that last gave each, or 0.
+    has: Vec<u32>,
+    stream: u32,
+}
+
+impl Inbox {
+    /// A resumed stream may repeat what an earlier one gave.
+    pub fn on_subscribed(&mut self) {
+        self.stream += 1;
+    }
 }
 
 impl Script {
@@ -88,7 +98,8 @@ impl Script {
             first..first + count
         });
         let delays = (0..=LONGEST_MS).map(|_| AtomicU64::new(0)).collect();
-        Self { follows, topics, posts, acts, delays, violations: Mutex::default() }
+        let (repeated, violations) = Default::default();
+        Self { follows, topics, posts, acts, delays, repeated, violations }
     }
 
     pub fn topic_name(topic: u32) -> String {
@@ -96,7 +107,7 @@ impl Script {
     }
 
     pub fn inbox(&self, topic: u32) -> Inbox {
-        Inbox { topic, has: vec![false; self.topics[topic as usize].posts.len()] }
+        Inbox { topic, has: vec![0; self.topics[topic as usize].posts.len()], stream: 1 }
     }
 
     pub fn numbers(&self, act: Act) -> Range<u32> {
@@ -131,8 +142,12 @@ impl Script {
             return self.violate(Violation::Forged, format!("{id} in topic {}", inbox.topic));
         };
         self.check_id(number, id);
-        if std::mem::replace(&mut inbox.has[post.place], true) {
+        let earlier = std::mem::replace(&mut inbox.has[post.place], inbox.stream);
+        if earlier == inbox.stream {
             return self.violate(Violation::DeliveredTwice, format!("publish {number}"));
+        } else if earlier != 0 {
+            self.repeated.fetch_add(1, Relaxed);
+            return;
         }
         post.hearers.fetch_add(1, Relaxed);
         self.delays[LONGEST_MS.min((now - due).as_millis() as usize)].fetch_add(1, Relaxed);
@@ -171,6 +186,7 @@ impl Script {
             publishes: self.numbers(act).len(),
             refused: self.posts(act).filter(|it| !it.is_acknowledged.load(Relaxed)).count(),
             deliveries,
+            repeated: self.repeated.swap(0, Relaxed),
             deliveries_per_cpu_s: (deliveries as f64 / cpu_s) as u64,
             p50_ms: percentile(50),
             p99_ms: percentile(99),

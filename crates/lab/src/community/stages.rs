@@ -76,7 +76,6 @@ impl Run {
         };
         let tasks: Vec<_> = users.into_iter().zip(0..).map(arrive).collect();
         let arrival = self.await_arrival(&counts).await?;
-        self.script.conclude(Act::WhileDown, arrival.cpu_s);
 
         eprintln!("they listen");
         let before = self.usage()?;
@@ -117,9 +116,11 @@ impl Run {
         }
         let live = counts.live.load(Relaxed);
         ensure!(live == all || began.elapsed() < PATIENCE, "only {live} of {all} have subscribed");
+        let cpu_s = self.usage()?.cpu_s - before.cpu_s;
         Ok(Arrival {
             seconds: began.elapsed().as_secs_f64(),
-            cpu_s: self.usage()?.cpu_s - before.cpu_s,
+            cpu_s,
+            repeated: self.script.conclude(Act::WhileDown, cpu_s).repeated,
             refused: counts.refused.load(Relaxed),
             ..arrival
         })

@@ -95,6 +95,7 @@ impl User {
                 match (self.subscriptions.get_mut(index), answer) {
                     (Some(it), Answer::Subscribed { cursor }) if !it.is_live => {
                         it.cursor = Some(cursor.to_owned());
+                        it.inbox.on_subscribed();
                         it.set_live(true, counts);
                     }
                     (Some(it), Answer::Event { message, cursor }) if it.is_live => {

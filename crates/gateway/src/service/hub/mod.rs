@@ -285,7 +285,7 @@ impl Hub {
 }
 
 impl State {
-    fn add(&mut self, topic: &Topic, source: Source, tails: &Arc<Pool>) -> (u64, &mut Feed) {
+    fn add(&mut self, topic: &Topic, source: Source, tails: &Arc<Pool>) -> (u64, &mut Box<Feed>) {
         self.next_number += 1;
         self.topics.entry(topic.id()).or_default().feeds.push(self.next_number);
         let (topic, tail) = (topic.clone(), Tail::new(tails.clone()));

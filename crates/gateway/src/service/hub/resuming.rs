@@ -83,8 +83,8 @@ impl Hub {
             }
             None => {
                 // Its own stream will soon be where that one is.
-                let is_near = |it: &Feed| seeker.is_level && it.can_be_joined();
-                let left = seeker.waits_at.take_if(|it| !state.feeds.get(it).is_some_and(is_near));
+                let is_near = |it| seeker.is_level && state.feeds.get(&it).is_some_and(|it| it.can_be_joined());
+                let left = seeker.waits_at.take_if(|it| !is_near(*it));
                 match left.and_then(|it| state.feeds.get(&it)) {
                     Some(feed) if feed.tail.is_spoiled() => Found::InVain,
                     _ => Found::Nothing,
