@@ -83,7 +83,9 @@ impl Hub {
             }
             None => {
                 // Its own stream will soon be where that one is.
-                let is_near = |it| seeker.is_level && state.feeds.get(&it).is_some_and(|it| it.can_be_joined());
+                let is_near = |it| {
+                    seeker.is_level && state.feeds.get(&it).is_some_and(|it| it.can_be_joined())
+                };
                 let left = seeker.waits_at.take_if(|it| !is_near(*it));
                 match left.and_then(|it| state.feeds.get(&it)) {
                     Some(feed) if feed.tail.is_spoiled() => Found::InVain,
