@@ -197,12 +197,13 @@ impl Mailbox {
         self.post([(number, Item::Refusal(refusal))]);
     }
 
-    /// The node fetched each message once, so its `listeners` share that cost.
-    pub fn deliver(&self, number: u64, bundles: &[Arc<Bundle>], listeners: usize) {
+    /// The node fetched each message once, so its `listeners` share that cost. Returns whether that
+    /// has woken the client.
+    pub fn deliver(&self, number: u64, bundles: &[Arc<Bundle>], listeners: usize) -> bool {
         self.post(bundles.iter().map(|bundle| {
             let paid = self.charge(bundle.deliveries.iter().map(|it| &it.message), listeners);
             (number, paid.map_or_else(Item::Refusal, |()| Item::Bundle(bundle.clone())))
-        }));
+        }))
     }
 
     /// Live messages are charged as they are queued. A refusal takes their place, and ends their stream.
@@ -277,10 +278,8 @@ impl Mailbox {
         self.bell.notify_one();
     }
 
-    fn post(&self, items: impl IntoIterator<Item = (u64, Item)>) {
-        if self.put(items) {
-            self.ring();
-        }
+    fn post(&self, items: impl IntoIterator<Item = (u64, Item)>) -> bool {
+        self.put(items).then(|| self.ring()).is_some()
     }
 
     /// Returns whether the bell must ring. A closed mailbox takes none of the `items`.

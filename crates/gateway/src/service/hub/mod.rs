@@ -7,6 +7,7 @@ mod resuming;
 mod shown;
 mod tail;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,11 @@ use super::{clock, refused};
 const MAX_BACKLOG: usize = 128 << 20;
 /// The memory of all tails.
 const MAX_TAILS: usize = 32 << 20;
+/// Writing to a client costs about this much, however little is written. So the hub rests that long for
+/// each client that it has woken, and the messages that come meanwhile share the next write. At zero
+/// they come sooner, at three times the CPU. See journal/what-a-user-costs.md.
+const REST_EACH: Duration = Duration::from_micros(10);
+const RESTS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
 
 pub struct Hub {
     pub shown: Shown,
@@ -195,13 +201,15 @@ impl Hub {
 
     async fn take_mail(&self) {
         loop {
-            match self.line.mailbox.take().await {
-                Ok(mail) => self.spread(mail),
-                Err(reason) => self.end_all(&reason),
-            }
+            let (mail, began) = (self.line.mailbox.take().await, tokio::time::Instant::now());
+            let mail = mail.inspect_err(|reason| self.end_all(reason));
+            let rest = REST_EACH * mail.map_or(0, |mail| self.spread(mail));
             // This thread's connections must get to write what they were just given.
             tokio::task::yield_now().await;
             self.switch.trim();
+            if rest >= *RESTS.start() {
+                tokio::time::sleep_until(began + rest.min(*RESTS.end())).await;
+            }
         }
     }
 
@@ -224,7 +232,8 @@ impl Hub {
         }
     }
 
-    fn spread(&self, mail: Mail) {
+    /// Returns about how many clients it has woken with messages.
+    fn spread(&self, mail: Mail) -> u32 {
         let (now, state, mut touched) = (Instant::now(), &mut *self.state.lock(), Vec::new());
         let wall = clock::wall_clock();
         for Letter { number, item, .. } in mail.letters {
@@ -275,12 +284,14 @@ impl Hub {
                 _ => unreachable!("the core answered a subscription with something else"),
             }
         }
+        let mut woken = 0;
         for number in touched {
             if let Some(feed) = state.feeds.get_mut(&number) {
-                feed.send();
+                woken += feed.send();
                 feed.tail.trim(now);
             }
         }
+        woken
     }
 }
 
@@ -317,15 +328,17 @@ impl State {
 }
 
 impl Feed {
-    fn send(&mut self) {
-        let bundles = Bundle::split(std::mem::take(&mut self.unsent));
+    /// Returns how many clients it has woken.
+    fn send(&mut self) -> u32 {
+        let (bundles, mut woken) = (Bundle::split(std::mem::take(&mut self.unsent)), 0);
         for (listener, (mailbox, _)) in self.listeners.iter().filter(|_| !bundles.is_empty()) {
-            mailbox.deliver(listener.number, &bundles, self.listeners.len());
+            woken += u32::from(mailbox.deliver(listener.number, &bundles, self.listeners.len()));
         }
         if let Some(trails) = self.trails.as_ref().filter(|_| !bundles.is_empty()) {
             let deliveries = bundles.iter().flat_map(|it| &it.deliveries);
             trails.on_messages(self.topic.id(), deliveries.map(|it| &**it));
         }
+        woken
     }
 
     /// Gives a retry to those who came after its last try, which lies `since` messages back.
