@@ -7,6 +7,7 @@
 use std::io::{self, IoSlice};
 use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::body::Body;
@@ -30,6 +31,7 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig
 pub use tokio_tungstenite::tungstenite::{Error, Message};
 
 use super::head;
+use super::wake_flag::WakeFlag;
 use crate::service::{Lease, invalid, no_buffers};
 
 /// The library's. Every connection has one, and it is cleared before each read.
@@ -60,6 +62,7 @@ pub fn handshake(request: &Request, protocols: &[&'static str]) -> Result<Respon
 
 pub struct Framed {
     stream: WebSocketStream<Metered>,
+    input: Arc<WakeFlag>,
     /// Whole frames.
     unsent: Vec<u8>,
     /// The library may have written only part of a pong.
@@ -67,7 +70,7 @@ pub struct Framed {
 }
 
 impl Framed {
-    /// Long input counts in `memory`, if there is one.
+    /// Long input counts in `memory`, if there is one. It must stay in the task that made it.
     pub async fn new(upgraded: Upgraded, memory: Option<Lease>) -> Self {
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BUFFER)
@@ -77,12 +80,12 @@ impl Framed {
         let (io, unread) = (TokioIo::new(upgraded), Bytes::new());
         let io = Metered { io, unread, memory, buffered: 0, paid: FREE_INPUT };
         let stream = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
-        Self { stream, unsent: Vec::new(), was_pinged: false }
+        Self { stream, input: WakeFlag::new().await, unsent: Vec::new(), was_pinged: false }
     }
 
     /// `None` once the client has gone. Safe to cancel.
     pub async fn receive(&mut self) -> Option<Result<Message, Refusal>> {
-        let message = self.stream.next().await?;
+        let message = self.input.wait(|cx| self.stream.poll_next_unpin(cx)).await?;
         self.was_pinged |= matches!(message, Ok(Message::Ping(_)));
         let buffered = &mut self.stream.get_mut().buffered;
         *buffered = match &message {
@@ -136,8 +139,12 @@ impl Framed {
         if mem::take(&mut self.was_pinged) {
             self.stream.flush().await?;
         }
-        let unsent = mem::take(&mut self.unsent);
-        Ok(self.stream.get_mut().write_all_buf(&mut Buf::chain(&unsent[..], more)).await?)
+        let (unsent, io) = (mem::take(&mut self.unsent), self.stream.get_mut());
+        match more {
+            // A plain write is the cheaper system call.
+            [] => Ok(io.write_all(&unsent).await?),
+            _ => Ok(io.write_all_buf(&mut Buf::chain(&unsent[..], more)).await?),
+        }
     }
 
     pub async fn flush(&mut self) -> Result<(), Error> {

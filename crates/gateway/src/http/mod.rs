@@ -17,6 +17,7 @@ mod pieces;
 mod socket;
 mod text;
 mod updates;
+mod wake_flag;
 
 use std::convert::Infallible;
 use std::sync::Arc;

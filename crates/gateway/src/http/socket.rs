@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 use std::mem;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -9,7 +11,7 @@ use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, SEC_WEBSOCKET_VERSION};
 use axum::response::{IntoResponse, Response};
 use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, Tag};
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
@@ -18,6 +20,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data};
 
 use super::error::{Failure, Result as Answer};
 use super::framing::{self, Error, FRAME_HEADER, Framed, Message};
+use super::wake_flag::WakeFlag;
 use super::{binary, extract, fit, text};
 use crate::service::{Outcome, Session, clock, invalid};
 
@@ -121,6 +124,9 @@ impl Connection {
         let mut heartbeat = tokio::time::interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         heartbeat.reset();
+        let next_step = |mut it: watch::Receiver<_>| async { Some((it.changed().await, it)) };
+        let mut steps = pin!(stream::unfold(self.steps.clone(), next_step));
+        let timers = WakeFlag::new().await;
         loop {
             let mut is_drained = false;
             tokio::select! {
@@ -129,8 +135,13 @@ impl Connection {
                     let (tag, outcome) = first?;
                     self.write(tag, outcome).await?;
                 }
-                Ok(()) = self.steps.changed() => self.greet(CONNECTION).await?,
-                _ = heartbeat.tick() => self.greet(CONNECTION).await?,
+                is_due = timers.wait(|cx| match heartbeat.poll_tick(cx) {
+                    Poll::Ready(_) => Poll::Ready(true),
+                    // What is written next begins with a greeting then.
+                    Poll::Pending => steps.poll_next_unpin(cx).map(|_| false),
+                }) => if is_due {
+                    self.greet(CONNECTION).await?;
+                },
             }
             self.write_ready().await?;
             let crowded = self.session.unanswered() >= CROWDED;
