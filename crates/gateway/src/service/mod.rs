@@ -24,6 +24,7 @@ mod remembered;
 mod revocations;
 mod screening;
 mod session;
+mod shared_pages;
 mod subscriptions;
 mod switch;
 mod topics;
@@ -171,6 +172,7 @@ impl Service {
             self.hub.run(),
             self.trails.run(),
             self.switch.expire_reads(),
+            self.switch.start_shared_pages(),
             self.record_activity(),
             self.follow_allowance(),
             self.clone().keep_revocations(),

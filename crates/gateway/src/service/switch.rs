@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Read, Reads, Turns};
+use super::shared_pages::{self, SharedPages};
 use super::{User, too_late};
 use crate::Blocked;
 
@@ -38,6 +39,9 @@ pub struct Switch {
     reads: Mutex<Reads>,
     /// Rings when backlogs begin to wait, which they may do for memory.
     queue_bell: Notify,
+    shared_pages: Mutex<SharedPages>,
+    /// Rings when readers have gathered there.
+    sharing_bell: Notify,
     max_backlog: usize,
     unread: Arc<Pool>,
     blocked: Arc<ArcSwap<Blocked>>,
@@ -59,6 +63,8 @@ impl Switch {
             next_session: AtomicU64::new(1),
             reads: Mutex::default(),
             queue_bell: Notify::new(),
+            shared_pages: Mutex::default(),
+            sharing_bell: Notify::new(),
             max_backlog,
             unread,
             blocked,
@@ -114,8 +120,36 @@ impl Switch {
         }
     }
 
+    /// Must run, or readers who have gathered would wait for a read that is slow.
+    pub(super) async fn start_shared_pages(&self) {
+        loop {
+            self.sharing_bell.notified().await;
+            tokio::time::sleep(shared_pages::PATIENCE).await;
+            let reads = self.shared_pages.lock().start_all();
+            self.submit(reads);
+        }
+    }
+
+    /// Adds a copy of each page for all who share it.
+    fn share_pages(&self, batch: &mut Vec<(Call, Reply)>) {
+        let mut copies = Vec::new();
+        for (call, reply) in &*batch {
+            let Reply::Page(page) = reply else { continue };
+            let (others, next) = self.shared_pages.lock().finish(*call);
+            copies.extend(others.into_iter().map(|other| (other, Reply::Page(page.clone()))));
+            next.into_iter().for_each(|read| self.submit([read]));
+        }
+        batch.append(&mut copies);
+    }
+
     fn take_turns(&self, Turns { started, refused }: Turns) {
         if !started.is_empty() {
+            let mut shared = self.shared_pages.lock();
+            let started: Vec<_> = started.into_iter().filter_map(|it| shared.ask(it)).collect();
+            if shared.has_gathered() {
+                self.sharing_bell.notify_one();
+            }
+            drop(shared);
             self.submit(started);
         }
         refused.into_iter().for_each(|(call, refusal)| self.refuse(call, refusal));
@@ -185,6 +219,7 @@ impl Switch {
     }
 
     pub fn deliver(&self, batch: &mut Vec<(Call, Reply)>) {
+        self.share_pages(batch);
         let mut turns = Turns::default();
         let mailboxes = self.mailboxes.read();
         // Bells ring last, or a thread would wake for the first reply and again for the rest.
