@@ -4,12 +4,26 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use futures_util::StreamExt;
 use lab::bench::Usage;
-use lab::cluster::{Cluster, Shape};
+use lab::cluster::{Cluster, Member, Setting, Shape};
 use tempfile::TempDir;
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerpost");
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Network {
+    /// Three stores.
+    Loopback,
+    /// Eight, with round trips of 40 ms.
+    Far,
+    /// The same, where a topic soon goes on in chapters.
+    Chapters,
+}
 
 pub struct Load {
     /// Each runs until it gets a wrong answer.
@@ -22,13 +36,25 @@ pub struct Load {
 }
 
 impl Load {
-    pub async fn start() -> Self {
+    pub async fn start(network: Network) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let shape = Shape::new(3, 3);
-        let mut cluster = Cluster::open(Path::new(BINARY), dir.path(), &shape, &[]).unwrap();
+        let far = Setting::new("impairment.rtt", "40ms");
+        let (stores, settings) = match network {
+            Network::Loopback => (3, vec![]),
+            Network::Far => (8, vec![far]),
+            Network::Chapters => (8, vec![far, Setting::new("impairment.largest_chapter", "8kB")]),
+        };
+        let shape = Shape::new(stores, stores);
+        let mut cluster = Cluster::open(Path::new(BINARY), dir.path(), &shape, &settings).unwrap();
         cluster.start().await.unwrap();
         let (tasks, done, refused) = Default::default();
         Self { tasks, done, refused, cluster, _dir: dir }
+    }
+
+    pub async fn has_chapters(&self) -> bool {
+        let ask = async |node: &Member| node.endpoint().status().await.unwrap();
+        let all = futures_util::future::join_all(self.cluster.nodes().iter().map(ask)).await;
+        all.iter().any(|status| status.counters["chapters_named"] > 0)
     }
 
     pub fn usage(&self) -> impl Iterator<Item = Usage> {
@@ -57,4 +83,16 @@ pub fn batch(bytes: usize) -> usize {
 
 pub fn http_client() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().build().unwrap()
+}
+
+/// Once it has been greeted.
+pub async fn text_socket(node: &Member) -> WebSocketStream<TcpStream> {
+    let address = node.api.trim_start_matches("http://");
+    let request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse().unwrap())
+        .with_header("authorization", format!("Bearer {}", node.token));
+    let tcp = TcpStream::connect(address).await.unwrap();
+    tcp.set_nodelay(true).unwrap();
+    let (mut socket, _) = tokio_tungstenite::client_async(request, tcp).await.unwrap();
+    socket.next().await;
+    socket
 }

@@ -7,36 +7,51 @@ use client::{Client, Code, connection};
 use futures_util::{SinkExt, StreamExt};
 use lab::cluster::Member;
 use tokio::io::AsyncWriteExt;
-use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
+use tokio_tungstenite::tungstenite::Message;
 
-use crate::load::{BINARY, Load, batch, http_client};
+use crate::load::{BINARY, Load, batch, http_client, text_socket};
 
 const TOPICS: u64 = 10_000;
 /// Pages are read from these many topics.
 const FULL_TOPICS: u64 = 16;
-const PAGE: usize = 50;
+pub const PAGE: usize = 50;
 
 /// With the size of a payload.
 #[derive(Clone, Copy)]
 pub enum Ask {
     Publish(usize),
     Page(usize),
+    /// Always of one topic.
+    HotPage(usize),
 }
 
 impl Ask {
-    fn topic(self) -> String {
-        fastrand::u64(..if let Self::Page(_) = self { FULL_TOPICS } else { TOPICS }).to_string()
+    fn topics(self) -> u64 {
+        match self {
+            Self::Publish(_) => TOPICS,
+            Self::Page(_) => FULL_TOPICS,
+            Self::HotPage(_) => 1,
+        }
+    }
+
+    pub fn topic(self) -> String {
+        fastrand::u64(..self.topics()).to_string()
+    }
+
+    pub fn text(self) -> String {
+        let (Self::Publish(size) | Self::Page(size) | Self::HotPage(size)) = self;
+        "x".repeat(size)
     }
 
     fn payload(self) -> Vec<u8> {
-        let (Self::Publish(size) | Self::Page(size)) = self;
-        vec![b'x'; size]
+        self.text().into()
     }
 
     fn at_once(self) -> usize {
         match self {
             Self::Publish(size) => batch(size),
             Self::Page(size) => batch(PAGE * size.max(256)),
+            Self::HotPage(size) => 4 * Self::Page(size).at_once(),
         }
     }
 
@@ -44,19 +59,21 @@ impl Ask {
     fn is_answered_by(self, text: &[u8]) -> bool {
         match self {
             Self::Publish(_) => text.len() > 3 * 64,
-            Self::Page(size) => text.len() > PAGE * size,
+            Self::Page(size) | Self::HotPage(size) => text.len() > PAGE * size,
         }
     }
 }
 
 impl Load {
     /// The nodes to ask, once there is something to read.
-    async fn nodes_for(&self, ask: Ask) -> Vec<Member> {
+    pub async fn nodes_for(&self, ask: Ask) -> Vec<Member> {
         let nodes = self.cluster.nodes();
-        let Ask::Page(_) = ask else { return nodes.to_vec() };
+        if let Ask::Publish(_) = ask {
+            return nodes.to_vec();
+        }
         let client = Client::connect(nodes[0].endpoint()).await.unwrap();
-        for count in 0..FULL_TOPICS * PAGE as u64 {
-            client.publish(&(count % FULL_TOPICS).to_string(), ask.payload()).await.unwrap();
+        for count in 0..ask.topics() * PAGE as u64 {
+            client.publish(&(count % ask.topics()).to_string(), ask.payload()).await.unwrap();
         }
         nodes[..1].to_vec()
     }
@@ -75,9 +92,7 @@ impl Load {
                             Ask::Publish(_) => {
                                 Request::Publish { topic, stamp: None, payload: &payload }
                             }
-                            Ask::Page(_) => {
-                                Request::History { topic, start, limit, partial: false }
-                            }
+                            _ => Request::History { topic, start, limit, partial: false },
                         };
                         sender.push(1, &request);
                     }
@@ -101,32 +116,31 @@ impl Load {
     }
 
     /// The same in the WebSocket's text form, a batch at a time.
-    pub async fn text(&mut self, size: usize) {
-        for node in self.cluster.nodes() {
-            let address = node.api.trim_start_matches("http://");
-            let request =
-                ClientRequestBuilder::new(format!("ws://{address}/v1/ws").parse().unwrap())
-                    .with_header("authorization", format!("Bearer {}", node.token));
-            let tcp = tokio::net::TcpStream::connect(address).await.unwrap();
-            tcp.set_nodelay(true).unwrap();
-            let (mut socket, _) = tokio_tungstenite::client_async(request, tcp).await.unwrap();
-            socket.next().await;
-            let (done, refused, text) = (self.done.clone(), self.refused.clone(), "x".repeat(size));
+    pub async fn text(&mut self, ask: Ask) {
+        for node in self.nodes_for(ask).await {
+            let mut socket = text_socket(&node).await;
+            let (done, refused, text) = (self.done.clone(), self.refused.clone(), ask.text());
             self.tasks.spawn(async move {
                 loop {
-                    for _ in 0..batch(size) {
-                        let topic = fastrand::u64(..TOPICS);
-                        let frame = format!(
-                            r#"{{"type":"publish","tag":1,"topic":"{topic}","text":"{text}"}}"#
-                        );
+                    for _ in 0..ask.at_once() {
+                        let topic = ask.topic();
+                        let frame = match ask {
+                            Ask::Publish(_) => format!(
+                                r#"{{"type":"publish","tag":1,"topic":"{topic}","text":"{text}"}}"#
+                            ),
+                            _ => format!(r#"{{"type":"history","tag":1,"topic":"{topic}"}}"#),
+                        };
                         socket.feed(Message::text(frame)).await.unwrap();
                     }
                     socket.flush().await.unwrap();
-                    for _ in 0..batch(size) {
+                    for _ in 0..ask.at_once() {
                         let answer = socket.next().await.unwrap().unwrap();
                         match answer.to_text().unwrap() {
-                            text if text.contains("published") => done.add(1),
                             text if text.contains("overloaded") => refused.add(1),
+                            text if text.starts_with(r#"{"type":"p"#) => {
+                                assert!(ask.is_answered_by(text.as_bytes()));
+                                done.add(1);
+                            }
                             text => panic!("{text}"),
                         }
                     }
@@ -163,7 +177,7 @@ impl Load {
                     let url = format!("{}/v1/topics/{}/messages", node.api, ask.topic());
                     let mut request = match ask {
                         Ask::Publish(_) => http.post(url).body(ask.payload()),
-                        Ask::Page(_) => http.get(url),
+                        _ => http.get(url),
                     };
                     if keys {
                         request = request.header("idempotency-key", fastrand::u64(..));
@@ -175,6 +189,29 @@ impl Load {
                     } else {
                         assert!(body.contains("overloaded"), "{body}");
                         refused.add(1);
+                    }
+                }
+            });
+        }
+    }
+
+    /// A page of each topic in every request, on four connections.
+    pub async fn updates(&mut self, ask: Ask) {
+        let node = self.nodes_for(ask).await.swap_remove(0);
+        for _ in 0..4 {
+            let (client, done, payload) =
+                (Client::connect(node.endpoint()).await.unwrap(), self.done.clone(), ask.payload());
+            let topics: Vec<_> = (0..ask.at_once().min(16)).map(|it| it.to_string()).collect();
+            self.tasks.spawn(async move {
+                let places: Vec<_> = topics.iter().map(|topic| (&**topic, None)).collect();
+                loop {
+                    for page in client.updates(&places, PAGE as u32).await.unwrap() {
+                        let messages = page.unwrap().messages;
+                        assert_eq!(
+                            messages.iter().filter(|it| it.payload == payload).count(),
+                            PAGE
+                        );
+                        done.add(1);
                     }
                 }
             });
