@@ -112,6 +112,9 @@ pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved o
 pub struct Accounts {
     pub users: Vec<Account>,
     pub admin_used: Amounts,
+    /// Further users follow the last of these. [`Endpoint::accounts`] gets them all.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more: bool,
 }
 
 /// A user, with what they may use and have used.
@@ -181,11 +184,7 @@ impl Endpoint {
     }
 
     pub async fn users(&self) -> Result<Vec<User>, Error> {
-        #[derive(Deserialize)]
-        struct List {
-            users: Vec<User>,
-        }
-        Ok(self.get::<List>("/v1/users").await?.users)
+        Ok(self.accounts().await?.users.into_iter().map(|account| account.user).collect())
     }
 
     /// Returns the user's token, which the node cannot show again.
@@ -204,7 +203,13 @@ impl Endpoint {
     }
 
     pub async fn accounts(&self) -> Result<Accounts, Error> {
-        self.get("/v1/users").await
+        let mut all: Accounts = self.get("/v1/users").await?;
+        while let Some(last) = all.users.last().filter(|_| all.more) {
+            let next: Accounts = self.get(&format!("/v1/users?after={}", last.user.name)).await?;
+            all.users.extend(next.users);
+            all.more = next.more;
+        }
+        Ok(all)
     }
 
     /// Sets the bytes that a user may publish and read in 30 days. `None` is the node's default.

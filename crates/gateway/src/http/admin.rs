@@ -6,6 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use base::NodeId;
 use client::{Code, Refusal};
 use serde_json::{Value, json};
@@ -72,8 +73,19 @@ pub async fn import(admin: Admin, body: Body) -> Result<Json<mesh::Imported>> {
     Ok(Json(admin.service()?.import(records).await?))
 }
 
-pub async fn users(admin: Admin) -> Result<Json<Value>> {
-    Ok(Json(on_disk(admin, |users| Ok(users.report())).await?))
+pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Options {
+        #[serde(default)]
+        after: String,
+    }
+    let options = extract::query(&uri);
+    on_disk(admin, |users| {
+        let Options { after } = options.map_err(|failure| failure.0)?;
+        Ok(Json(users.report(&after)).into_response())
+    })
+    .await
 }
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {

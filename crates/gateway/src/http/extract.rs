@@ -121,7 +121,8 @@ pub fn path_name(uri: &Uri) -> Result<String> {
 
 /// Refuses the parameters of a call that has none. The others read theirs with [`query`].
 pub fn check_query(method: &Method, uri: &Uri) -> Result<()> {
-    let is_read = uri.path().starts_with("/v1/topics/") || uri.path() == "/v1/ws";
+    let is_read =
+        uri.path().starts_with("/v1/topics/") || ["/v1/ws", "/v1/users"].contains(&uri.path());
     match uri.query().filter(|it| !(it.is_empty() || is_read && method.is_safe())) {
         Some(query) => Err(invalid(format!("this call takes no parameter; leave out ?{query}")))?,
         None => Ok(()),

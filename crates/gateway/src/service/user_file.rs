@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -50,9 +51,9 @@ impl Account {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Snapshot {
+struct Snapshot<A = Account> {
     format: u32,
-    users: Vec<Account>,
+    users: Vec<A>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     restored: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -172,6 +173,10 @@ impl UserFile {
 
     pub fn accounts(&self) -> impl ExactSizeIterator<Item = &Account> {
         self.accounts.values()
+    }
+
+    pub fn accounts_after(&self, name: &str) -> impl Iterator<Item = &Account> {
+        self.accounts.range((Excluded(name.to_ascii_lowercase()), Unbounded)).map(|it| it.1)
     }
 
     pub fn get(&self, name: &str) -> Option<&Account> {
@@ -317,20 +322,23 @@ impl UserFile {
     }
 
     fn rewrite(&mut self) -> io::Result<()> {
+        let mark = Some(self.set_mark()?);
         let mut snapshot = Snapshot {
             format: FORMAT,
-            users: self.accounts.values().cloned().collect(),
+            users: self.accounts.values().collect(),
             restored: self.restored,
             suspended: self.suspended,
             birth: None,
-            mark: Some(self.set_mark()?),
+            mark,
             revocations: self.revocations,
             era: Some(self.era.clone()),
             written: None,
         };
         let fill = |file: &mut fs::File| {
             snapshot.birth = Some(Birth::of(&file.metadata()?));
-            file.write_all((json::encode(&snapshot) + "\n").as_bytes())?;
+            let mut writer = io::BufWriter::new(&*file);
+            serde_json::to_writer(&mut writer, &snapshot)?;
+            writer.write_all(b"\n").and_then(|()| writer.flush())?;
             witness::reserve(file, 0)
         };
         self.changes = None;

@@ -33,7 +33,9 @@ const USAGE_FILE: &str = "usage.json";
 const FOCUS_FILE: &str = "usage-by-place.json";
 /// Usage is saved no faster than this many bytes a second, and when the node stops.
 const USAGE_PACE: u64 = 1000;
-const MAX_USERS: usize = 100_000;
+const MAX_USERS: usize = 1_000_000;
+/// The most users in one answer.
+const MAX_LISTED: usize = 100_000;
 const MAX_NAME: usize = 32;
 const SUSPENDED: &str =
     "this node was restored from a backup; its operator must run `ledgerpost user confirm`";
@@ -260,8 +262,9 @@ impl Users {
         self.restored.load(Relaxed)
     }
 
-    /// Each user with what they have used, and the same for the admin. May wait for the disk.
-    pub fn report(&self) -> serde_json::Value {
+    /// The users that follow the name `after`, with what they and the admin have used. May wait for
+    /// the disk.
+    pub fn report(&self, after: &str) -> client::Accounts {
         let (state, users) = (self.state.lock(), self.by_token_hash.read());
         let amounts = |[publish, read]: [u64; 2]| client::Amounts { publish, read };
         let describe = |Account { profile, token_hash, .. }: &Account| {
@@ -274,10 +277,12 @@ impl Users {
                 over_quota: usage.check(Kind::Publish).and(usage.check(Kind::Read)).is_err(),
             }
         };
-        serde_json::json!(client::Accounts {
-            users: state.file.accounts().map(describe).collect(),
+        let mut accounts = state.file.accounts_after(after);
+        client::Accounts {
+            users: accounts.by_ref().take(MAX_LISTED).map(describe).collect(),
+            more: accounts.next().is_some(),
             admin_used: amounts(users[&state.admin_hash].usage.used()),
-        })
+        }
     }
 
     /// Waits for the disk. Returns the profile with its rate filled in.
@@ -325,9 +330,12 @@ impl Users {
     /// node runs.
     pub fn revoke(&self, name: &str) -> Result<(), Refusal> {
         // Another change may hold the file for as long as the disk hangs.
-        let is_named = |user: &&Arc<User>| user.name == name && !user.is_admin;
-        self.by_token_hash.read().values().filter(is_named).for_each(|user| user.revoke());
-        let file = &mut self.state.lock().file;
+        let end_sessions_first = || {
+            let is_named = |user: &&Arc<User>| user.name == name && !user.is_admin;
+            self.by_token_hash.read().values().filter(is_named).for_each(|user| user.revoke());
+            self.state.lock()
+        };
+        let file = &mut self.state.try_lock().unwrap_or_else(end_sessions_first).file;
         let removed = self.remove(file, name);
         self.note_revocations(file);
         removed
@@ -365,8 +373,9 @@ impl Users {
     /// Lets old use lapse, and saves the rest if it is time, or the `last` chance. Waits for the disk.
     pub(super) fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
-        let (users, now): (Vec<_>, _) =
-            (self.by_key().into_values().collect(), clock::wall_clock());
+        let is_own = |user: &&Arc<User>| user.device.is_none();
+        let users: Vec<_> = self.by_token_hash.read().values().filter(is_own).cloned().collect();
+        let now = clock::wall_clock();
         users.iter().for_each(|user| state.usage_changed |= user.usage.roll(now));
         self.commons.gather(users.iter().map(|user| &*user.usage));
         if !last && (!state.usage_changed || Instant::now() < state.next_usage_save) {

@@ -213,3 +213,18 @@ async fn a_new_user_of_an_old_name_has_keys_of_their_own() {
         node.endpoint(TOKEN).revoke_user("ada").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn more_users_than_one_answer_holds_are_all_listed_and_another_can_be_added() {
+    let mut node = Node::start();
+    node.stop();
+    let account = |n| serde_json::json!({"profile": {"name": format!("U{n:06}")}, "token_hash": format!("{n:064}")});
+    let file =
+        serde_json::json!({"format": 2, "users": (0..100_001).map(account).collect::<Vec<_>>()});
+    std::fs::write(node.home.path().join("users.json"), file.to_string()).unwrap();
+    node.restart();
+    node.user("zoe", 1).await;
+    let users = node.endpoint(crate::fake::TOKEN).users().await.unwrap();
+    let expected = (0..100_001).map(|n| format!("U{n:06}")).chain(["zoe".into()]);
+    assert!(users.into_iter().map(|user| user.name).eq(expected));
+}

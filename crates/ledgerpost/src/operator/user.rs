@@ -92,7 +92,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     }
 }
 
-fn list(Accounts { mut users, admin_used }: Accounts) -> Result<()> {
+fn list(Accounts { mut users, admin_used, .. }: Accounts) -> Result<()> {
     users.sort_by_key(|it| std::cmp::Reverse(it.used.publish + it.used.read));
     let limit = |limit: Option<u32>| limit.map_or("-".to_owned(), |it| it.to_string());
     let row = |Account { user, quota, used, over_quota }| {
