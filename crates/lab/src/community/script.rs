@@ -144,7 +144,9 @@ impl Script {
         self.check_id(number, id);
         let earlier = std::mem::replace(&mut inbox.has[post.place], inbox.stream);
         if earlier == inbox.stream {
-            return self.violate(Violation::DeliveredTwice, format!("publish {number}"));
+            let (topic, age) = (post.topic, now - due);
+            let what = format!("publish {number} of topic {topic}, after {age:.1?}");
+            return self.violate(Violation::DeliveredTwice, what);
         } else if earlier != 0 {
             self.repeated.fetch_add(1, Relaxed);
             return;
