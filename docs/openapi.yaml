@@ -1099,7 +1099,9 @@ paths:
   /v1/users:
     get:
       operationId: users
-      summary: List the users. Admin only.
+      summary: List up to 100,000 users, in the order of their names. Admin only.
+      parameters:
+        - { name: after, in: query, schema: { type: string }, description: "The last name of the list before." }
       responses:
         "200":
           description: The users, without tokens.
@@ -1110,6 +1112,7 @@ paths:
                 required: [users, admin_used]
                 properties:
                   admin_used: { $ref: "#/components/schemas/Amounts" }
+                  more: { type: boolean, description: "Further users follow. Left out if none do." }
                   users:
                     type: array
                     items:

@@ -2,7 +2,7 @@
 
 mod devices;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use base::{Identity, NodeId};
+use base::{Identity, NodeId, Stamp};
 use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,8 @@ pub struct Users {
     /// Locked while a file is written, which never holds up `by_token_hash`.
     state: Mutex<State>,
     by_token_hash: RwLock<HashMap<String, Arc<User>>>,
+    /// The hashes of the devices' tokens that have a time, by that.
+    expiring: Mutex<BTreeSet<(Stamp, String)>>,
 }
 
 struct State {
@@ -149,6 +151,7 @@ impl Users {
             suspended,
             state,
             by_token_hash,
+            expiring: Mutex::default(),
         };
         let state = users.state.lock();
         state.file.accounts().for_each(|account| users.admit_devices(&state.file, account));

@@ -110,15 +110,11 @@ impl Users {
 
     /// Ends the sessions of devices whose time is up.
     pub async fn expire_devices(&self) {
-        let has_expired = |user: &Arc<User>| user.device.as_ref().is_some_and(Device::has_expired);
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
-            if self.by_token_hash.read().values().any(has_expired) {
-                self.by_token_hash
-                    .write()
-                    .extract_if(|_, it| has_expired(it))
-                    .for_each(|(_, it)| it.revoke());
-            }
+            let now = (clock::wall_clock(), String::new());
+            let due: Vec<_> = self.expiring.lock().extract_if(..now, |_| true).collect();
+            self.end_tokens(due.iter().map(|(_, hash)| hash));
         }
     }
 
@@ -136,7 +132,7 @@ impl Users {
         let state = self.state.lock();
         let all = self.by_token_hash.read();
         match state.config.admin_name.eq_ignore_ascii_case(name) {
-            true => all.values().find(|it| it.is_admin && it.device.is_none()).cloned(),
+            true => all.get(&state.admin_hash).cloned(),
             false => all.get(&state.file.get(name)?.token_hash).cloned(),
         }
     }
@@ -151,6 +147,7 @@ impl Users {
         let user = all[&account.token_hash].clone();
         for (hash, device) in account.devices.iter().filter(|(hash, _)| !file.is_revoked(hash)) {
             all.entry(hash.clone()).or_insert_with(|| user.on(device.clone()));
+            self.expiring.lock().extend(device.expires.map(|at| (at, hash.clone())));
         }
     }
 }
