@@ -219,8 +219,7 @@ impl Session {
                 return Ok(outcome);
             }
             self.ending.take().map_or(Ok(()), Err)?;
-            self.ready.shrink_to(IDLE_CAPACITY);
-            self.unwritten.clear();
+            self.free_room();
             if self.read_backlogs() {
                 continue;
             }
@@ -233,6 +232,15 @@ impl Session {
                     mail => self.read(mail)?,
                 },
             }
+        }
+    }
+
+    /// Call when all outcomes have been taken. Most sessions only listen, and those keep no room.
+    fn free_room(&mut self) {
+        self.unwritten = Vec::new();
+        match self.pending.is_empty() {
+            true => (self.ready, self.pending, self.outbox) = Default::default(),
+            false => self.ready.shrink_to(IDLE_CAPACITY),
         }
     }
 
