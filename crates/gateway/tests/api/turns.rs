@@ -22,7 +22,11 @@ async fn pages_that_the_core_never_answers_cost_their_user_nothing_for_good() {
         socket
             .send(json!({"type": "subscribe", "tag": tag, "topic": "void", "after": cursor}))
             .await;
-        socket.send(json!({"type": "history", "tag": 100 + tag, "topic": "void"})).await;
+        // Equal pages would share a read.
+        let limit = 50 + tag;
+        socket
+            .send(json!({"type": "history", "tag": 100 + tag, "topic": "void", "limit": limit}))
+            .await;
     }
     eventually(async || node.core().pages > 32).await;
     drop(socket);
