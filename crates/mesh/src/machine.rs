@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use base::{Identity, Instant, NodeId, Now, OperatorId, Stamp};
+use base::{Identity, Instant, Message, NodeId, Now, OperatorId, Record, Stamp, Topic};
 pub use ledger::Lane;
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Expiry, Query, StoreError};
@@ -89,6 +89,13 @@ pub enum Input {
     Answered {
         ticket: u64,
         result: Result<Answer, StoreError>,
+    },
+    /// The shell can work on so many of [`Output::Open`] at once. Until it says so, it gets none.
+    SpareCores(usize),
+    /// See [`Sealed::open`].
+    Opened {
+        ticket: u64,
+        messages: Vec<Message>,
     },
     /// The oldest `count` unfinished saves are synced to disk. A shell retries a failed save.
     Saved {
@@ -180,6 +187,7 @@ pub enum Output {
         ticket: u64,
         query: Query,
     },
+    Open(Sealed),
     /// The directory has changed. A copy that outlives the saved values comes back in [`Setup`].
     Directory(Directory),
     /// Writes a small value, or removes it. Saves finish in order.
@@ -187,6 +195,22 @@ pub enum Output {
         key: Vec<u8>,
         value: Option<Vec<u8>>,
     },
+}
+
+/// Records for another thread to open.
+#[derive(Debug)]
+pub struct Sealed {
+    pub(crate) ticket: u64,
+    pub(crate) topic: Topic,
+    pub(crate) records: Vec<Record>,
+}
+
+impl Sealed {
+    /// The core waits for the result.
+    pub fn open(self) -> Input {
+        let opened = self.topic.open_all(self.records.iter());
+        Input::Opened { ticket: self.ticket, messages: opened.into_iter().flatten().collect() }
+    }
 }
 
 /// What a node's config and its machine say, for now.

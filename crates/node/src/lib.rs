@@ -12,6 +12,7 @@ pub mod known;
 mod launch;
 mod load;
 mod names;
+mod openers;
 mod reload;
 mod replies;
 mod shell;

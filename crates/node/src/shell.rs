@@ -16,6 +16,7 @@ use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::known::Scribe;
 use crate::load::Meter;
+use crate::openers::Openers;
 use crate::replies::Replies;
 use crate::transport::{Event, Traffic, Transport};
 
@@ -56,6 +57,7 @@ pub struct Shell {
     api: Option<Api>,
     transport: Transport,
     disk: Disk,
+    openers: Openers,
     scribe: Option<Scribe>,
     clock: Clock,
     /// Of the queue of commands.
@@ -86,6 +88,7 @@ impl Shell {
             machine,
             api,
             transport,
+            openers: Openers::new(disk.reporter()),
             disk,
             scribe,
             meter: Meter::default(),
@@ -103,6 +106,7 @@ impl Shell {
     /// Runs until `stop` is set and the bell rings.
     pub fn run(mut self, mut poll: mio::Poll, bell: &Bell, stop: &AtomicBool) -> io::Result<()> {
         let mut events = mio::Events::with_capacity(2);
+        self.handle(Input::SpareCores(self.openers.count));
         while !stop.load(Relaxed) {
             self.turn();
             self.rest();
@@ -299,6 +303,7 @@ impl Shell {
                     _ = self.scribe.as_ref().map(|it| it.note(directory))
                 }
                 Output::Query { ticket, query } => self.disk.query(ticket, query),
+                Output::Open(sealed) => self.openers.open(sealed),
                 Output::Save { key, value } => self.disk.save(key, value),
                 other => unreachable!("{other:?} is the transport's"),
             }

@@ -254,6 +254,7 @@ impl Host {
             // Here a lost disk takes everything with it.
             Output::Directory(_) => {}
             Output::Query { ticket, query } => self.storage.query(turn, ticket, query),
+            Output::Open(sealed) => turn.schedule(turn.now, Event::Input(Box::new(sealed.open()))),
             Output::Save { key, value } => self.storage.save(turn, key, value),
         }
     }

@@ -29,7 +29,7 @@ use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
-use crate::machine::LinkId;
+use crate::machine::{LinkId, Sealed};
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::Bundle;
 use crate::wire::cursor::Marks;
@@ -62,6 +62,8 @@ pub enum Action {
         call: Call,
         reply: Reply,
     },
+    /// Answered by [`Client::handle_opened`].
+    Open(Sealed),
     /// A page for a subscription.
     Swept {
         call: Call,
@@ -232,6 +234,14 @@ impl Client {
         self.errands.handle_outcome(cx, ticket, outcome);
     }
 
+    pub fn set_spare_cores(&mut self, count: usize) {
+        self.history.set_spare_cores(count);
+    }
+
+    pub fn handle_opened(&mut self, cx: &Context, ticket: u64, messages: Vec<Message>) {
+        self.in_history(cx, |history, at| history.handle_opened(at, ticket, messages));
+    }
+
     pub fn handle_delay(&mut self, delay: Duration) {
         self.delay = delay;
     }
@@ -277,6 +287,7 @@ impl Client {
                     let task = Task { gated, insists, is_optional, is_hurried, ..task };
                     self.errands.start(cx, Purpose::History(paging), task);
                 }
+                history::Action::Open(sealed) => self.actions.push_back(Action::Open(sealed)),
                 history::Action::Doubt(keeper) => {
                     cx.transfer.doubt(cx.net.now, (&keeper).into(), None)
                 }

@@ -1,6 +1,6 @@
 //! Routes this node's own publishes and reads.
 
-use base::{Instant, NodeId, Record, Topic};
+use base::{Instant, Message, NodeId, Record, Topic};
 
 use super::Core;
 use crate::api::{Call, Page, Reply, Start};
@@ -32,6 +32,7 @@ impl Core {
                 self.out.push(Output::Reply { call, reply: Reply::Tried { may_be_kept } })
             }
             Action::Tried { .. } => {}
+            Action::Open(sealed) => self.out.push(Output::Open(sealed)),
             Action::Swept { call, ticket, page } => self.on_swept(call, ticket, *page),
             Action::Stored { bundle, homes } => {
                 self.auditor(|auditor, cx| auditor.handle_stored(cx, &bundle, &homes))
@@ -99,6 +100,11 @@ impl Core {
     ) {
         let (client, mut cx, _) = self.client();
         client.read(&mut cx, reader, topic, extent, feeding);
+    }
+
+    pub(super) fn on_opened(&mut self, ticket: u64, messages: Vec<Message>) {
+        let (client, cx, _) = self.client();
+        client.handle_opened(&cx, ticket, messages);
     }
 
     pub(super) fn widen(&mut self, reader: Reader, topic: Topic, page: Page, cut: Cut) {

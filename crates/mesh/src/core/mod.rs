@@ -237,6 +237,8 @@ impl Core {
             Input::Command { call, command } => self.on_user_command(call, command),
             Input::Appended { count, result } => self.on_appended(count, result),
             Input::Answered { ticket, result } => self.on_answered(ticket, result),
+            Input::SpareCores(count) => self.client.set_spare_cores(count),
+            Input::Opened { ticket, messages } => self.on_opened(ticket, messages),
             Input::Saved { count } => self.on_saved(count),
             Input::SaveFault(fault) => self.on_save_fault(fault),
             Input::Condition(condition) => self.on_condition(condition),

@@ -25,7 +25,7 @@ pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
 pub use self::state::Saved;
 use self::state::{Change, State, Version};
-use self::workers::Reporter;
+pub use self::workers::Reporter;
 use crate::bell::Bell;
 use crate::clock;
 use crate::config::Rate;
@@ -196,6 +196,11 @@ impl Disk {
             store,
         });
         Ok((condition, holdings))
+    }
+
+    /// For other threads whose results are to come with the disk's.
+    pub fn reporter(&self) -> Reporter {
+        self.reporter.clone()
     }
 
     pub fn append(&mut self, append: Append) {

@@ -4,6 +4,7 @@ mod cache;
 mod expiry;
 mod late;
 mod merge;
+mod opening;
 mod paging;
 mod rounds;
 mod wide;
@@ -18,6 +19,7 @@ use membership::Directory;
 use store::Direction;
 
 use self::cache::Cache;
+use self::opening::Openings;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::wide::Wide;
@@ -25,6 +27,7 @@ pub use self::wide::{Answer, Cut};
 use super::quorum::{Whom, is_sure};
 use super::read_quorum;
 use crate::api::{Call, DEADLINE, Start};
+use crate::machine::Sealed;
 use crate::slots::Slots;
 use crate::transfer::blames_keeper;
 use crate::wire::cursor::{Cursor, Marks, Panel, Place};
@@ -94,6 +97,8 @@ pub enum Action {
         whom: Whom,
         deadline: Instant,
     },
+    /// Answered by [`History::handle_opened`].
+    Open(Sealed),
     Doubt(NodeId),
     Answer(Reader, Box<Answer>),
 }
@@ -102,14 +107,15 @@ pub enum Action {
 pub struct History {
     rng: fastrand::Rng,
     cache: Cache,
+    openings: Openings,
     wides: Slots<Wide>,
     actions: VecDeque<Action>,
 }
 
 impl History {
     pub fn new(rng: fastrand::Rng) -> Self {
-        let (cache, wides, actions) = Default::default();
-        Self { rng, cache, wides, actions }
+        let (cache, openings, wides, actions) = Default::default();
+        Self { rng, cache, openings, wides, actions }
     }
 
     /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
@@ -257,7 +263,37 @@ impl History {
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
+    pub fn set_spare_cores(&mut self, count: usize) {
+        self.openings.spare_cores = count;
+    }
+
     pub fn handle_findings(
+        &mut self,
+        at: &Outlook,
+        paging: Box<Paging>,
+        findings: Vec<(NodeId, Finding)>,
+        result: Result<(), Refusal>,
+        given: Recall,
+    ) {
+        if result.is_err() {
+            return self.take_findings(at, paging, findings, result, given);
+        }
+        match self.openings.hand_over(at.now.instant, (paging, findings)) {
+            Ok(sealed) => self.actions.push_back(Action::Open(sealed)),
+            Err((paging, findings)) => self.take_findings(at, paging, findings, result, given),
+        }
+    }
+
+    pub fn handle_opened(&mut self, at: &Outlook, ticket: u64, messages: Vec<Message>) {
+        let Some((mut paging, findings)) = self.openings.waiting.remove(ticket) else { return };
+        if paging.waiting.is_none() {
+            paging.opened.clear();
+        }
+        paging.opened.extend(messages.into_iter().map(|it| (it.key, it)));
+        self.take_findings(at, paging, findings, Ok(()), &|_, _, _| Memory::None);
+    }
+
+    fn take_findings(
         &mut self,
         at: &Outlook,
         mut paging: Box<Paging>,
@@ -296,7 +332,7 @@ impl History {
                     if matches!(paging.reader, Reader::User { partial: true, .. }) {
                         let others = findings.into_iter().filter(|it| it.0 != keeper).collect();
                         let result = Err(Refusal::Invalid);
-                        return self.handle_findings(at, paging, others, result, given);
+                        return self.take_findings(at, paging, others, result, given);
                     }
                     let reason =
                         if paging.insists() { Refusal::Unconfirmed } else { Refusal::Invalid };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Key, Message, NodeId, Stamp, Topic};
+use base::{Instant, Key, Map, Message, NodeId, Stamp, Topic};
 use store::Direction;
 
 use super::Reader;
@@ -65,6 +65,8 @@ pub struct Paging {
     pub(super) thrifty: bool,
     /// In key order.
     pub(super) cached: Vec<Message>,
+    /// Those of this round whose records have been found sound.
+    pub(super) opened: Map<Key, Message>,
     /// It is the latest page, which the cache may keep.
     pub(super) latest: bool,
     pub(super) rounds: u32,
@@ -164,6 +166,7 @@ impl Paging {
             budget: (LEAST_BUDGET + expected * USUAL_RECORD).min(MAX_ANSWER),
             thrifty: !partial,
             cached: Vec::new(),
+            opened: Map::default(),
             latest,
             rounds: 0,
             complete: true,

@@ -299,6 +299,15 @@ impl Paging {
         Some(&self.cached[self.cached.binary_search_by_key(&key, |it| it.key).ok()?])
     }
 
+    fn has_opened(&self, key: Key) -> bool {
+        self.opened.contains_key(&key) || self.cached(key).is_some()
+    }
+
+    fn open<'a>(&mut self, records: impl Iterator<Item = &'a Record>) {
+        let opened = self.topic.open_all(records.filter(|it| !self.has_opened(it.key())));
+        self.opened.extend(opened.into_iter().flatten().map(|it| (it.key, it)));
+    }
+
     /// What was listed, but neither sent nor cached, and who holds it.
     fn missing(&self, merged: &Merged) -> impl Iterator<Item = (Key, NodeId)> {
         let listed = merged.entries.iter().filter_map(|it| Some((it.0, *it.1.as_ref().err()?)));
@@ -333,8 +342,8 @@ impl Paging {
         let entries = &mut round.merged.entries;
         for (_, finding) in findings {
             let Found::Fetched(fetched) = &finding.found else { continue };
-            let opened = self.topic.open_all(fetched.iter().map(|it| &it.0));
-            for ((record, _), _) in fetched.iter().zip(opened).filter(|it| it.1.is_some()) {
+            self.open(fetched.iter().map(|it| &it.0));
+            for (record, _) in fetched.iter().filter(|it| self.has_opened(it.0.key())) {
                 if let Some(entry) = entries.iter_mut().find(|entry| entry.0 == record.key()) {
                     entry.1 = Ok(record.clone());
                 }
@@ -360,18 +369,15 @@ impl Paging {
     }
 
     fn take_whole(&mut self, Round { merged, through, mut recalled, .. }: Round) -> Step {
-        let new = merged.entries.iter().filter(|it| self.cached(it.0).is_none());
-        let mut opened = self.topic.open_all(new.filter_map(|it| it.1.as_ref().ok())).into_iter();
+        self.open(merged.entries.iter().filter_map(|it| it.1.as_ref().ok()));
         for (key, record) in &merged.entries {
             self.pass(*key, &mut recalled);
             if merged.lone.contains(key) {
                 self.lone.add(Print::of(*key));
             }
-            let record = record.as_ref().ok();
-            let message =
-                self.cached(*key).cloned().or_else(|| record.and_then(|_| opened.next()?));
-            self.add(record, message);
+            self.add(*key, record.as_ref().ok());
         }
+        self.opened.clear();
         self.pass(through, &mut recalled);
         if merged.more {
             return self.scan_more();
@@ -412,7 +418,8 @@ impl Paging {
     }
 
     /// Adds a record to the page, unless it was sealed by somebody who lacks the topic's name.
-    fn add(&mut self, record: Option<&Record>, message: Option<Message>) {
+    fn add(&mut self, key: Key, record: Option<&Record>) {
+        let message = self.cached(key).cloned().or_else(|| self.opened.swap_remove(&key));
         self.bytes += record.map_or(0, |record| record.bytes().len());
         if let Some(message) = message {
             self.messages.push(message);
