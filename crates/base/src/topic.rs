@@ -171,14 +171,6 @@ impl Topic {
         claim.map_or(self.0.has_unsigned, |claim| claim.holds()).then_some(message)
     }
 
-    /// Makes it cheaper to [`open`](Self::open) these records, by checking their signatures together.
-    pub fn prepare_to_open<'a>(&self, records: impl Iterator<Item = &'a Record>) {
-        let records: Vec<_> = records.collect();
-        if records.len() >= attestation::WORTH_BATCHING {
-            attestation::check_together(records.iter().filter_map(|it| self.decrypt(it)?.1));
-        }
-    }
-
     fn decrypt(&self, record: &Record) -> Option<(Bytes, Option<Claim>)> {
         let (header, sealed) = record.bare().split_at(HEADER);
         let mut body = sealed.to_vec();

@@ -172,10 +172,7 @@ impl Paging {
         let is_free = matches!(self.reader, Reader::User { .. }) && self.spoilers.is_empty();
         let Cursor { through, ref marks, .. } = self.from;
         let is_stuck = self.at.through < through && marks.newest() - marks.covered() > LOOK_BACK;
-        let is_stuck = is_stuck
-            || (self.messages.is_empty()
-                && self.rounds >= MAX_ROUNDS / 4
-                && std::env::var("OLD").is_err());
+        let is_stuck = is_stuck || (self.messages.is_empty() && self.rounds >= MAX_ROUNDS / 4);
         let may_change = is_free && is_stuck && self.waiting.is_none() && self.is_in_lap();
         let mut claims = findings.iter().filter(|it| may_change && it.1.renewed);
         claims.next().filter(|_| claims.next().is_none()).map(|it| it.0)

@@ -219,9 +219,9 @@ impl Followers {
         self.heed(cx, id, &reports);
         let audience = self.audiences.get(&id)?;
         let opener = &self.all[&audience[0]].topic;
-        opener.prepare_to_open(parcels.iter().map(|it| &it.record));
-        let open = |it: &Parcel| (Print::of(it.record.key()), opener.open(&it.record));
-        let batch = Opened { reports, messages: parcels.iter().map(open).collect() };
+        let opened = opener.open_all(parcels.iter().map(|it| &it.record));
+        let prints = parcels.iter().map(|it| Print::of(it.record.key()));
+        let batch = Opened { reports, messages: prints.zip(opened).collect() };
         let bills: Map<_, _> =
             parcels.iter().filter_map(|it| Some((Print::of(it.record.key()), it.bill?))).collect();
         for (arrived, print) in batch.reports.iter().flat_map(|report| &report.arrivals) {
