@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Load {
     /// Of the time of all its cores, that which its host took included.
     pub busy_percent: f64,
+    /// What its host took.
+    pub stolen_percent: f64,
     pub packets_per_s: f64,
 }
 
@@ -20,6 +22,7 @@ pub struct Meter {
 struct Totals {
     ticks: f64,
     idle_ticks: f64,
+    stolen_ticks: f64,
 }
 
 impl Meter {
@@ -30,10 +33,12 @@ impl Meter {
     /// Takes the `packets` that the machine's nodes have sent since the start.
     pub fn read(&self, packets: f64) -> Load {
         let now = totals().unwrap_or_default();
-        let idle =
-            (now.idle_ticks - self.totals.idle_ticks) / (now.ticks - self.totals.ticks).max(1.0);
-        let packets_per_s = packets / self.since.elapsed().as_secs_f64();
-        Load { busy_percent: 100.0 * (1.0 - idle), packets_per_s }
+        let percent = |ticks| 100.0 * ticks / (now.ticks - self.totals.ticks).max(1.0);
+        Load {
+            busy_percent: 100.0 - percent(now.idle_ticks - self.totals.idle_ticks),
+            stolen_percent: percent(now.stolen_ticks - self.totals.stolen_ticks),
+            packets_per_s: packets / self.since.elapsed().as_secs_f64(),
+        }
     }
 }
 
@@ -42,5 +47,6 @@ fn totals() -> Option<Totals> {
     // user, nice, system, idle, iowait, irq, softirq, steal
     let fields = stat.split_whitespace().skip(1).take(8).map(|field| field.parse().ok());
     let ticks: Vec<f64> = fields.collect::<Option<_>>()?;
-    Some(Totals { ticks: ticks.iter().sum(), idle_ticks: ticks.get(3)? + ticks.get(4)? })
+    let idle_ticks = ticks.get(3)? + ticks.get(4)?;
+    Some(Totals { ticks: ticks.iter().sum(), idle_ticks, stolen_ticks: *ticks.get(7)? })
 }

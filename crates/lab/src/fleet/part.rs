@@ -101,6 +101,7 @@ pub fn merge(workload: &Workload, parts: Vec<Part>) -> Result<Report> {
         ("checkpoints_compared", compared as f64),
         ("checkpoints_left_out", skipped as f64),
         ("median_busy_percent", median(|load| load.busy_percent)),
+        ("median_stolen_percent", median(|load| load.stolen_percent)),
         ("median_packets_per_s", median(|load| load.packets_per_s)),
     ];
     extras.extend(more.map(|(name, figure)| (name.to_owned(), figure)));
@@ -113,10 +114,10 @@ pub fn merge(workload: &Workload, parts: Vec<Part>) -> Result<Report> {
 fn worst(standings: &mut [Standing], word: &str, by: fn(&Standing) -> f64) -> Vec<String> {
     standings.sort_by(|a, b| by(b).total_cmp(&by(a)));
     let describe = |Standing { machine, publishes, p99_ms, load }: &Standing| {
-        let Load { busy_percent, packets_per_s } = load;
+        let Load { busy_percent, stolen_percent, packets_per_s } = load;
         format!(
             "{word}: machine {machine}, p99 {p99_ms:.0} ms of {publishes} publishes, \
-             {busy_percent:.0}% busy, {packets_per_s:.0} packets/s"
+             {busy_percent:.0}% busy ({stolen_percent:.0}% stolen), {packets_per_s:.0} packets/s"
         )
     };
     standings.iter().take(SLOWEST_SHOWN).map(describe).collect()
