@@ -37,6 +37,12 @@ pub struct Args {
     // See journal/slow-machines-in-the-simulator.md.
     #[arg(long, value_delimiter = ',', conflicts_with = "seeds", value_name = "US,...")]
     packet_costs: Vec<u16>,
+    /// Has their hosts pause the first of those machines, each for so many percent of the time.
+    // Off by default, so that runs compare with earlier ones. Turn it on to see the slowest requests
+    // as shared virtual machines make them. See journal/hosts-that-pause.md.
+    #[arg(long, value_delimiter = ',', requires = "packet_costs", value_name = "PERCENT,...")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=90))]
+    stolen: Vec<u8>,
     /// Runs a small random network under random faults for each seed: N, or A..B without B.
     /// A single seed also prints its story.
     #[arg(long, value_parser = parse_seeds)]
@@ -67,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     let Args { workload, resize, json, seed, seeds, faults, sabotage, trace, turnover, .. } = args;
     if let Some(path) = workload {
         let costs = args.packet_costs.iter().map(|&it| Duration::from_micros(it.into()));
-        return run_workload(resize.load(&path)?, seed, costs.collect(), json);
+        return run_workload(resize.load(&path)?, seed, costs.collect(), args.stolen, json);
     }
     let seeds = seeds.context("name a workload file, or pass --seeds")?;
     if turnover {
@@ -81,6 +87,7 @@ fn run_workload(
     mut workload: Workload,
     seed: Option<u64>,
     packet_costs: Vec<Duration>,
+    stolen: Vec<u8>,
     json: bool,
 ) -> Result<()> {
     workload.seed = seed.unwrap_or(workload.seed);
@@ -92,7 +99,7 @@ fn run_workload(
             eprintln!("{:>5} s  {stage}", began.elapsed().as_secs());
         }
     };
-    let settings = sim::Settings { packet_costs, ..sim::workload::settings(&workload) };
+    let settings = sim::Settings { packet_costs, stolen, ..sim::workload::settings(&workload) };
     let mut report = sim::workload::run(workload, settings, &progress)?;
     report.extras.insert("simulator_seconds".into(), began.elapsed().as_secs_f64());
     if let Some(megabytes) = peak_megabytes() {

@@ -44,6 +44,8 @@ pub struct Settings {
     /// What a packet costs on each of some one-core machines, which the nodes then share. They run
     /// the real transport there.
     pub packet_costs: Vec<Duration>,
+    /// The percent of its time for which each of the first of those machines is paused by its host.
+    pub stolen: Vec<u8>,
 }
 
 impl Default for Settings {
@@ -63,6 +65,7 @@ impl Default for Settings {
             keep_saves: true,
             joining: Joining::Briefed,
             packet_costs: Vec::new(),
+            stolen: Vec::new(),
         }
     }
 }

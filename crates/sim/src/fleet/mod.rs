@@ -32,6 +32,9 @@ const HANDSHAKE: Duration = Duration::from_millis(2);
 const USUAL_RATE: f64 = 2000.0;
 const ECONOMY: f64 = -0.39;
 const RATE_MEMORY: Duration = Duration::from_millis(100);
+/// The mean lengths of a host's pauses, each with its share of them.
+const PAUSES: [(Duration, f64); 2] =
+    [(Duration::from_millis(3), 0.95), (Duration::from_millis(30), 0.05)];
 /// A machine is behind while a turn waits this long.
 const BEHIND: Duration = Duration::from_millis(100);
 
@@ -57,6 +60,9 @@ struct Shared {
 #[derive(Default)]
 struct Core {
     packet_cost: Duration,
+    /// The share of the time that its host takes, and when it next does.
+    stolen: f64,
+    next_pause: Option<Instant>,
     free_at: Instant,
     busy: Duration,
     /// When a node last had to wait long for it.
@@ -86,12 +92,14 @@ struct Seat {
 
 impl Fleet {
     pub fn new(settings: &Settings) -> Option<Self> {
-        let core = |&packet_cost| Core { packet_cost, ..Core::default() };
+        let stolen = settings.stolen.iter().map(|&it| f64::from(it) / 100.0);
+        let cores = settings.packet_costs.iter().zip(stolen.chain(std::iter::repeat(0.0)));
+        let core = |(&packet_cost, stolen)| Core { packet_cost, stolen, ..Core::default() };
         let shared = Shared {
             wires: settings.wires,
             honest: settings.stores + settings.relays,
             rng: fastrand::Rng::with_seed(settings.seed),
-            cores: settings.packet_costs.iter().map(core).collect(),
+            cores: cores.map(core).collect(),
             ports: Map::default(),
             cuts: None,
             past: BTreeMap::new(),
@@ -163,6 +171,23 @@ impl Fleet {
     }
 }
 
+impl Core {
+    /// Loses the time of the pauses that have begun by `now`. Their gaps and lengths are exponential.
+    fn pause(&mut self, now: Instant, rng: &mut fastrand::Rng) {
+        let mean: Duration = PAUSES.iter().map(|(length, share)| length.mul_f64(*share)).sum();
+        while self.stolen > 0.0
+            && let at = *self.next_pause.get_or_insert(now)
+            && at <= now
+        {
+            let (usual, _) = PAUSES[usize::from(rng.f64() >= PAUSES[0].1)];
+            let mut around = |mean: Duration| mean.mul_f64(-(1.0 - rng.f64()).ln());
+            let length = around(usual);
+            (self.free_at, self.busy) = (self.free_at.max(at) + length, self.busy + length);
+            self.next_pause = Some(at + around(mean.div_f64(self.stolen)));
+        }
+    }
+}
+
 impl Port {
     fn add_to(&self, sums: &mut BTreeMap<String, f64>) {
         let own = [("packets", self.traffic.packets_sent()), ("publishes_refused", self.refused)];
@@ -186,6 +211,7 @@ impl Shared {
             return now;
         }
         let core = &mut self.cores[core];
+        core.pause(now, &mut self.rng);
         let rate = core.rate.0 * (-(now - core.rate.1).div_duration_f64(RATE_MEMORY)).exp()
             + f64::from(packets) / RATE_MEMORY.as_secs_f64();
         let each = core.packet_cost.mul_f64((rate / USUAL_RATE).max(0.5).powf(ECONOMY));
