@@ -55,3 +55,5 @@ The simulator fails nodes and not machines, and charges nothing for a handshake'
 
 Is e737e50 worse than 2b37c2f on the same machines? And what do a build with a profile, and other changes that only touch less memory, save on a real core?
 The large machine has other caches, and no tunnel, so neither can be answered there. The first takes the same 50 machines, and the second far fewer.
+
+Then: do paced links, sources that fill gaps and the memory of slow neighbours hold under real faults? Such gains in the simulator have failed to show before.
