@@ -56,4 +56,40 @@ The simulator fails nodes and not machines, and charges nothing for a handshake'
 Is e737e50 worse than 2b37c2f on the same machines? And what do a build with a profile, and other changes that only touch less memory, save on a real core?
 The large machine has other caches, and no tunnel, so neither can be answered there. The first takes the same 50 machines, and the second far fewer.
 
+A third set ran these in order, for 40 s each on a new network. *Main* is 73d2123, which is e737e50 with later fixes.
+
+| build | acknowledged | publish p99, ms | delivery p99, ms | packets a publish | node CPU, s | median core | most stolen |
+|---|---|---|---|---|---|---|---|
+| main | 99.92% | 584 | 2,272 | 125 | 597 | 62% | 29% |
+| 2b37c2f | 99.97% | 464 | 2,336 | 120 | 586 | 58% | 23% |
+| main, with a setting for large pages that took no effect | 99.94% | 516 | 2,368 | 119 | 597 | 62% | 25% |
+| profiled on this load, with thin LTO | 99.97% | 408 | 1,144 | 121 | 495 | 61% | 26% |
+| that, under `nice 5` and `SCHED_BATCH` | 99.97% | 548 | 1,984 | 121 | 487 | 59% | 42% |
+| main | 99.99% | 442 | 3,648 | 117 | 578 | 60% | 40% |
+| profiled, with huge pages for the heap | 99.53% | 1,256 | 2,928 | 127 | 510 | 62% | 42% |
+| profiled, at a fixed address | all | 384 | 1,224 | 116 | 476 | 54% | 50% |
+
+- **No regression shows in calm.** 2b37c2f's one run lies among main's three. Their faults were not compared.
+- A profile saves a sixth of the nodes' CPU, but only some four points of the core.
+- Huge pages doubled the memory and gained nothing. We had guessed that nested page tables would make them count here.
+- A fixed address lets the forty processes share their tables of calls. It may save 4%, which is within the noise and not worth the loss of address randomisation.
+- [The hosts' pauses](hosts-that-pause.md) set the p99.
+
+Call graphs from four machines, 6,541 samples of the core's and the gateway's threads, in percent:
+
+| the core's decisions | checking signatures | receiving | sending | sleeping and waking | the gateway and the rest |
+|---|---|---|---|---|---|
+| 30 | 13 | 15 | 10 | 7 | 25 |
+
+Across those, the allocator has 8. No timer's work reaches 1.
+
+**The limit.** Our own code is about two fifths of a machine's busy time. The rest is the kernel, the tunnel, the driver and the host, and mostly goes by packets. With no code at all, a core that is 60% busy would be at about 36%.
+So 40% needs a third fewer packets, and the profiled build too.
+
 Then: do paced links, sources that fill gaps and the memory of slow neighbours hold under real faults? Such gains in the simulator have failed to show before.
+
+A fourth set, some of it without AVX-512, took 59 to 101 s to be ready. We had allowed less, so five machines missed the calm run, and we fetched its repeat before half of the parts were in. **Neither run counts.**
+In both, the p99 was seconds: the repeat had two machines over 94% busy, and its good machines had 209 to 406 ms.
+
+Under the faults, 39 of the other 40 machines reported. They kept **96.9%** of their publishes, against 79% before, and 86% of their pages. Packets were still 213 a publish, and deliveries up to 26 s late.
+Twelve nodes did not list their peers in time, and 477 requests went unanswered, of which those named were a sybil's.
