@@ -93,3 +93,5 @@ In both, the p99 was seconds: the repeat had two machines over 94% busy, and its
 
 Under the faults, 39 of the other 40 machines reported. They kept **96.9%** of their publishes, against 79% before, and 86% of their pages. Packets were still 213 a publish, and deliveries up to 26 s late.
 Twelve nodes did not list their peers in time, and 477 requests went unanswered, of which those named were a sybil's.
+
+Does the memory of slow neighbours gain on real machines what it does in the simulator? The imitation has no pauses, and shows only its cost.
