@@ -35,8 +35,10 @@ use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question
 
 /// How long a read that may be partial waits for a quorum.
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a page waits for a keeper that it could do without.
+/// The least that a page [waits](History::brief_patience) for a keeper that it could do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
+/// How far each round moves the usual time of one towards its own, which makes that a median.
+const ROUND_STEP: Duration = Duration::from_millis(25);
 /// A lap is [young](is_lap_young) for so many seconds.
 const YOUNG_LAP_S: u8 = 10;
 
@@ -110,12 +112,13 @@ pub struct History {
     openings: Openings,
     wides: Slots<Wide>,
     actions: VecDeque<Action>,
+    usual_round: Duration,
 }
 
 impl History {
     pub fn new(rng: fastrand::Rng) -> Self {
         let (cache, openings, wides, actions) = Default::default();
-        Self { rng, cache, openings, wides, actions }
+        Self { rng, usual_round: BRIEF_PATIENCE / 4, cache, openings, wides, actions }
     }
 
     /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
@@ -171,6 +174,11 @@ impl History {
         (paging.budget, paging.listing) = (cut.budget, cut.listing);
         paging.deadline = paging.deadline.min(cut.deadline);
         self.take_step(at, paging, Step::Scan);
+    }
+
+    /// On a long line it leaves time to send a lost packet again, since giving up costs more rounds.
+    fn brief_patience(&self) -> Duration {
+        (self.usual_round * 5 / 2).clamp(BRIEF_PATIENCE, PARTIAL_PATIENCE)
     }
 
     fn take_step(&mut self, at: &Outlook, mut paging: Box<Paging>, step: Step) {
@@ -231,7 +239,7 @@ impl History {
             }
         };
         let deadline = match (&whom, paging.reader) {
-            _ if matches!(question, Question::Locate(_)) => at.now.instant + BRIEF_PATIENCE,
+            _ if matches!(question, Question::Locate(_)) => at.now.instant + self.brief_patience(),
             // Under strain the keepers are only slow, and giving up would waste what they did.
             (Whom::Exactly(_) | Whom::Without(_), _) if at.strained && !paging.keeps_keepers() => {
                 Instant::MAX
@@ -239,7 +247,7 @@ impl History {
             (Whom::Exactly(_), Reader::User { .. } | Reader::Sweep { large: false, .. })
                 if paging.is_new() =>
             {
-                at.now.instant + BRIEF_PATIENCE
+                at.now.instant + self.brief_patience()
             }
             (Whom::Exactly(_) | Whom::Without(_), _) | (_, Reader::User { partial: true, .. }) => {
                 at.now.instant + PARTIAL_PATIENCE
@@ -260,6 +268,7 @@ impl History {
             rest: <_>::default(),
         };
         let deadline = deadline.min(paging.deadline);
+        paging.asked = at.now.instant;
         self.actions.push_back(Action::Ask { paging, read: Box::new(read), whom, deadline });
     }
 
@@ -301,6 +310,10 @@ impl History {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
+        if result.is_ok() {
+            let (usual, took) = (self.usual_round, at.now.instant - paging.asked);
+            self.usual_round = took.clamp(usual.saturating_sub(ROUND_STEP), usual + ROUND_STEP);
+        }
         if let Err(step) = paging.restore_known(&mut findings) {
             return self.take_step(at, paging, step);
         }

@@ -32,6 +32,8 @@ pub struct Paging {
     /// More than a page was asked for.
     pub(super) wide: bool,
     pub(super) deadline: Instant,
+    /// When its latest round began.
+    pub(super) asked: Instant,
     /// What the reader has had.
     pub(super) from: Cursor,
     /// The cursor's key, and how far its lap had come, when the page was asked for.
@@ -148,6 +150,7 @@ impl Paging {
             max_bytes,
             wide,
             deadline: now + DEADLINE,
+            asked: now,
             from,
             began,
             at,
