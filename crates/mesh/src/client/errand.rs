@@ -30,6 +30,8 @@ const LAST_CALL: Duration = Duration::from_secs(1);
 const MAX_REBUFFS: u8 = 4;
 /// A keeper that was reached only this long after a relay had failed may have been down for both.
 const ALIBI: Duration = Duration::from_millis(500);
+/// Homes take turns at sending a page's records, but for one that is about this much slower.
+const SLOWER: Duration = Duration::from_millis(50);
 
 /// Attempts to add a fourth keeper to a [thin](Quorum::is_thin) read, each by another relay.
 const MAX_CHECKS: u8 = 2;
@@ -262,12 +264,11 @@ impl Errand {
             let homes = slots[..need].iter().filter(|&&slot| usize::from(slot) < COPIES && fresh);
             let nearest = |id: &NodeId| {
                 let turn = id.prefix().wrapping_mul(u64::from_le_bytes(attempt.nonce) | 1);
-                (
-                    lag_at(read, id).as_secs(),
-                    *id != cx.id,
-                    cx.net.links.ready_to(id).is_none(),
-                    turn,
-                )
+                let slowness = cx.net.links.feed_to(id).map_or(0, |(link, _)| {
+                    cx.transfer.slowness(cx.net.now, link).as_millis() / SLOWER.as_millis()
+                });
+                let is_far = cx.net.links.ready_to(id).is_none();
+                (lag_at(read, id).as_secs(), *id != cx.id, is_far, slowness, turn)
             };
             let sender = homes.map(|&slot| self.quorum.id(slot)).min_by_key(nearest);
             if lacking > 0 {
