@@ -70,7 +70,7 @@ Real processes, the signing commit against its parent, on a machine with two to 
 | the same, bytes for a publish | 26,031 | 27,406 |
 | the same, each run alone: curve arithmetic's share of a profile | 8.7% | 11.9% |
 
-The load generator sends neither keys nor stamps, so its batches were full. A client with stamps pays the whole signature.
+The load generator sends neither keys nor stamps, so its batches were full. A client with stamps pays the whole signature. [That is now cheaper](eight-signatures-at-once.md).
 
 ## Old records, and topic keys
 
