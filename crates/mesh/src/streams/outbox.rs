@@ -255,6 +255,15 @@ impl Outbox {
         }
     }
 
+    /// A tip shows that an entry is alive, as well as a beat would.
+    pub fn on_tip(&mut self, now: Instant, link: LinkId) {
+        self.links
+            .get_mut(&link)
+            .filter(|it| it.sources == 0)
+            .into_iter()
+            .for_each(|it| it.heard = now);
+    }
+
     /// Tries a link that feeds us, unless it has had a shorter `silence`.
     pub fn beat(&mut self, now: Instant, link: LinkId, silence: Duration) {
         let is_silent = |it: &&mut Lane| it.sources > 0 && now - it.heard.max(it.sent) > silence;

@@ -108,6 +108,7 @@ impl Tips {
         let Some(ear) = ear else {
             return cx.out.send_later(cx.now, link, Frame::Enough { topic, number });
         };
+        cx.out.on_tip(cx.now, link);
         latest.arrivals.truncate(MAX_PRINTS);
         cx.add_load(1 + latest.arrivals.len().min(2));
         ear.far_listeners().for_each(|it| tell(cx, topic, it, &latest.arrivals));

@@ -77,8 +77,12 @@ impl Channel {
         {
             agenda.weigh(link, inbox.weight, 0);
             cx.out.remove_source(link);
-            if !has_ended {
-                cx.out.send(link, Frame::Unsubscribe { topic: self.topic, stream });
+            let frame = Frame::Unsubscribe { topic: self.topic, stream };
+            match has_ended {
+                true => {}
+                // Its link will most likely have ended by then.
+                false if cx.host.is_doubtful(link) => cx.out.send_later(cx.now, link, frame),
+                false => cx.out.send(link, frame),
             }
             self.root.iter_mut().for_each(|root| root.dismiss(link));
         }
