@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use lab::report::Report;
-use lab::workload::{Burst, Workload};
+use lab::workload::{Burst, Fault, FaultKind, FaultRole, Workload};
 
-/// Runs 80 nodes on machines with these costs of a packet, in microseconds.
-fn run(costs: [u64; 4], adjust: impl FnOnce(&mut Workload)) -> Report {
+/// Runs 20 nodes on each of some machines with these costs of a packet, in microseconds.
+fn run<const N: usize>(costs: [u64; N], adjust: impl FnOnce(&mut Workload)) -> Report {
     let mut workload = Workload::parse(include_str!("../../../workloads/harborline.toml")).unwrap();
-    workload.scale_to(80);
+    workload.scale_to(20 * N as u32);
     (workload.network.cells, workload.duration_s) = (Some(4), 30.0);
     workload.traffic.subscriber_nodes.max = 60;
     adjust(&mut workload);
@@ -39,4 +39,18 @@ fn slow_machines_recover_within_three_seconds_of_a_burst_that_they_cannot_carry(
     let behind = (0..4).map(|it| report.counters[&format!("machine_{it}_behind_until_s")]);
     let until = behind.fold(0.0, f64::max);
     assert!((15.0..18.0).contains(&until), "the last machine caught up after {until:.1} s");
+}
+
+#[test]
+fn a_machine_that_is_cut_off_adds_few_packets_of_history() {
+    let report = run([400; 8], |workload| {
+        (workload.network.cells, workload.duration_s) = (Some(2), 35.0);
+        workload.traffic.subscriber_nodes.max = 160;
+        let (kind, role) = (FaultKind::Partition, FaultRole::Any);
+        workload.faults.push(Fault { kind, role, count: 20, at_s: 15.0, for_s: 10.0 });
+    });
+    assert_eq!(report.publishes.acknowledged, report.publishes.offered);
+    // About 34 where each stream reads its own gap.
+    let packets = report.counters["history_packets_sent"] / report.publishes.offered as f64;
+    assert!(packets < 30.0, "{packets:.1} packets a publish");
 }
