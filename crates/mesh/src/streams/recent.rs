@@ -7,13 +7,11 @@ use store::{Came, REARRIVAL};
 
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::digest::Digest;
-use crate::wire::frame::{Position, Print};
+use crate::wire::frame::{MAX_HAD, Position, Print};
 
 const MAX_KEPT: usize = 1 << 18;
 /// The arrivals of one message at its keepers are seldom further apart.
 pub const USUAL_SPREAD: Duration = Duration::from_secs(3);
-/// The most messages that a position names.
-const MAX_HAD: usize = 64;
 /// A message reaches a further keeper within this time, unless it is published again.
 const SPREAD: Duration = Duration::from_secs(20);
 

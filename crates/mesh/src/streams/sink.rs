@@ -7,7 +7,7 @@ use base::{Refusal, TopicId, codec};
 use super::billing::Parcel;
 use super::host::Cx;
 use crate::machine::LinkId;
-use crate::wire::frame::{Frame, Item, Position, Start};
+use crate::wire::frame::{Frame, Item, MAX_HAD, Position, Start};
 
 /// The receiving end, as the sender sees it.
 pub struct Sink {
@@ -31,6 +31,8 @@ impl Sink {
         (relayed, pleads): (bool, bool),
         after: Option<Box<Position>>,
     ) -> Self {
+        // It is kept and passed on, and a frame that is too long would end our own link.
+        let after = after.filter(|it| it.had.len() <= MAX_HAD);
         Self { link, stream, relayed, pleads, is_leaving: false, after, next_seq: 0 }
     }
 

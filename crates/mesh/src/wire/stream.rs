@@ -14,6 +14,8 @@ pub const MAX_ARRIVALS: usize = 1024;
 /// The most reports in a batch, and in a start.
 pub const MAX_REPORTS: usize = 16;
 pub const MAX_START_REPORTS: usize = 512;
+/// The most messages that a position names.
+pub const MAX_HAD: usize = 64;
 /// The most messages of one topic that a tip names.
 pub const MAX_PRINTS: usize = 32;
 

@@ -4,7 +4,7 @@ use super::HOMES;
 use super::rig::{READER, RELAY, Rig, link};
 use crate::api::{Call, Command};
 use crate::streams::room::Room;
-use crate::wire::frame::{Frame, Item, Upstream};
+use crate::wire::frame::{Frame, Item, MAX_HAD, Position, Print, Upstream};
 
 const SMALL: Room = Room(1 << 10);
 /// It and the nodes after it are not in the rig.
@@ -87,4 +87,20 @@ fn so_do_members_that_take_little_and_all_plead_through_one_relay() {
     rig.run(20);
     let (key, _) = rig.publish(&HOMES);
     assert_eq!(rig.heard(), [key], "the relay has no plea left");
+}
+
+#[test]
+fn a_relay_passes_a_position_on_unless_it_is_too_long() {
+    for length in [MAX_HAD, MAX_HAD + 1] {
+        let (mut rig, had) = (Rig::new(), vec![Print::of(base::Key::MIN); length]);
+        let after = Some(Box::new(Position { marks: <_>::default(), since: <_>::default(), had }));
+        let (topic, from) = (rig.topic.id(), Upstream::Relay(1));
+        let frame =
+            Frame::Subscribe { topic, stream: 1, from, relayed: false, pleads: false, after };
+        let (streams, node) = &mut rig.nodes[RELAY];
+        streams.handle_frame(node, link(OUTSIDER), frame);
+        rig.run(0);
+        let has_position = |frame: &Frame| matches!(frame, Frame::Subscribe { after: Some(_), .. });
+        assert_eq!(rig.frames.iter().any(|it| has_position(&it.2)), length == MAX_HAD);
+    }
 }
