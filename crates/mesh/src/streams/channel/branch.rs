@@ -53,12 +53,7 @@ impl Branch {
     }
 
     pub fn is_active(&self, now: Instant) -> bool {
-        self.quiet_for(now) < ACTIVE
-    }
-
-    /// Up to the time that makes it inactive.
-    pub fn quiet_for(&self, now: Instant) -> Duration {
-        self.last_message.map_or(ACTIVE, |at| ACTIVE.min(now - at))
+        self.last_message.is_some_and(|at| now - at < ACTIVE)
     }
 
     /// Whether a sink waits for it to start.

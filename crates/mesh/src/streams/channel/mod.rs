@@ -244,9 +244,6 @@ impl Channels {
             self.with(cx, topic, |cx, channel, agenda| {
                 channel.release(cx, agenda);
                 channel.on_timer(cx, agenda, at);
-                if channel.shortcut.not_before == at {
-                    channel.cut_short(cx, agenda);
-                }
             });
         }
     }

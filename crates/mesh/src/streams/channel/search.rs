@@ -373,9 +373,6 @@ impl Channel {
             self.branch.disown();
         }
         self.shortcut.redirect(None);
-        if was_live && self.root.is_none() {
-            self.put_shortcut_off(cx, agenda, self.branch.quiet_for(now));
-        }
         let is_rebuff = reason.is_for_debt() || reason.is_for_load() || reason == Refusal::Invalid;
         let again = |last| now - last < REBUFF_MEMORY;
         let pauses = was_live && is_rebuff && self.search.rebuffed.replace(now).is_some_and(again);
@@ -419,11 +416,7 @@ impl Channel {
         self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
         agenda.news.extend(self.branch.is_followed.then_some(News::Failed(self.topic, reason)));
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
-        let least = match reason {
-            Refusal::Throttled => RETRY_SPACING,
-            _ if cx.is_idle() || reason.is_for_debt() => LONGEST_PAUSE.0,
-            _ => 4 * LONGEST_PAUSE.0,
-        };
+        let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
         let pause = (RETRY_PAUSE * (1 << (tries - QUICK_TRIES).min(8))).min(longest);
         let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());

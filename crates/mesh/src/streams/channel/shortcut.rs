@@ -18,8 +18,6 @@ use crate::wire::frame::Upstream;
 /// so each pause is twice the last.
 const PAUSE: Duration = Duration::from_secs(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// A node under strain waits about so long, as a shortcut costs what a dozen deliveries do.
-const STRAINED_PAUSE: Duration = Duration::from_secs(8);
 /// A node with so many dials more only for active topics, or quiet ones would oust each other for ever.
 const QUIET_SHORTCUTS: usize = 48;
 
@@ -28,7 +26,7 @@ pub struct Shortcut {
     /// The store that feeds its relay, or that its source has sent it to.
     pub feeder: Option<NodeId>,
     is_sent: bool,
-    pub not_before: Instant,
+    not_before: Instant,
     pause: Duration,
 }
 
@@ -58,13 +56,6 @@ impl Channel {
         Some(Supply { source, feeder: self.feeder(cx).or(self.shortcut.feeder) })
     }
 
-    /// Stays at its relay for a random part of `longest`, so that many channels dial at different times.
-    pub(super) fn put_shortcut_off(&mut self, cx: &mut Cx, agenda: &mut Agenda, longest: Duration) {
-        let until = (cx.now + longest.mul_f32(cx.host.rng().f32())).max(self.shortcut.not_before);
-        self.shortcut.not_before = until;
-        agenda.timers.set(until, self.topic);
-    }
-
     /// Moves to the feeder if there is a link to it, and otherwise asks for one.
     pub(super) fn cut_short(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
         let Shortcut { is_sent, not_before, pause, .. } = self.shortcut;
@@ -73,9 +64,6 @@ impl Channel {
         let Some(store) = self.shortcut.feeder.filter(|&it| may_move && it != cx.host.id()) else {
             return;
         };
-        if !is_sent && cx.host.is_strained() {
-            return self.put_shortcut_off(cx, agenda, 2 * STRAINED_PAUSE);
-        }
         let Some(link) = cx.host.feed_from(&store) else {
             if is_sent || self.branch.is_active(cx.now) || cx.out.shortcuts < QUIET_SHORTCUTS {
                 cx.out.push(Action::Shortcut(store));

@@ -367,11 +367,7 @@ impl Follower {
             self.watch.is_unsure && page.complete
                 || !page.messages.iter().any(|message| tally.is_unsure(message))
         };
-        // One that too few have answered would only leave a doubt, and so lead to more.
-        let is_of_use = |page: &Page| page.complete || page.more || !page.messages.is_empty();
-        if page
-            .as_ref()
-            .map_or(sweep.failures > 0, |(page, _)| !(is_clear(page) && is_of_use(page)))
+        if page.as_ref().map_or(sweep.failures > 0, |(page, _)| !is_clear(page))
             && let Some(cursor) = sweep.before.take()
         {
             tally.cursor = cursor;
