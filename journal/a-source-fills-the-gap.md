@@ -29,7 +29,7 @@ Its others kept 96%, so it is still kinder. Temporary counters of each frame and
 Two runs of nearly the same code gave 5 and 8 refusals, and differed by 1.3 packets. So only larger differences mean anything.
 With seed 17 the changes were added in turn: 433 refused at first, 225 with the first two, 109 with all, and 47 with paced dials.
 
-BIG
+At 2,000 nodes the others' share rose from 96.0% to 99.15%, packets fell from 204 to 191, history from 54 to 38, and the delivery p99 from 16 s to 5 s. The machines that lost power were still behind at the end.
 
 **Real machines** then kept 96.9% in one run, which misses 99%. They still took 213 packets, 52 of them history, with a delivery p99 of 26 s. So the fall in history does not show there, and why is not known.
 
@@ -52,6 +52,9 @@ A cursor moves only at a gap's last message, so one who resumes from within it g
 
 **Taken out again,** and kept on the branch `paced-shortcuts`. A moved stream waited for up to a minute before its next shortcut, which gains nothing once dials are paced.
 Longer pauses between a busy node's searches, and dropping a check that too few keepers answered, gave 189.7 packets against 189.4. No run has all three out together.
+
+**Filled starts made a quiet root worse.** One that sends no message now sends no such start either, and a sweep waited for its channel to start. So `nor_from_anybody_in_any_crowd…` found a subscriber
+that knew of a message and did not read it for 9 s. The wait before a shortcut had hidden that. A sweep now waits only once the search has failed. The figures above are from before this.
 
 **Not built: moving a quiet stream only at its next message.** It would replace word of a dead store by a spare's tip. But a restarted root has forgotten its subscribers, and their next message would be up to a minute late.
 

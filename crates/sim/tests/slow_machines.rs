@@ -50,7 +50,7 @@ fn a_machine_that_is_cut_off_adds_few_packets_of_history() {
         workload.faults.push(Fault { kind, role, count: 20, at_s: 15.0, for_s: 10.0 });
     });
     assert_eq!(report.publishes.acknowledged, report.publishes.offered);
-    // About 34 where each stream reads its own gap.
+    // About 36 where each stream reads its own gap.
     let packets = report.counters["history_packets_sent"] / report.publishes.offered as f64;
     assert!(packets < 30.0, "{packets:.1} packets a publish");
 }

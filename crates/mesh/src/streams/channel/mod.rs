@@ -78,9 +78,9 @@ impl Channels {
         self.with(cx, topic, |_, channel, _| channel.branch.is_followed = false);
     }
 
-    /// The keepers whose reports a live channel carries.
+    /// The keepers whose reports a channel carries, or did until it lost its source.
     pub fn keepers(&self, topic: TopicId) -> Option<Marks> {
-        self.channels.get(&topic).filter(|it| it.search.is_over()).map(|it| it.branch.marks())
+        self.channels.get(&topic).map(|it| it.branch.marks())
     }
 
     pub fn supply(&self, cx: &Cx, topic: TopicId) -> Option<Supply> {

@@ -54,7 +54,7 @@ pub struct Follower {
     /// The user has been told that it is subscribed.
     is_answered: bool,
     /// Why its channel is down, and since when.
-    outage: Option<(Refusal, Instant)>,
+    pub outage: Option<(Refusal, Instant)>,
     /// The interruption that the user last heard of, unless it is over.
     told: Option<Refusal>,
     /// Where its channel's messages come from.

@@ -296,7 +296,10 @@ impl Followers {
             && matches!(sweep.turn, Turn::Queued { .. })
         {
             sweep.turn = Turn::Parked;
-            if let Some(keepers) = keepers(follower.topic.id()) {
+            // It does not wait for a source to start, since one that withholds may never do so.
+            if let Some(keepers) =
+                keepers(follower.topic.id()).filter(|_| follower.outage.is_none())
+            {
                 self.queue.strained.take(cx.now, STRAINED_SWEEPS, (!sweep.large).into());
                 self.tickets += 1;
                 self.reading.insert(self.tickets, if sweep.large { LARGE_SWEEP } else { 1 });

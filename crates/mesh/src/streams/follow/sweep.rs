@@ -36,7 +36,7 @@ pub enum Turn {
         urgent: bool,
     },
     Reading(u64),
-    /// Until the channel is live.
+    /// Until a channel that has failed is live.
     #[default]
     Parked,
     /// Until then.
