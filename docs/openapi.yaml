@@ -322,6 +322,7 @@ paths:
               properties:
                 room: { $ref: "#/components/schemas/Named" }
                 size: { type: integer, minimum: 0, maximum: 25000000, description: Of the whole file. }
+                name: { type: string, description: "The file's, so that a bad one is refused at once." }
                 data: { type: string, description: "Up to 64,000 bytes, in base64." }
       responses:
         "200":

@@ -42,3 +42,32 @@ The worst messages there took far longer than that, and I have not traced why.
 
 With the TypeScript client's eight pieces at once, 25 MB need 49 round trips, or 2 s. A download takes twice that, as if each piece took two round trips. That is not traced either.
 More pieces at once should help uploads, but the node allows a user only 512 KiB of pages under way.
+
+## A slow uplink
+
+On a line of 1 Mbit/s one upload never ended, and the node's chat was refused for as long as it was tried. The first guess was that the core sends a piece again as soon as it is late.
+But ten pieces, one after another, took 1.7 s each and wasted nothing. The window began at two, which take 3.4 s, and a keeper's proof lapses after 3 s.
+Only a piece that was stored could narrow it.
+
+It now begins at one, and widens only if pieces would take under 2 s even were the line their whole delay. That costs a quick line one piece's time.
+On a line where a lone piece takes over a second, as by satellite, it stays at one, though more would help.
+
+One relay sends to three stores through a shaped line with a queue of 500 ms, and a message every 2 s meanwhile. One run each, of a test build on a busy machine:
+
+| Mbit/s, file | before: upload | messages | after: upload | messages |
+|---|---|---|---|---|
+| 1, 1.5 MB | failed | 6 of 8 refused | 44 s | at most 1.4 s |
+| the same, with `uplink` set | failed | 5 of 8 refused | 43 s | 1.6 s |
+| 2, 3 MB | 43 s | at most 3.0 s | 39 s | 2.2 s |
+| 5, 7.5 MB | 41 s | 1.1 s | 41 s | 1.2 s |
+
+At 0.4 Mbit/s even a lone piece fails, and its tries get messages refused. That needs smaller pieces, and has a test that is expected to fail.
+
+## A crowd
+
+Forty users of one node fetched the same 1.5 MB, with 300 ms round trips and 2% loss. All gave up, though pieces kept coming: the Rust client gave each piece a minute, and some piece always lost its turn for that long.
+The minute now begins again whenever another piece comes. This has no test, which would take minutes.
+
+## A retry from the page
+
+*Retry* began anew, with other pieces and another key. If only the answer had been lost, the file came twice. It now repeats the last call.

@@ -41,3 +41,16 @@ One test that passed now fails in both rows: it wants voice in any `PREFIX`. Two
 
 Of those that fail with tokens, about 60 want modes, operators, members, topics or deletions in a `#` channel, and about 40 presence or real names (`WHO`, `WHOIS`, `WHOWAS`, `AWAY`, `LUSERS`).
 Most others want a private message with no request, nick changes, server operators, client tags, a second login, or the server to be called `My.Little.Server`.
+
+## What plain use then found
+
+Each has a test that failed first.
+
+| fault | cause | mend |
+|---|---|---|
+| After `user revoke bob` and `user add bob`, a private message to `bob` was echoed, and went to the old account. | A talk kept its nick until the next news. | The nick is looked up at each command. Rooms notice a revocation within half a second. |
+| `CHATHISTORY AFTER` a deleted message failed for good. | It asked for a page around it. | It asks for the position. Letting `around` take deleted messages would have had `room download` save a neighbour's file. |
+| A later message came before an echo. | All news went before the answer. | The news is split at the echo. |
+| `KICK &room a,b\|1f2e3d4c` removed only the last, and a room in a list was empty or ignored. | A list was read as one name. | 407. |
+| A renamed room's old channel was no room. | It was found by its whole name. | It is found by its id too. |
+| One who logged in while `rooms.db` was read again got all history as live lines. | It is all news to a fresh cursor. | What they had read is left out. Unread messages still come. |

@@ -42,3 +42,9 @@ What was read after that message counts as unread again, which is the safe side.
 
 One case remains: a message that had not reached the old node when the mark was saved, and is dated before all 32. No mark of a fixed size that is made of ids can cover
 that, since any subset of the earlier messages may be the ones that had come. The network's cursors could, at the cost above. That was not built.
+
+## People and invitations
+
+A short account id and an invitation had the same false `404`, and IRC's `KICK` and `MODE -b` went by the members that the node knew. They now take the way of a missed message.
+An invitation waits for a read of the inbox, and a short id for the logs of all the account's rooms. A slip of the finger can so cost 1,000 reads, so an account has at most eight such calls under way.
+Accepting reads of the last 5 s would be cheaper, but a bot can be quicker than that.

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { fetchFile, sendFile } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { assertFitsWidth, PHONE } from "./browser.ts";
-import { dialog, press, say, shows, startNetwork } from "./rooms-page.ts";
+import { choose, dialog, press, say, shows, startNetwork } from "./rooms-page.ts";
 
 const { pair } = await startNetwork();
 
@@ -62,4 +62,27 @@ test("a file with a script is only ever saved, whatever its name and its preview
   }
   assert.equal(await bob.page.evaluate(() => localStorage.getItem("ran")), null);
   assert.equal(await bob.page.locator(".preview img").count(), 0);
+});
+
+test("a file whose answer was lost comes once, though it is retried", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  let isLossy = true;
+  await ada.page.clock.install();
+  await ada.page.routeWebSocket(/v1\/chat/, (socket) => {
+    socket.connectToServer().onMessage((frame) => {
+      const { tag, file } = JSON.parse(String(frame)) as Record<string, unknown>;
+      const lost = { type: "error", error: "unavailable", message: "no answer came", tag };
+      socket.send(isLossy && file ? JSON.stringify(lost) : frame);
+    });
+  });
+  await ada.page.reload();
+  await choose(ada.page, "Garden");
+  await attach(ada.page, "plan.txt", Buffer.from("rows"));
+  await bob.page.locator(".file").waitFor();
+  await ada.page.clock.fastForward("02:00");
+  await ada.page.locator(".upload [role=alert]").waitFor();
+  isLossy = false;
+  await ada.page.getByRole("button", { name: "Retry" }).click();
+  await ada.page.locator(".upload").waitFor({ state: "detached" });
+  assert.equal((await ada.api.call("messages", { room })).messages.length, 1);
 });

@@ -1,5 +1,6 @@
 //! Accounts and rooms.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,7 +15,7 @@ use crate::{Code, Endpoint, Error};
 
 const PIECE: usize = 64_000;
 const PIECES_AT_ONCE: usize = 16;
-/// How long one call for a file is retried.
+/// How long a file's calls are retried while none of them succeeds.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Endpoint {
@@ -35,10 +36,12 @@ impl Endpoint {
         text: &str,
         mut progress: impl FnMut(usize),
     ) -> Result<Value, Error> {
-        let (size, mut pieces) = (data.len(), Vec::new());
+        let (size, mut pieces, answered) = (data.len(), Vec::new(), AtomicUsize::new(0));
         let upload = |start: usize| {
             let data = BASE64_STANDARD.encode(&data[start..size.min(start + PIECE)]);
-            self.insist(json!({ "type": "upload", "room": room, "size": size, "data": data }))
+            let call =
+                json!({ "type": "upload", "room": room, "name": name, "size": size, "data": data });
+            self.insist(call, &answered)
         };
         let mut answers =
             stream::iter((0..size).step_by(PIECE)).map(upload).buffered(PIECES_AT_ONCE);
@@ -47,10 +50,10 @@ impl Endpoint {
             progress(size.min(pieces.len() * PIECE));
         }
         let key = fastrand::u128(..).to_string();
-        self.insist(json!({
+        let call = json!({
             "type": "send_file", "room": room, "name": name, "pieces": pieces, "text": text, "key": key
-        }))
-        .await
+        });
+        self.insist(call, &answered).await
     }
 
     /// Fetches the file of a `message`, as a page has it. `progress` hears how many bytes have come.
@@ -62,8 +65,10 @@ impl Endpoint {
         let (room, id, mut data) = (&message["room"], &message["id"], Vec::new());
         let none = crate::Refusal::new(Code::NotFound, "that message has no file");
         let count = message["file"]["pieces"].as_u64().ok_or(none)?;
+        let answered = AtomicUsize::new(0);
         let download = |piece: u64| {
-            self.insist(json!({ "type": "download", "room": room, "message": id, "piece": piece }))
+            let call = json!({ "type": "download", "room": room, "message": id, "piece": piece });
+            self.insist(call, &answered)
         };
         let mut answers = stream::iter(0..count).map(download).buffered(PIECES_AT_ONCE);
         while let Some(answer) = answers.next().await.transpose()? {
@@ -74,16 +79,19 @@ impl Endpoint {
         Ok(data)
     }
 
-    /// Retries what is refused for now. A quota does not pass so soon.
-    async fn insist(&self, call: Value) -> Result<Value, Error> {
-        let (start, mut backoff) = (Instant::now(), Backoff::default());
+    /// Retries what is refused for now. A quota does not pass so soon. A file's calls share `answered`.
+    async fn insist(&self, call: Value, answered: &AtomicUsize) -> Result<Value, Error> {
+        let (mut start, mut seen, mut backoff) = (Instant::now(), 0, Backoff::default());
         loop {
+            if std::mem::replace(&mut seen, answered.load(Relaxed)) < seen {
+                start = Instant::now();
+            }
             match self.chat(&call).await {
                 Err(Error::Refused(it)) if it.code == Code::OverQuota => return Err(it.into()),
                 Err(error) if error.is_temporary() && start.elapsed() < PATIENCE => {
                     backoff.pause().await
                 }
-                result => return result,
+                result => return result.inspect(|_| _ = answered.fetch_add(1, Relaxed)),
             }
         }
     }

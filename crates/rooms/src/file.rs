@@ -51,15 +51,19 @@ impl File {
         self.pieces.len() <= MAX_PIECES && self.size() <= MAX_SIZE
     }
 
-    /// It is no path, and cannot hide its ending by turning the direction of text.
     pub fn has_plain_name(&self) -> bool {
+        Self::is_plain_name(&self.name)
+    }
+
+    /// It is no path, and cannot hide its ending by turning the direction of text.
+    pub fn is_plain_name(name: &str) -> bool {
         let is_special = |it: char| {
             it.is_control()
                 || matches!(it, '/' | '\\' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
         };
-        !matches!(self.name.trim(), "" | "." | "..")
-            && self.name.len() <= MAX_FILE_NAME
-            && !self.name.contains(is_special)
+        !matches!(name.trim(), "" | "." | "..")
+            && name.len() <= MAX_FILE_NAME
+            && !name.contains(is_special)
     }
 }
 

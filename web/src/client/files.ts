@@ -35,10 +35,20 @@ export async function sendFile(
   file: Blob,
   options: FileOptions,
 ): Promise<RoomMessage> {
+  return (await uploadFile(rooms, room, file, options))();
+}
+
+/** Stores the pieces, and returns what sends the message. Calling that again sends no second one. */
+export async function uploadFile(
+  rooms: Caller,
+  room: string,
+  file: Blob,
+  options: FileOptions,
+): Promise<() => Promise<RoomMessage>> {
   const [{ name, text, signal }, { size }] = [options, file];
   const upload = async (part: Blob) => {
     const data = toBase64(new Uint8Array(await part.arrayBuffer()));
-    return (await insist(() => rooms.call("upload", { room, size, data }), signal)).piece;
+    return (await insist(() => rooms.call("upload", { room, name, size, data }), signal)).piece;
   };
   const pieces = await eachPiece(Math.ceil(size / PIECE), options, async (index) => {
     const part = file.slice(index * PIECE, (index + 1) * PIECE);
@@ -46,7 +56,8 @@ export async function sendFile(
   });
   const preview = options.preview && (await upload(options.preview));
   const key = Client.freshKey();
-  return insist(() => rooms.call("send_file", { room, name, pieces, preview, text, key }), signal);
+  return () =>
+    insist(() => rooms.call("send_file", { room, name, pieces, preview, text, key }), signal);
 }
 
 /** Its type is one that no browser shows as a page, whatever it holds. */

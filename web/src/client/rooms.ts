@@ -169,7 +169,7 @@ export interface Calls {
   direct: [{ who: string }, In];
   leave: [In, None];
   send: [In<{ text: string; key?: string; reply_to?: string }>, RoomMessage];
-  upload: [In<{ size: number; data: string }>, { piece: string }];
+  upload: [In<{ size: number; data: string; name?: string }>, { piece: string }];
   send_file: [
     In<{ name: string; pieces: string[]; preview?: string; text?: string; key?: string }>,
     RoomMessage,

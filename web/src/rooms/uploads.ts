@@ -1,6 +1,6 @@
 // Our files that are on their way to rooms.
 
-import { PIECE, sendFile } from "../client/files.ts";
+import { PIECE, uploadFile } from "../client/files.ts";
 import { button, h } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import type { Account } from "./account.ts";
@@ -12,6 +12,8 @@ interface Upload {
   done: number;
   stop: AbortController;
   problem?: unknown;
+  /** Once its pieces are stored. A try that failed may have worked, so a retry must repeat this. */
+  finish?: () => Promise<unknown>;
 }
 
 export class Uploads {
@@ -28,6 +30,11 @@ export class Uploads {
   add(room: string, file: File): void {
     const upload = { room, file, done: 0, stop: new AbortController() };
     this.all.add(upload);
+    this.enqueue(upload);
+  }
+
+  private enqueue(upload: Upload): void {
+    upload.problem = undefined;
     this.last = this.last.then(() => this.send(upload));
     this.account.changed();
   }
@@ -37,16 +44,13 @@ export class Uploads {
   }
 
   private row(upload: Upload): Element {
-    const { room, file, done, problem } = upload;
+    const { file, done, problem } = upload;
     const cancel = () => {
       upload.stop.abort();
       this.all.delete(upload);
       this.account.changed();
     };
-    const retry = () => {
-      cancel();
-      this.add(room, file);
-    };
+    const retry = () => this.enqueue(upload);
     return h(
       "p",
       "upload",
@@ -66,12 +70,13 @@ export class Uploads {
     };
     try {
       const preview = await previewOf(file).catch(() => undefined);
-      await sendFile(this.account, room, file, {
+      upload.finish ??= await uploadFile(this.account, room, file, {
         name: file.name,
         preview,
         onProgress,
         signal: stop.signal,
       });
+      await upload.finish();
       this.all.delete(upload);
     } catch (error) {
       upload.problem = error;

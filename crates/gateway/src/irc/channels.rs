@@ -11,6 +11,7 @@ use super::client::Client;
 use super::names::{CHANNEL_RULE, Channel, parse_timestamp, time};
 use super::numeric;
 use super::output::{Batch, Label, Output};
+use super::rooms;
 use crate::service::{Delivery, Session};
 
 /// A user at the default rate can join this many at once.
@@ -64,7 +65,8 @@ impl Client {
     fn join_one(&mut self, name: &str, batch: Batch, out: &mut Output) {
         match Channel::parse(name) {
             // A client that joins all its channels again is put in its rooms anyway.
-            None if name.starts_with(super::rooms::PREFIX) => {}
+            None if self.rooms.has(name) => {}
+            None if name.starts_with(rooms::PREFIX) => rooms::refuse_in_list(name, out),
             None => out.reply(numeric::NO_SUCH_CHANNEL, &[name, CHANNEL_RULE]),
             Some(channel) if self.channels.position(&channel).is_some() => {}
             Some(_) if self.channels.seats.len() == MAX_CHANNELS => {
@@ -101,6 +103,10 @@ impl Client {
 
     pub(super) fn part(&mut self, names: &str, reason: &[&str], out: &mut Output) {
         for name in names.split(',') {
+            if name.starts_with(rooms::PREFIX) {
+                rooms::refuse_in_list(name, out);
+                continue;
+            }
             let Some(index) = Channel::parse(name).and_then(|it| self.channels.position(&it))
             else {
                 out.reply(numeric::NOT_ON_CHANNEL, &[name, "You are not on that channel"]);

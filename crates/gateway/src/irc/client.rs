@@ -12,7 +12,7 @@ use super::history::{Edge, Query};
 use super::input::Command;
 use super::output::Output;
 use super::publish::Publish;
-use super::rooms::Rooms;
+use super::rooms::{PREFIX, Rooms};
 use super::{Goodbye, info};
 use crate::service::{Outcome, Session};
 
@@ -59,6 +59,9 @@ impl Client {
         let may_join_in = match &*command.verb {
             _ if Rooms::target(command).is_some() => {
                 return self.is_idle() && !self.rooms.is_starting();
+            }
+            "JOIN" if self.rooms.is_starting() && command.params.concat().contains(PREFIX) => {
+                return false;
             }
             "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
             "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),

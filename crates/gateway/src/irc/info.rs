@@ -5,7 +5,7 @@ use super::client::Client;
 use super::history::MAX_MESSAGES;
 use super::names::{self, MAX_CHANNEL, MAX_NICK};
 use super::output::Output;
-use super::{caps, numeric};
+use super::{caps, numeric, rooms};
 
 const VERSION: &str = concat!("ledgerpost-", env!("CARGO_PKG_VERSION"));
 const MOTD: [&str; 3] = [
@@ -70,7 +70,10 @@ pub fn answer(verb: &str, params: &[&str], client: &Client, out: &mut Output) {
         ("AWAY", _) => out.reply(numeric::NOW_AWAY, &["You are away, though nobody is told"]),
         ("NAMES", []) => channels::names("*", false, out),
         ("NAMES", [list, ..]) => {
-            list.split(',').for_each(|it| channels::names(it, channels.find(it).is_some(), out));
+            list.split(',').for_each(|it| match it.starts_with(rooms::PREFIX) {
+                true => rooms::refuse_in_list(it, out),
+                false => channels::names(it, channels.find(it).is_some(), out),
+            });
         }
         ("LIST", _) => list(params.first().copied(), client, out),
         ("WHO", [mask, ..]) => who(mask, channels, out),

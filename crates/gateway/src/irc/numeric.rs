@@ -35,6 +35,7 @@ pub const NO_SUCH_CHANNEL: &str = "403";
 pub const CANNOT_SEND_TO_CHANNEL: &str = "404";
 pub const TOO_MANY_CHANNELS: &str = "405";
 pub const WAS_NO_SUCH_NICK: &str = "406";
+pub const TOO_MANY_TARGETS: &str = "407";
 pub const NO_ORIGIN: &str = "409";
 pub const INVALID_CAP_COMMAND: &str = "410";
 pub const NO_RECIPIENT: &str = "411";

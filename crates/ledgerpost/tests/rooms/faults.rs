@@ -228,3 +228,39 @@ async fn a_deletion_can_be_retried() {
     ada.call("delete", delete.clone()).await;
     assert_eq!(ada.refusal("delete", delete).await, None);
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_deny_a_person_or_an_invitation_that_it_has_yet_to_read() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let elsewhere = Person::new(&cluster.nodes()[0], "bob").await;
+    elsewhere.call("import", bob.call("export", json!({})).await).await;
+    bob.texts(&room).await;
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    eventually(true, async || bob.me().await["rooms"][0]["held_up"].is_string()).await;
+    let cy = Person::new(&ada.node, "cy").await;
+    cy.call("join", ada.call("link", json!({ "room": room })).await).await;
+    cy.call("direct", json!({ "who": bob.id().await })).await;
+    let invitations = async || each(&elsewhere.me().await["invitations"], "id");
+    eventually(1, async || invitations().await.len()).await;
+    let (who, invitation) = (cy.id().await, invitations().await.remove(0));
+    let mut calls = tokio::task::JoinSet::new();
+    for (name, fields) in [
+        ("ignore", json!({ "who": who[..8] })),
+        ("search", json!({ "from": who[..8] })),
+        ("accept", json!({ "invitation": invitation })),
+        ("decline", json!({ "invitation": invitation[..8] })),
+    ] {
+        let bob = bob.clone();
+        calls.spawn(async move { (name, code(bob.try_once(name, fields).await)) });
+    }
+    for (name, code) in calls.join_all().await {
+        assert_eq!(code, Some(Code::Unavailable), "{name}");
+    }
+    cluster.manifest().heal().unwrap();
+    assert_eq!(bob.refusal("search", json!({ "from": who[..8] })).await, None);
+    assert_eq!(bob.refusal("accept", json!({ "invitation": invitation })).await, None);
+    for (name, field) in [("ignore", "who"), ("accept", "invitation")] {
+        assert_eq!(bob.refusal(name, json!({ field: "00000000" })).await, Some(Code::NotFound));
+    }
+}

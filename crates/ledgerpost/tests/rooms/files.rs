@@ -107,3 +107,21 @@ async fn a_file_is_refused_past_its_size_or_a_quota_and_with_a_bad_name_or_token
     bob.is_denied(&message).await;
     assert_eq!(bob.is_denied(&message).await, Some(Code::OverQuota));
 }
+
+#[tokio::test]
+async fn a_bad_name_is_refused_before_any_piece_is_stored() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let mut stored = 0;
+    let sent = ada.endpoint().send_file(&room, "a\\b", b"rows", "", |done| stored = done).await;
+    assert_eq!((code(sent), stored), (Some(Code::Invalid), 0));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the piece is refused")]
+async fn a_piece_is_stored_through_an_uplink_of_400_kbit() {
+    let (cluster, _dir) = network(&["uplink=\"50kB/s\""]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let upload = json!({ "room": room, "size": 1, "data": "A".repeat(85_332) });
+    ada.try_once("upload", upload).await.expect("the piece is refused");
+}

@@ -259,3 +259,134 @@ async fn a_rooms_history_and_read_mark_are_the_same_in_irc_as_elsewhere() {
     irc.all(&format!("MARKREAD #a {}\nMARKREAD #a {}\nPART #a", time(3), time(1))).await;
     assert_eq!(irc.ask("JOIN #a", "MARKREAD #a :").await, time(3));
 }
+
+#[tokio::test]
+async fn a_private_message_goes_to_the_new_user_of_a_name_and_not_to_the_revoked_one() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[RELAYS[0]];
+    let (ada, _) = (Person::new(node, "ada").await, Person::new(node, "bob").await);
+    let mut irc = Irc::log_in(&ada, "echo-message").await;
+    irc.all("PRIVMSG bob :old").await;
+    node.endpoint().revoke_user("bob").await.unwrap();
+    // Rooms would notice within half a second.
+    Person::admin(node).call("recover", json!({ "user": "bob" })).await;
+    assert!(irc.all("PRIVMSG bob :nobody").await.concat().contains(" 401 "), "{:?}", irc.heard);
+    let bob = Person::new(node, "bob").await;
+    irc.all("PRIVMSG bob :new\nPRIVMSG bob :newer").await;
+    let room = text(&bob.call("direct", json!({ "who": ada.id().await })).await["room"]);
+    bob.sees(&room, &["new", "newer"]).await;
+    assert_eq!(irc.history("LATEST bob * 9").await, "newnewer");
+}
+
+#[tokio::test]
+async fn history_goes_on_from_a_message_that_has_been_deleted() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    ada.say(&room, "before").await;
+    let id = ada.say(&room, "spam").await;
+    ada.say(&room, "after").await;
+    ada.call("delete", json!({ "room": room, "message": id })).await;
+    eventually(["ada", "bob"], async || ada.names(&room).await).await;
+    let mut irc = Irc::log_in(&ada, "sasl").await;
+    let channel = irc.after(" JOIN ").await;
+    irc.all("").await;
+    for (way, expected) in [("AFTER", "after"), ("BEFORE", "before"), ("AROUND", "beforeafter")] {
+        assert_eq!(irc.history(&format!("{way} {channel} msgid={id} 9")).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_renamed_room_answers_to_its_old_channel() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    ada.say(&room, "seeds").await;
+    ada.call("describe", json!({ "room": room, "name": "Orchard" })).await;
+    eventually(["ada", "bob"], async || ada.names(&room).await).await;
+    let mut irc = Irc::log_in(&ada, "sasl").await;
+    irc.after(" 366 ").await;
+    assert_eq!(irc.history(&format!("LATEST &garden-{} * 9", &room[..8])).await, "seeds");
+}
+
+#[tokio::test]
+async fn a_list_of_nicks_or_of_rooms_is_refused_and_not_half_obeyed() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    eventually(["ada", "bob"], async || ada.names(&room).await).await;
+    let mut irc = Irc::log_in(&ada, "sasl").await;
+    let channel = irc.after(" JOIN ").await;
+    irc.all("").await;
+    for line in [
+        format!("KICK {channel} cy,bob|{}", &bob.id().await[..8]),
+        format!("NAMES {channel},#a"),
+        format!("PART #a,{channel}"),
+        "JOIN #a,&other-1f2e3d4c".into(),
+    ] {
+        let answer = irc.all(&line).await.concat();
+        assert!(answer.contains(" 407 "), "{line}: {answer}");
+    }
+    assert_eq!(ada.names(&room).await, ["ada", "bob"]);
+    assert_eq!(irc.all(&format!("JOIN #a,{channel}")).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_deny_a_member_or_a_ban_that_it_has_yet_to_read() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let link = ada.call("link", json!({ "room": room })).await;
+    cluster.manifest().partition(&[RELAYS[0]]).unwrap();
+    eventually(true, async || ada.me().await["rooms"][0]["held_up"].is_string()).await;
+    let cy = Person::new(&bob.node, "cy").await;
+    cy.call("join", link).await;
+    let (channel, nick) =
+        (format!("&garden-{}", &room[..8]), format!("cy|{}", &cy.id().await[..8]));
+    let is_refused = async |line: String| {
+        let answer = Irc::log_in(&ada, "standard-replies").await.all(&line).await.concat();
+        assert!(answer.contains(" UNAVAILABLE "), "{line}: {answer}");
+    };
+    tokio::join!(
+        is_refused(format!("KICK {channel} {nick}")),
+        is_refused(format!("MODE {channel} -b {nick}"))
+    );
+}
+
+#[tokio::test]
+async fn one_who_logs_in_while_a_lost_timeline_is_read_again_is_not_sent_what_they_have_read() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    ada.say(&room, "old").await;
+    bob.sees(&room, &["old"]).await;
+    bob.call("mark_read", json!({ "room": room })).await;
+    // An import saves the mark at once.
+    let moved = Person::new(&ada.node, "bob").await;
+    moved.call("import", bob.call("export", json!({})).await).await;
+    cluster.kill(RELAYS[0]);
+    std::fs::remove_file(ada.node.data.join("rooms.db")).unwrap();
+    cluster.manifest().partition(&[RELAYS[0]]).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    moved.me().await;
+    let mut irc = Irc::log_in(&moved, "sasl").await;
+    irc.after(" JOIN ").await;
+    bob.say(&room, "new").await;
+    cluster.manifest().heal().unwrap();
+    let first = irc.after(" PRIVMSG ").await;
+    assert!(first.ends_with(":new"), "{first}");
+}
+
+#[tokio::test]
+async fn no_later_message_overtakes_an_echo() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let talk = async || {
+        let mut irc = Irc::log_in(&ada, "echo-message message-tags").await;
+        let lines = irc.all(&format!("PRIVMSG &garden-{} :hi\n", &room[..8]).repeat(40)).await;
+        let posts = lines.iter().filter(|it| it.contains(" PRIVMSG "));
+        posts.map(|it| tag(it, "msgid").to_owned()).collect::<Vec<_>>()
+    };
+    let all = <[_; 4]>::from(tokio::join!(talk(), talk(), talk(), talk()));
+    let order = ada.all_ids(&room).await;
+    for heard in all {
+        let places: Vec<_> =
+            heard.iter().map(|id| order.iter().position(|it| it == id).unwrap()).collect();
+        assert!(places.len() >= 40 && places.is_sorted_by(|a, b| a + 1 == *b), "{places:?}");
+    }
+}

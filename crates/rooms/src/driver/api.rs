@@ -20,6 +20,10 @@ pub enum Request {
     /// Opens the direct room with somebody, and sends them a request unless they are in it.
     Direct(AccountId),
     In(RoomId, Action),
+    /// Done once the node has every invitation to the account that was acknowledged before it was asked.
+    RefreshInbox,
+    /// The same for who is in the account's rooms.
+    RefreshLogs,
 }
 
 #[derive(Clone, Debug)]

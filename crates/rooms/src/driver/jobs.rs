@@ -20,7 +20,7 @@ use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
 
 /// A job that has published nothing by then is refused.
-const PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 /// A private send starts the next read so long before the last one lapses, so a busy room never waits.
 const READ_AHEAD: Duration = Duration::from_secs(1);
 /// Of one account in one room.

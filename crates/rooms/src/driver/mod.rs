@@ -10,6 +10,7 @@ mod draft;
 mod feed;
 mod jobs;
 mod plan;
+mod refresh;
 mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use api::Source;
 use backups::Backup;
 use feed::Feed;
 use jobs::Task;
+use refresh::Refresh;
 use space::Space;
 
 /// A private message is sent only after a whole read of the log that began within this time. A stream
@@ -47,6 +49,7 @@ pub struct Driver<E> {
     inboxes: BTreeMap<AccountId, Feed<E>>,
     backups: BTreeMap<AccountId, Backup<E>>,
     spaces: BTreeMap<RoomId, Space<E>>,
+    refreshes: Vec<Refresh>,
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
     touched: BTreeSet<RoomId>,
@@ -114,13 +117,14 @@ impl<E: Clone> Driver<E> {
         let cx = Cx { network, now, rng: Rng::new(seed), outputs: Vec::new(), numbers: 0 };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
-        let (marked, next_save) = Default::default();
+        let (refreshes, marked, next_save) = Default::default();
         let mut driver = Self {
             cx,
             accounts,
             inboxes,
             backups,
             spaces,
+            refreshes,
             blocked,
             touched,
             moved,
@@ -247,6 +251,11 @@ impl<E: Clone> Driver<E> {
             Request::In(room, action) => {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Act(action))
             }
+            Request::RefreshInbox => return self.refresh(call, id, vec![Source::Inbox(id)]),
+            Request::RefreshLogs => {
+                let logs = account.rooms.keys().copied().map(Source::Log).collect();
+                return self.refresh(call, id, logs);
+            }
         };
         let room = address.id();
         if account.rooms.len() >= MAX_ROOMS && !account.rooms.contains_key(&room) {
@@ -324,6 +333,7 @@ impl<E: Clone> Driver<E> {
             }
             finished.into_iter().for_each(|job| self.finish(room, job));
         }
+        self.drive_refreshes();
         for source in mem::take(&mut self.moved) {
             self.feed(source).into_iter().for_each(|(feed, cx)| feed.save(cx));
         }

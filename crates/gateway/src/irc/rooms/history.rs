@@ -146,8 +146,8 @@ impl Task {
     }
 
     async fn place(&self, room: RoomId, message: &str) -> Result<Range<u64>, Refusal> {
-        let page: Page = self.ask(page(room, 1, &[("around", json!(message))])).await?;
-        Ok(page.messages.first().map_or(0..0, |it| it.position..it.position + 1))
+        let call = Call::Locate { room: room.to_string(), message: message.into() };
+        self.ask(call).await.map(|position: u64| position..position + 1)
     }
 
     /// If the client goes on `by_time`, this reads past the limit to the end of a millisecond.

@@ -5,6 +5,7 @@ use rooms::AccountId;
 use rooms::record::Role;
 use serde_json::Value;
 
+use super::ONE_AT_A_TIME;
 use super::people::{Source, parts, unmask};
 use super::seat::{self, Member, People};
 use super::task::{Failure, Outcome, Task, error};
@@ -168,7 +169,7 @@ impl Task {
     }
 
     async fn unban(&mut self, nick: &str) -> Outcome {
-        if let Some((account, banned)) = self.person(nick).await?.filter(|it| it.1.role.is_none()) {
+        if let Some((account, banned)) = self.seek(nick, |it| it.role.is_none()).await? {
             self.call(Call::Unban { room: self.id()?, who: account.to_string() }).await?;
             self.confirm(&["-b", &banned.source.mask()]);
             self.update(move |seat, _| seat.set_member(account, None));
@@ -190,6 +191,9 @@ impl Task {
 
     /// What calls take for the one whom `nick` names.
     async fn account(&self, nick: &str) -> Outcome<String> {
+        if nick.contains(',') {
+            return Err(error(numeric::TOO_MANY_TARGETS, &[nick, ONE_AT_A_TIME]));
+        }
         if nick.contains('|') || nick.parse::<AccountId>().is_ok() {
             return Ok(nick.into());
         }
@@ -200,7 +204,20 @@ impl Task {
     async fn member(&self, nick: &str) -> Outcome<(AccountId, Member)> {
         let absent =
             || error(numeric::USER_NOT_IN_CHANNEL, &[nick, &self.target, "They are not in it"]);
-        self.person(nick).await?.filter(|it| it.1.role.is_some()).ok_or_else(absent)
+        self.seek(nick, |it| it.role.is_some()).await?.ok_or_else(absent)
+    }
+
+    /// `None` only once the node has asked the network.
+    async fn seek(
+        &self,
+        nick: &str,
+        fits: fn(&Member) -> bool,
+    ) -> Outcome<Option<(AccountId, Member)>> {
+        if let Some(found) = self.person(nick).await?.filter(|it| fits(&it.1)) {
+            return Ok(Some(found));
+        }
+        self.call(Call::Refresh { room: self.id()? }).await?;
+        Ok(self.person(nick).await?.filter(|it| fits(&it.1)))
     }
 
     /// `None` if they have neither joined nor been banned.

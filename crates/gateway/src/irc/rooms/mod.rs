@@ -27,9 +27,10 @@ use futures_util::future::BoxFuture;
 use rooms::{RecordId, RoomId};
 
 use super::input::Command;
+use super::numeric;
 use super::output::{Label, Output};
-use crate::service::chat::Caller;
 use crate::service::chat::answer::Invitation;
+use crate::service::chat::{Caller, find};
 use news::{News, Reader};
 use seat::Seat;
 use task::Task;
@@ -39,6 +40,7 @@ pub const PREFIX: char = '&';
 /// The pause after updates were refused.
 const REST: Duration = Duration::from_secs(2);
 const MAX_TOLD: usize = 1024;
+const ONE_AT_A_TIME: &str = "Name one room and one nick at a time";
 
 pub struct Rooms {
     reader: Reader,
@@ -89,6 +91,16 @@ impl Rooms {
         (target.starts_with(PREFIX) || may_be_nick && !target.starts_with('#')).then_some(target)
     }
 
+    pub fn has(&self, channel: &str) -> bool {
+        self.by_id(channel).is_some()
+    }
+
+    /// The room whose id a `channel` ends in. A client may know it by an older name.
+    fn by_id(&self, channel: &str) -> Option<&Seat> {
+        let id = find("room", channel.strip_prefix(PREFIX)?, self.seats.keys()).ok()?;
+        self.seats.get(id).filter(|it| it.is_channel())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.command.is_some()
     }
@@ -99,6 +111,9 @@ impl Rooms {
     }
 
     pub fn obey(&mut self, command: &Command, target: &str, label: Label, out: &Output) {
+        // The name may have passed to another user since the last news.
+        let named = self.seats.values_mut().filter(|it| it.name.eq_ignore_ascii_case(target));
+        named.for_each(|seat| seat.follow_peer(&self.reader.caller, &out.node));
         let answer = Task::new(self, command, target, out.node).run();
         self.command = Some(answer.map(|task| Event::Answer(label, task)).boxed());
     }
@@ -162,6 +177,10 @@ impl Told {
     fn remove(&mut self, id: RecordId) -> bool {
         self.0.iter().position(|it| *it == id).and_then(|at| self.0.remove(at)).is_some()
     }
+}
+
+pub fn refuse_in_list(room: &str, out: &mut Output) {
+    out.reply(numeric::TOO_MANY_TARGETS, &[room, ONE_AT_A_TIME]);
 }
 
 /// Notices from the service. A long line, such as an export, takes several.

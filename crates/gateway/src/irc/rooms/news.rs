@@ -19,7 +19,7 @@ use crate::irc::Post;
 use crate::irc::caps::Cap;
 use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
-use crate::service::chat::answer::{Invitation, Me, Members, Page, Room, Updates};
+use crate::service::chat::answer::{Invitation, Me, Members, Message, Page, Room, Updates};
 use crate::service::chat::{Call, Caller};
 
 const REBUILT: &str =
@@ -102,6 +102,24 @@ impl Reader {
     }
 }
 
+impl News {
+    /// Takes out the messages that stand after `sent`, and all that may be about them.
+    pub fn split_after(&mut self, sent: &Message) -> Updates {
+        let Updates { messages, edited, reactions, deleted, cursor, rebuilt, .. } =
+            &mut self.updates;
+        let is_later = |it: &mut Message| it.room == sent.room && it.position > sent.position;
+        Updates {
+            messages: messages.extract_if(.., is_later).collect(),
+            edited: mem::take(edited),
+            reactions: mem::take(reactions),
+            deleted: mem::take(deleted),
+            cursor: *cursor,
+            rebuilt: *rebuilt,
+            ..Updates::default()
+        }
+    }
+}
+
 impl Rooms {
     pub(super) fn on_news(&mut self, mut news: News, out: &mut Output) {
         if let Some(me) = news.me.take() {
@@ -116,18 +134,27 @@ impl Rooms {
         }
         self.reader.pass(&news);
         tell(news.updates.rebuilt.then_some(REBUILT), out);
-        self.tell_of_posts(&news.updates, out);
-        self.tell_of_deletions(&news.updates, out);
+        self.tell_of_messages(&news.updates, out);
         for it in news.updates.unread {
             self.seats.entry(it.room).and_modify(|seat| seat.follow_mark(it.counts.read, out));
         }
     }
 
+    pub(super) fn tell_of_messages(&mut self, updates: &Updates, out: &mut Output) {
+        self.tell_of_posts(updates, out);
+        self.tell_of_deletions(updates, out);
+    }
+
     fn tell_of_posts(&mut self, updates: &Updates, out: &mut Output) {
         let caller = &self.reader.caller;
+        // In another order, a mark may go back.
+        for it in &updates.unread {
+            self.seats.entry(it.room).and_modify(|seat| seat.past = seat.past.min(it.counts.read));
+        }
         for message in &updates.messages {
             let Some(seat) = self.seats.get_mut(&message.room) else { continue };
-            let is_repeat = updates.rebuilt && message.position <= seat.latest;
+            let is_repeat =
+                message.position <= seat.past || updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
             if !self.posts.remove(message.id) && !is_repeat {
                 out.post(&seat.post(caller, message, out));
@@ -204,23 +231,25 @@ impl Rooms {
         let caller = &self.reader.caller;
         let people =
             news.members.get(&room.id).map(|it| seat::people(caller, &it.members, &out.node));
-        let peer = room.peer.map(|it| Source::new(caller, it, &room.name, &out.node));
-        let peer = peer.map(|it| it.nick().to_owned());
         if let Some(seat) = self.seats.get_mut(&room.id) {
             people.into_iter().for_each(|it| seat.follow_people(it, out));
             if room.description != seat.room.description {
                 out.send("TOPIC", &[&seat.name, &room.description]);
             }
             seat.follow_mark(room.counts.read, out);
-            peer.into_iter().for_each(|nick| seat.name = nick);
             seat.room = room;
+            seat.follow_peer(caller, &out.node);
             return;
         }
         let short = seat::channel(&room.name, room.id);
         let is_taken = self.seats.values().any(|it| it.name == short);
         let channel = if is_taken { format!("{PREFIX}room-{}", room.id) } else { short };
         let end = news.ends.get(&room.id).map_or(&[][..], |it| &it.messages);
-        let mut seat = Seat::new(room, peer.unwrap_or(channel));
+        let mut seat = Seat::new(room, channel);
+        seat.follow_peer(caller, &out.node);
+        if self.reader.cursor.is_none() {
+            seat.past = seat.room.counts.read;
+        }
         seat.latest = end.last().map_or(0, |it| it.position);
         if seat.is_channel() {
             seat.join(people, out);

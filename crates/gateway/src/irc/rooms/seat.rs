@@ -33,6 +33,8 @@ pub struct Seat {
     /// The position of its last message, and that at which the last answer of history ended.
     pub latest: u64,
     pub edge: u64,
+    /// How far it had been read when the client logged in. A node that reads it again has all that as news.
+    pub past: u64,
 }
 
 pub type People = BTreeMap<AccountId, Member>;
@@ -77,11 +79,18 @@ pub fn modes(room: &Room) -> &'static str {
 
 impl Seat {
     pub fn new(room: Room, name: String) -> Self {
-        Self { room, name, people: None, count: 0, is_large: false, latest: 0, edge: 0 }
+        Self { room, name, people: None, count: 0, is_large: false, latest: 0, edge: 0, past: 0 }
     }
 
     pub fn is_channel(&self) -> bool {
         self.room.peer.is_none()
+    }
+
+    /// Names a direct room after the nick that the other has now.
+    pub fn follow_peer(&mut self, caller: &Caller, here: &base::NodeId) {
+        if let Some(peer) = self.room.peer {
+            self.name = Source::new(caller, peer, &self.room.name, here).nick().into();
+        }
     }
 
     /// Whom a line by `author` is to.

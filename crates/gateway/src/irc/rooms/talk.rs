@@ -45,9 +45,8 @@ impl Task {
             None => self.open_talk().await?.to_string(),
         };
         let sent: Message = self.ask(Call::Send { room, text, key: None, reply_to: None }).await?;
-        self.sent = Some(sent.id);
         // A client goes on from the last line that it saw, so an echo must not overtake others' messages.
-        self.catch_up().await;
+        self.catch_up_to(&sent).await;
         self.then(move |rooms, out| {
             let seat = rooms.seats.get(&sent.room).filter(|_| out.caps.has(Cap::EchoMessage));
             seat.into_iter().for_each(|it| out.post(&it.post(&rooms.reader.caller, &sent, out)));

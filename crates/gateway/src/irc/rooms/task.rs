@@ -15,7 +15,7 @@ use crate::irc::input::Command;
 use crate::irc::numeric;
 use crate::irc::output::{Label, Output};
 use crate::service::chat::Call;
-use crate::service::chat::answer::{Invitation, Room};
+use crate::service::chat::answer::{Invitation, Message, Room, Updates};
 use crate::service::invalid;
 
 pub const NO_ROOM: &str = "You are in no such room";
@@ -41,9 +41,11 @@ pub struct Task {
     /// The kind of batch that the answer is, if any.
     pub batch: Option<&'static str>,
     /// The message that it has sent, which the news must leave out.
-    pub sent: Option<RecordId>,
+    sent: Option<RecordId>,
     news: Vec<Result<Box<News>, Refusal>>,
     effects: Vec<Effect>,
+    /// The news that is told after the answer.
+    later: Vec<Updates>,
 }
 
 pub enum Failure {
@@ -79,6 +81,8 @@ impl Task {
         };
         let invitations =
             rooms.invitations.iter().filter(|it| name(it).eq_ignore_ascii_case(target));
+        let invitations: BTreeMap<_, _> = invitations.map(|it| (it.room, it.id)).collect();
+        let seat = seat.or_else(|| rooms.by_id(target).filter(|_| invitations.is_empty()));
         // Eight digits can be matched by trying keys. The node refuses a nick that fits two people.
         let has_double = |seat: &Seat| {
             rooms.seats.values().filter(|it| it.name.eq_ignore_ascii_case(&seat.name)).count() > 1
@@ -92,11 +96,12 @@ impl Task {
             target: seat.map_or(target, |it| &it.name).into(),
             room: seat.map(|it| it.room.clone()),
             edge: seat.map_or(0, |it| it.edge),
-            invitations: invitations.map(|it| (it.room, it.id)).collect(),
+            invitations,
             batch: None,
             sent: None,
             news: Vec::new(),
             effects: Vec::new(),
+            later: Vec::new(),
         }
     }
 
@@ -120,10 +125,14 @@ impl Task {
             news.for_each(|it| rooms.on_event(it, out));
             self.effects.into_iter().for_each(|it| it(rooms, out));
         };
-        let Some(kind) = self.batch else { return out.respond(label, write) };
-        let batch = out.open(label, &[kind, &self.target]);
-        out.within(batch, write);
-        out.close(batch);
+        if let Some(kind) = self.batch {
+            let batch = out.open(label, &[kind, &self.target]);
+            out.within(batch, write);
+            out.close(batch);
+        } else {
+            out.respond(label, write);
+        }
+        self.later.iter().for_each(|it| rooms.tell_of_messages(it, out));
     }
 
     async fn dispatch(&mut self, verb: &str, params: &[&str]) -> Outcome {
@@ -203,6 +212,13 @@ impl Task {
                 return;
             }
         }
+    }
+
+    /// The same, so that the answer stands in the place of the message that it has `sent`.
+    pub async fn catch_up_to(&mut self, sent: &Message) {
+        self.sent = Some(sent.id);
+        self.catch_up().await;
+        self.later.extend(self.news.iter_mut().flatten().map(|it| it.split_after(sent)));
     }
 
     pub fn reply(&mut self, numeric: &'static str, params: &[&str]) {

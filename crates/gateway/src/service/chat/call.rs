@@ -52,7 +52,7 @@ pub enum Call {
     },
     /// Stores one piece, in base64, of a file of `size` bytes.
     #[command(skip)]
-    Upload { room: String, size: u64, data: String },
+    Upload { room: String, size: u64, data: String, name: Option<String> },
     /// Sends the file that those pieces make.
     #[command(skip)]
     SendFile(Attachment),
@@ -187,6 +187,14 @@ pub enum Call {
     SignUp { code: String, name: String },
     /// Exports the accounts that a revoked user had, or that an import replaced. For the admin.
     Recover { user: String },
+    /// For a protocol's own needs: a message's position, though it may have been deleted.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    Locate { room: String, message: String },
+    /// Likewise: reads all that has been acknowledged in a room.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    Refresh { room: String },
 }
 
 #[derive(Clone, Serialize, Deserialize, clap::Args)]
@@ -274,7 +282,7 @@ impl Call {
         use Call::*;
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
-            Download { .. } | Preview { .. } => true,
+            Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
             Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
                 !device.read_only && device.rooms.is_none() && device.expires.is_none()

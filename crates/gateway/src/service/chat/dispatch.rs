@@ -10,7 +10,6 @@ use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId};
 use serde_json::{Value, json};
 
 use super::engine::Engine;
-use super::names::find;
 use super::{Call, Errand, Reply, answer};
 use crate::Token;
 use crate::service::users::Device;
@@ -29,7 +28,7 @@ pub struct Pending {
     asker: Asker,
     call: Call,
     room: Option<RoomId>,
-    /// It waits for its room to be read, and then begins again.
+    /// It waits for a read, and then begins again.
     is_deferred: bool,
     reply: Reply,
 }
@@ -37,8 +36,8 @@ pub struct Pending {
 /// A refusal ends one call, and a failure of the disk ends the engine.
 pub enum Failure {
     Refused(Refusal),
-    /// The node lacks a message of this room. The refusal holds only once it has asked the network.
-    Missing(RoomId, Refusal),
+    /// The node lacks what was named. The refusal holds only once it has made this read.
+    Missing(Box<Request>, Refusal),
     Disk(anyhow::Error),
 }
 
@@ -104,9 +103,7 @@ impl Engine {
         let (request, is_deferred) = match self.step(&asker, call.clone()) {
             Ok(Step::Ask(request)) => (request, false),
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
-            Err(Failure::Missing(room, _)) if !is_fresh => {
-                (Request::In(room, Action::Refresh), true)
-            }
+            Err(Failure::Missing(read, _)) if !is_fresh => (*read, true),
             Err(failure) => return self.answer(reply, Err(failure)),
         };
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
@@ -125,8 +122,8 @@ impl Engine {
         let Pending { asker, call, room, is_deferred, reply } =
             self.pending.remove(&number).expect("it was asked");
         let done = self.driver.account(asker.account).ok_or(Error::NoAccount).and(done);
-        if let (Ok(_), true, Some(room)) = (&done, is_deferred, room) {
-            self.place(room)?;
+        if done.is_ok() && is_deferred {
+            room.into_iter().try_for_each(|room| self.place(room))?;
             return self.attempt(asker, call, reply, true);
         }
         let result = done.map_err(Failure::from).and_then(|done| {
@@ -256,8 +253,7 @@ impl Engine {
         // One who was removed must not learn which messages the node has had since.
         let open =
             |name: &str| Ok::<_, Failure>(self.driver.room(me, self.find_room(asker, name)?)?.id);
-        let invitation =
-            |name: &str| find("invitation", name, self.driver.invitations(me).map(|it| it.0.id));
+        let invitation = |name: &str| self.find_invitation(asker, name);
         match call {
             Call::Me {} => return answer(self.timed(asker, |it| Ok(it.me(asker)?))?),
             Call::Updates { after, .. } => return answer(json!(self.updates(asker, after)?)),
@@ -274,6 +270,9 @@ impl Engine {
             Call::MarkRead { room, message } => {
                 let room = self.find_room(asker, &room)?;
                 return answer(json!(self.mark_read(asker, room, message.as_deref())?));
+            }
+            Call::Locate { room, message } => {
+                return answer(json!(self.find_position(open(&room)?, &message)?));
             }
             Call::Export {} => {
                 return answer(
@@ -344,6 +343,7 @@ impl Engine {
                 return in_room(&room, self.react(asker, open(&room)?, &message, &emoji, false)?);
             }
             Call::Typing { room } => return in_room(&room, Action::Typing),
+            Call::Refresh { room } => return in_room(&room, Action::Refresh),
             Call::Leave { room } => return in_room(&room, Action::Leave),
             Call::Describe { room, name, description, open } => {
                 return in_room(&room, Action::Describe { name, description, open });

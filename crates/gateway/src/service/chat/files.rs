@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
 use client::{Code, Refusal};
 use mesh::{Command, Cursor, Reply, Start};
-use rooms::file::{Hash, MAX_PIECE, MAX_PIECES, MAX_SIZE, Piece};
+use rooms::file::{File, Hash, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_SIZE, Piece};
 use serde_json::{Value, json};
 
 use super::uplink::Charge;
@@ -25,6 +25,14 @@ pub fn too_large() -> Refusal {
     Refusal::new(Code::TooLarge, limits)
 }
 
+pub fn check_name(name: &str) -> Result<(), Refusal> {
+    File::is_plain_name(name).then_some(()).ok_or_else(|| {
+        invalid(format!(
+            "a file's name is 1 to {MAX_FILE_NAME} bytes, with no slash or control character"
+        ))
+    })
+}
+
 impl Caller {
     pub(super) async fn upload(
         self,
@@ -36,7 +44,7 @@ impl Caller {
         if size > MAX_SIZE || data.len() > MAX_PIECE {
             return Err(too_large());
         }
-        self.ask::<Value>(Call::Upload { room, size, data: String::new() }).await?;
+        self.ask::<Value>(Call::Upload { room, size, data: String::new(), name: None }).await?;
         let piece = self.service.chat.uploads.run(self.user.number, self.store(&data)).await?;
         self.spare_rate(piece);
         Ok(json!({ "piece": piece.to_string() }))

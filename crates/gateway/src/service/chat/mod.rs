@@ -210,7 +210,8 @@ impl Caller {
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
             Call::SignUp { code, name } => service.sign_up(code, name).await,
-            Call::Upload { room, size, data } => {
+            Call::Upload { room, size, data, name } => {
+                name.iter().try_for_each(|it| files::check_name(it))?;
                 detached(self.upload(room, size, data), memory).await
             }
             Call::Download { .. } | Call::Preview { .. } => {

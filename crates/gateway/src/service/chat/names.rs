@@ -6,7 +6,7 @@ use std::fmt::Display;
 use client::{Code, Refusal};
 use rooms::file::Piece;
 use rooms::text::SHORT_ID as SHORT;
-use rooms::{AccountId, Error, RecordId, RoomId};
+use rooms::{AccountId, Action, Error, RecordId, Request, RoomId};
 
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
@@ -72,7 +72,16 @@ pub fn linked_message(name: &str) -> Option<&str> {
 }
 
 fn missing(room: RoomId) -> Failure {
-    Failure::Missing(room, Refusal::new(Code::NotFound, Error::<Refusal>::NoMessage.to_string()))
+    let refusal = Refusal::new(Code::NotFound, Error::<Refusal>::NoMessage.to_string());
+    after_read(Request::In(room, Action::Refresh), refusal)
+}
+
+/// The node may yet have to `read` what it does not find.
+fn after_read(read: Request, refusal: Refusal) -> Failure {
+    match refusal.code {
+        Code::NotFound => Failure::Missing(read.into(), refusal),
+        _ => refusal.into(),
+    }
 }
 
 impl Engine {
@@ -83,10 +92,8 @@ impl Engine {
             Ok(id) => Ok(id),
             Err(_) => {
                 let known = self.timeline.ids_from(room, &digits(name))?;
-                find("message", name, known.into_iter()).map_err(|refusal| match refusal.code {
-                    Code::NotFound => Failure::Missing(room, refusal),
-                    _ => refusal.into(),
-                })
+                find("message", name, known.into_iter())
+                    .map_err(|it| after_read(Request::In(room, Action::Refresh), it))
             }
         }
     }
@@ -95,6 +102,12 @@ impl Engine {
     pub fn find_placed(&self, room: RoomId, name: &str) -> Result<Kept, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
         post.filter(Kept::is_placed).ok_or_else(|| missing(room))
+    }
+
+    /// One that was deleted before it came has no position, and would have stood at its time.
+    pub fn find_position(&self, room: RoomId, name: &str) -> Result<u64, Failure> {
+        let post = self.timeline.post(room, self.find_message(room, name)?)?;
+        post.map(|it| it.position.unwrap_or(it.message.sent_at.0)).ok_or_else(|| missing(room))
     }
 
     /// One that the account's pages have.
@@ -134,12 +147,20 @@ impl Engine {
     }
 
     /// A short name must be that of somebody in the asker's rooms, or whom they ignore.
-    pub fn find_account(&self, asker: &Asker, name: &str) -> Result<AccountId, Refusal> {
+    pub fn find_account(&self, asker: &Asker, name: &str) -> Result<AccountId, Failure> {
         let rooms =
             self.rooms_of(asker).filter_map(|room| self.driver.room(asker.account, room).ok());
         let known =
             rooms.flat_map(|room| room.people()).chain(self.account(asker).ignored.iter().copied());
-        name.parse().or_else(|_| find("account", name, known))
+        name.parse().or_else(|_| find("account", name, known)).or_else(|refusal| {
+            self.check_caught_up(asker)?;
+            Err(after_read(Request::RefreshLogs, refusal))
+        })
+    }
+
+    pub fn find_invitation(&self, asker: &Asker, name: &str) -> Result<RecordId, Failure> {
+        let known = self.driver.invitations(asker.account).map(|it| it.0.id);
+        find("invitation", name, known).map_err(|it| after_read(Request::RefreshInbox, it))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a message, an edit or a reaction publishes, and what its sender is answered.
 
 use client::{Code, Refusal};
-use rooms::file::{File, MAX_CAPTION, MAX_FILE_NAME};
+use rooms::file::{File, MAX_CAPTION};
 use rooms::record::Content;
 use rooms::{Action, Error, RecordId, RoomId, text};
 
@@ -20,11 +20,8 @@ impl Attachment {
             preview: self.preview.as_ref().map(parse).transpose()?,
         });
         let (text, key) = (self.text.clone().unwrap_or_default(), self.key.clone().map(Vec::from));
-        if !file.has_plain_name() {
-            Err(invalid(format!(
-                "a file's name is 1 to {MAX_FILE_NAME} bytes, with no slash or control character"
-            )))
-        } else if !file.is_small_enough() {
+        super::files::check_name(&file.name)?;
+        if !file.is_small_enough() {
             Err(super::files::too_large())
         } else if text.len() > MAX_CAPTION {
             Err(Refusal::new(

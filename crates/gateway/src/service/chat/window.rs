@@ -12,10 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-const FIRST: usize = 2;
 const WIDEST: usize = 64;
 const ROUND: usize = 8;
 const MAX_QUEUE: Duration = Duration::from_millis(25);
+/// The window stays so narrow that no piece need take longer, even if the line is what makes it slow.
+/// Keepers' proofs lapse after three seconds, and the piece is then sent again.
+const SLOWEST: Duration = Duration::from_secs(2);
 /// After so long a pause, the line is measured anew.
 const IDLE: Duration = Duration::from_secs(10);
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -75,7 +77,7 @@ impl Window {
 impl State {
     fn try_enter(&mut self) -> bool {
         if self.running == 0 && self.used_at.is_none_or(|at| at.elapsed() > IDLE) {
-            *self = Self { width: FIRST, quickest: Duration::MAX, ..Self::default() };
+            *self = Self { width: 1, quickest: Duration::MAX, ..Self::default() };
         }
         let has_room = self.running < self.width;
         self.used_at = Some(Instant::now());
@@ -87,7 +89,9 @@ impl State {
     fn leave(&mut self, taken: Option<Duration>) {
         self.running -= 1;
         self.round.extend(taken);
-        if self.round.len() < ROUND.max(self.width) {
+        // The first piece is a round by itself.
+        let length = if self.quickest == Duration::MAX { 1 } else { ROUND.max(self.width) };
+        if self.round.len() < length {
             return;
         }
         let least = self.round.drain(..).min().expect("the round is not empty");
@@ -96,7 +100,7 @@ impl State {
         let (step, was_full) = (self.width.div_ceil(4), std::mem::take(&mut self.was_full));
         if least > self.quickest + MAX_QUEUE {
             self.width -= step;
-        } else if was_full {
+        } else if was_full && least * (self.width + step) as u32 <= SLOWEST * self.width as u32 {
             self.width = WIDEST.min(self.width + step);
         }
     }
@@ -119,6 +123,11 @@ mod tests {
 
     #[test]
     fn the_window_opens_on_a_quick_line_and_stays_narrow_on_a_slow_one() {
-        assert_eq!([100, 150_000].map(|it| widest(Duration::from_micros(it))), [WIDEST, 3]);
+        assert_eq!([100, 150_000].map(|it| widest(Duration::from_micros(it))), [WIDEST, 2]);
+    }
+
+    #[test]
+    fn pieces_go_alone_where_two_would_outlast_their_proofs() {
+        assert_eq!(widest(Duration::from_millis(1700)), 1);
     }
 }
