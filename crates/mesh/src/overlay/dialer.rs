@@ -18,6 +18,10 @@ pub const DIALING: Duration = Duration::from_secs(4);
 const REDIAL: Duration = Duration::from_secs(1);
 /// With those three seconds, checkpoints still agree within ten of a heal.
 pub const LONGEST_DOUBT: Duration = Duration::from_secs(4);
+/// A lost node has about as many neighbours as we do, and pays for all their knocks when it is back.
+/// So knocks pause a second for so many of our links, up to a bound.
+const LINKS_A_SECOND: usize = 16;
+const LONGEST_KNOCK_PAUSE: Duration = Duration::from_secs(4);
 const WINDOW: usize = 16;
 /// A dial leaves the window after four usual handshakes, within these bounds.
 const LEAST_FRESH: Duration = Duration::from_millis(250);
@@ -123,6 +127,7 @@ impl Dialer {
             (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
         });
         let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
+        let knock_pause = (REDIAL * (links / LINKS_A_SECOND) as u32).min(LONGEST_KNOCK_PAUSE);
         self.is_held = false;
         dials.retain_mut(|dial| {
             let last = self.attempts.get(&dial.address).copied();
@@ -131,7 +136,8 @@ impl Dialer {
             // A knock seeks one key, and is too easily lost where checkpoints must agree in time.
             dial.knock &= !(dial.pressing || dial.in_doubt || shared.contains(&dial.address))
                 && last.is_some_and(|it| it.reply == Reply::None);
-            let rested = |it: Attempt| now - it.at >= if it.ended { dial.pause } else { DIALING };
+            let pause = if dial.knock { dial.pause.max(knock_pause) } else { dial.pause };
+            let rested = |it: Attempt| now - it.at >= if it.ended { pause } else { DIALING };
             // Where handshakes are slow, more of them would only delay all.
             let overdue = dial.in_doubt
                 && fresh < MOST_FRESH
@@ -194,7 +200,7 @@ impl Dialer {
 
     /// A neighbour's link has ended. It is likely down, so it gets a knock first.
     pub fn on_lost(&mut self, now: Instant, address: SocketAddr) {
-        let (at, reply) = (now - REDIAL, Reply::None);
+        let (at, reply) = (now - LONGEST_KNOCK_PAUSE, Reply::None);
         let lost = Attempt { at, ended: true, pressing: false, overdue: false, tries: 0, reply };
         let attempt = self.attempts.entry(address).or_insert(lost);
         (attempt.tries, attempt.reply) = (0, reply);
