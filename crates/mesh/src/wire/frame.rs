@@ -223,7 +223,8 @@ impl Frame {
 
     pub fn urgency(&self) -> Urgency {
         match self {
-            Self::Hello(hello) if hello.checkpoint.is_some() => Urgency::First,
+            // A new link has a poor rank, and would time out at a busy node and be made again.
+            Self::Hello(_) => Urgency::First,
             // The other notes must not leave behind the proofs and receipts that they count.
             Self::Ledger(note) if matches!(**note, ledger::Note::Accept { .. }) => Urgency::First,
             Self::Request(request) if request.path.lane() == Lane::Hot => Urgency::Hot,
