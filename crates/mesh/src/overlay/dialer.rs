@@ -19,9 +19,9 @@ const REDIAL: Duration = Duration::from_secs(1);
 /// With those three seconds, checkpoints still agree within ten of a heal.
 pub const LONGEST_DOUBT: Duration = Duration::from_secs(4);
 /// A lost node has about as many neighbours as we do, and pays for all their knocks when it is back.
-/// So knocks pause a second for so many of our links, up to a bound.
-const LINKS_A_SECOND: usize = 16;
-const LONGEST_KNOCK_PAUSE: Duration = Duration::from_secs(4);
+/// So each knock waits a second longer than the last, up to one for so many neighbours, and eight at most.
+const NEIGHBOURS_A_SECOND: usize = 8;
+const MOST_KNOCK_PAUSES: usize = 8;
 const WINDOW: usize = 16;
 /// A dial leaves the window after four usual handshakes, within these bounds.
 const LEAST_FRESH: Duration = Duration::from_millis(250);
@@ -127,7 +127,8 @@ impl Dialer {
             (!dial.pressing, last.map(|it| (it.tries.min(4), it.at)))
         });
         let gap = if dials.len() > FEW { self.gap } else { Duration::ZERO };
-        let knock_pause = (REDIAL * (links / LINKS_A_SECOND) as u32).min(LONGEST_KNOCK_PAUSE);
+        let most_pauses =
+            ((links + dials.len()) / NEIGHBOURS_A_SECOND).min(MOST_KNOCK_PAUSES) as u8;
         self.is_held = false;
         dials.retain_mut(|dial| {
             let last = self.attempts.get(&dial.address).copied();
@@ -136,7 +137,8 @@ impl Dialer {
             // A knock seeks one key, and is too easily lost where checkpoints must agree in time.
             dial.knock &= !(dial.pressing || dial.in_doubt || shared.contains(&dial.address))
                 && last.is_some_and(|it| it.reply == Reply::None);
-            let pause = if dial.knock { dial.pause.max(knock_pause) } else { dial.pause };
+            let pauses = last.filter(|_| dial.knock).map_or(0, |it| it.tries.min(most_pauses));
+            let pause = dial.pause.max(REDIAL * pauses.into());
             let rested = |it: Attempt| now - it.at >= if it.ended { pause } else { DIALING };
             // Where handshakes are slow, more of them would only delay all.
             let overdue = dial.in_doubt
@@ -200,7 +202,7 @@ impl Dialer {
 
     /// A neighbour's link has ended. It is likely down, so it gets a knock first.
     pub fn on_lost(&mut self, now: Instant, address: SocketAddr) {
-        let (at, reply) = (now - LONGEST_KNOCK_PAUSE, Reply::None);
+        let (at, reply) = (now - REDIAL, Reply::None);
         let lost = Attempt { at, ended: true, pressing: false, overdue: false, tries: 0, reply };
         let attempt = self.attempts.entry(address).or_insert(lost);
         (attempt.tries, attempt.reply) = (0, reply);
@@ -321,6 +323,18 @@ mod tests {
         assert_eq!(now, Instant(1_500_000));
         wanted.iter_mut().for_each(|it| it.pressing = true);
         assert_eq!((dialer.choose(now, 0, wanted).len(), dialer.next_turn()), (4, Instant::MAX));
+    }
+
+    #[test]
+    fn knocks_grow_rarer_only_among_many_neighbours() {
+        let knocks = [5, 200].map(|links| {
+            let (mut dialer, lost) = (Dialer::default(), Dial { knock: true, ..dials(0..1)[0] });
+            dialer.on_lost(Instant(1_000_000), lost.address);
+            (1..=60)
+                .flat_map(|at| dialer.choose(Instant(at * 1_000_000), links, vec![lost]))
+                .count()
+        });
+        assert_eq!(knocks, [60, 11]);
     }
 
     #[test]

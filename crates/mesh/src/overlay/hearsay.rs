@@ -10,11 +10,12 @@ use crate::link::Links;
 use crate::machine::LinkId;
 use crate::wire::meeting::Note;
 
-/// A start has made its links by then.
 const ASK_EVERY: Duration = Duration::from_secs(5);
 const WORD_LASTS: Duration = Duration::from_secs(12);
 /// A store answers a ping by then, or its link ends.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// So many questions wait while they grow fewer, since the node is then still making its links.
+const MANY: usize = 12;
 const MAX_QUESTIONS: usize = 256;
 
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub struct Hearsay {
     next_question: Option<Instant>,
     /// Whom we last asked, and of which store.
     asked: Set<(LinkId, NodeId)>,
+    /// How many questions there last were.
+    open: Option<usize>,
     /// When each was last said to answer.
     heard: Map<NodeId, Instant>,
     /// Neighbours' questions, and when they came.
@@ -70,6 +73,10 @@ impl Hearsay {
         if *self.next_question.get_or_insert(now + ASK_EVERY) <= now {
             self.next_question = Some(now + ASK_EVERY);
             self.asked = questions(links, directory);
+            let before = self.open.replace(self.asked.len()).unwrap_or(usize::MAX);
+            if (MANY..before).contains(&self.asked.len()) {
+                self.asked.clear();
+            }
             notes.extend(self.asked.iter().map(|&(link, store)| (link, Note::Hear(store))));
         }
         notes

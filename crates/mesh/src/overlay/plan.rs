@@ -9,6 +9,9 @@ use crate::wire::grid::Cell;
 
 /// About how many of its cell's stores a store tells of a new directory.
 const TOLD_IN_CELL: u64 = 8;
+/// Among more groups, each node lists its keepers from its own position on. In one order for all,
+/// a cell that starts would dial one store at a time, and drown each in turn.
+const LARGE_CELL: usize = 32;
 
 pub struct Plan {
     id: NodeId,
@@ -40,7 +43,11 @@ impl Plan {
             directory.group(position).keepers.iter().copied().filter(others).collect();
         let groups =
             [&self.cell].into_iter().chain(&bare).flat_map(|it| directory.groups_in(it.span()));
-        let keepers = groups.flat_map(|group| &group.keepers);
+        let mut groups: Vec<_> = groups.collect();
+        if groups.len() > LARGE_CELL {
+            groups.sort_by_key(|group| group.span.last.wrapping_sub(position));
+        }
+        let keepers = groups.into_iter().flat_map(|group| &group.keepers);
         self.keepers = self
             .custodians
             .iter()
