@@ -21,6 +21,8 @@ Each process also spent 70 ms seeding aws-lc from CPU jitter, a quarter of the m
 
 The machine had a load of 50 to 150 from other work, and **no row has the three runs that it should.** Three further real runs with faults, whose cores were taken by that work, kept 90%, 84% and 82%.
 
+The build with all the remedies also answered no knock while 400 ms behind, where today's answers one in twenty.
+
 Simulated: 400 nodes on ten machines that are 59% busy; one loses power for 15 s, and later one is cut off for 10 s.
 
 | build | the others' publishes | their p99 | handshake packets a publish |
@@ -36,8 +38,8 @@ Real processes, 320 on eight imitated machines:
 
 | | before | pace and knock first | all the remedies |
 |---|---|---|---|
-| `--faults`: the others' publishes | 94.9% | 96.0%, 96.5%, with the welcome in the hello | |
-| ready after the power is back | 8 s | 8 s, 4 s | |
+| `--faults`: the others' publishes | 94.9% | 96.0%, 96.5%, with the welcome in the hello | 96.8%, with changes to streams |
+| ready after the power is back | 8 s | 8 s, 4 s | 7 s |
 | `--start-only --cells 1 --cost-us 175`, where a store has as many links as among 2,000 nodes | not in 150 s | 31 s | 20 s, 21 s |
 | the same at 300 µs | not in 150 s | not in 150 s | not run |
 
