@@ -22,7 +22,7 @@ use crate::wire::frame::{ShortId, Work};
 const HICCUP: Duration = Duration::from_millis(100);
 /// A keeper is passed over if it is twice as slow as the next, and this much more. A copy on a spare
 /// must be carried home, so a smaller gain is not worth it.
-const FAR_SLOWER: Duration = Duration::from_millis(30);
+const FAR_SLOWER: Duration = Duration::from_millis(150);
 /// No queue explains an answer that takes this long, and so many times its link's slowness. That is
 /// evidence, as of a hung disk, so a spare is asked whatever the budget.
 const STUCK: Duration = Duration::from_secs(1);
@@ -337,7 +337,7 @@ impl Transfer {
     /// The slot of the slowest among the `first` few legs, if the next leg is far quicker.
     fn far_slowest(&self, net: &Net, legs: &[Leg], first: usize, work: &Work) -> Option<u8> {
         let slowness = |leg: &Leg| {
-            net.links.to(leg.keeper).map_or(Duration::ZERO, |it| self.worst_slowness(net.now, it.0))
+            net.links.to(leg.keeper).map_or(Duration::ZERO, |it| self.slowness(net.now, it.0))
         };
         let sender = if let Work::Read(read) = work { read.only } else { None };
         let others = legs[..first].iter().filter(|leg| Some(leg.keeper) != sender);
@@ -449,10 +449,7 @@ impl Transfer {
         let job = &mut self.jobs[&number];
         job.timed = from;
         let relays = job.relay.map_or(0, |it| it.1);
-        let is_read = job.order.work.is_read();
-        // A spare stores a message in two packets, so within the budget no slow keeper is awaited.
-        let is_awaited = is_read || relays > 0 || job.idle == 0 || from > job.since;
-        job.wake = from + slowness * is_awaited.into() + self.pace.hedge_after(is_read, relays);
+        job.wake = from + slowness + self.pace.hedge_after(job.order.work.is_read(), relays);
         self.timers.set(job.wake, Timer::Job(number));
     }
 }

@@ -27,7 +27,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Budget, Instant, Map, NodeId, Refusal, TopicId};
+use base::{Budget, Fading, Instant, Map, NodeId, Refusal, TopicId};
 use ledger::{Lane, Ledger};
 use membership::{Charter, Credential, Directory};
 
@@ -198,7 +198,7 @@ impl Transfer {
 
     pub fn handle_slow(&mut self, net: &Net, link: LinkId, delay: Duration) {
         if net.links.get(link).is_some() {
-            self.peer(link).set_slowness(net.now, delay);
+            self.peer(link).slowness = Fading::new(net.now, delay);
         }
     }
 

@@ -15,10 +15,6 @@ const MAX_ASKED: usize = 8 << 20;
 const LEARNING: f32 = 0.2;
 /// What is left of the failure rate after each tick: it halves in about 20 s.
 const FADING: f32 = 0.983;
-/// The worst slowness loses one part in so many with each tick: it halves in about two minutes.
-const SLOWNESS_TICKS: u32 = 333;
-/// No more is remembered, so that one long pause is forgotten within minutes.
-const MOST_REMEMBERED: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Peer {
@@ -35,7 +31,6 @@ pub struct Peer {
     /// When it is then taken for dead.
     pub dead_at: Instant,
     pub slowness: Fading,
-    worst_slowness: Duration,
     /// The standing queue at our end of its link, for ordinary and for hot work.
     delays: [Duration; 2],
     /// It steers routing, and never affects standing.
@@ -46,21 +41,9 @@ pub struct Peer {
 impl Peer {
     pub fn tick(&mut self, now: Instant) {
         self.failure_rate *= FADING;
-        self.worst_slowness -= self.worst_slowness / SLOWNESS_TICKS;
         self.credit.tick(now);
         // A link that we shed everything for brings no news that its queue is gone.
         self.delays = self.delays.map(|delay| delay / 4);
-    }
-
-    pub fn set_slowness(&mut self, now: Instant, slowness: Duration) {
-        self.slowness = Fading::new(now, slowness);
-        self.worst_slowness = self.worst_slowness.max(slowness.min(MOST_REMEMBERED));
-    }
-
-    /// That of the last minutes, for choosing among neighbours. A machine that its host pauses is
-    /// quick between the pauses, and most links are used too rarely to show it again.
-    pub fn worst_slowness(&self, now: Instant) -> Duration {
-        self.worst_slowness.max(self.slowness.at(now))
     }
 
     pub fn delay(&self, lane: Lane) -> Duration {

@@ -24,9 +24,9 @@ const SWAMPED: Duration = Duration::from_millis(400);
 // What makes a neighbour a worse next hop, counted in hops.
 const ALWAYS_FAILS: f32 = 2.5;
 const STALLED: f32 = 5.0;
-/// Less than a longer way, which would be more work. This slowness counts for half of it.
-const SLOW: f32 = 0.9;
-const HALF_SLOW: Duration = Duration::from_millis(40);
+const A_SECOND_SLOWER: f32 = 20.0;
+/// But little in all, since a longer way, or a relay that is no keeper, would be more work.
+const SLOW: f32 = 0.45;
 /// More than a longer way.
 const IS_SWAMPED: f32 = 1.5;
 const NO_CREDIT: f32 = 2.5;
@@ -81,10 +81,6 @@ impl Transfer {
 
     pub fn is_swamped(&self, now: Instant, link: LinkId) -> bool {
         self.slowness(now, link) > SWAMPED + 2 * self.pace.lateness()
-    }
-
-    pub(super) fn worst_slowness(&self, now: Instant, link: LinkId) -> Duration {
-        self.peers.get(&link).map_or(Duration::ZERO, |peer| peer.worst_slowness(now))
     }
 
     pub fn is_stalled(&self, link: LinkId) -> bool {
@@ -151,10 +147,9 @@ impl Transfer {
         let (failures, stalled) = (self.peers.get(&id))
             .map_or((0.0, false), |peer| (peer.failure_rate(), peer.stalled.is_some()));
         let never_served = !ledger.has_served(link.account);
-        let slowness = self.worst_slowness(now, id);
         ALWAYS_FAILS * failures
             + flag(stalled, STALLED)
-            + SLOW * slowness.div_duration_f32(slowness + HALF_SLOW)
+            + (self.slowness(now, id).as_secs_f32() * A_SECOND_SLOWER).min(SLOW)
             + flag(self.is_swamped(now, id), IS_SWAMPED)
             + flag(never_served, NEVER_SERVED)
             + flag(never_served && failures > 0.0, ONLY_FAILED)

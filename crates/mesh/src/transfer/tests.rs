@@ -413,27 +413,3 @@ fn two_swamped_homes_are_both_passed_over_unless_all_round_trips_are_as_late() {
         assert_eq!(relay.request(), asked);
     }
 }
-
-#[test]
-fn a_home_that_was_slow_is_passed_over_a_minute_later_but_not_ten() {
-    for (minutes, asked) in [(1, [Ask(1), Ask(2), Ask(3)]), (10, [Ask(0), Ask(1), Ask(2)])] {
-        let mut relay = Relay::new();
-        relay.run(|transfer, net| transfer.handle_slow(net, LinkId(1), Duration::from_secs(3)));
-        for _ in 0..120 * minutes {
-            relay.wait(Duration::from_millis(500));
-            relay.run(Transfer::tick);
-        }
-        assert_eq!(relay.request(), asked);
-    }
-}
-
-#[test]
-fn a_write_turns_to_a_spare_in_the_usual_time_though_its_keeper_is_known_to_be_slow() {
-    let mut relay = Relay::new();
-    for link in [LinkId(1), LinkId(2)] {
-        relay.run(|transfer, net| transfer.handle_slow(net, link, Duration::from_millis(300)));
-    }
-    assert_eq!(relay.request(), [Ask(0), Ask(2), Ask(3)]);
-    assert_eq!([relay.wait(TRIP), relay.prove(2), relay.prove(3)], [[], [], []]);
-    assert_eq!(relay.wait(TRIP), [Ask(4)]);
-}
