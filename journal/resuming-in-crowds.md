@@ -81,3 +81,41 @@ Its cursors carry no note of such a copy, so it starts from where a read has cle
 | Let the core pass on a retry, marked with when the stream first gave it, for the listeners who came since. | This removes the cause. It changes the core's events and the tail, and was not built. |
 
 It [has been since](a-retry-for-late-joiners.md).
+
+## The odd refusal, traced
+
+`workloads/community.toml` replaced the Python client, which had itself taken 14 s. With it the unchanged node resumed 10,000 users in 6.8 s on eight cores, of another machine than the one above.
+With everything on three busy cores, 4 of a bystander's 93 publishes were refused, and in a second run 17 of 130.
+
+**Wrong guesses.** That the gate refused them: a lone publish always passes it. That the 38,000 `Resume` commands, which all went to the core at once, stood in front of them. Each now waits for its read's turn, but one run in three still refused.
+
+**Cause.** A print of every standing queue showed none of commands, and up to 1.3 s on the links, in the storm of fresh subscriptions. A publish bears 400 ms there. Reads took turns, but 1,024 streams could start at once.
+That run's resumed storm reached only 205 ms and refused nothing, so for resumes the cause is inferred.
+
+| option | |
+|---|---|
+| Fewer reads while they are slow. | On paper. A read asks any four keepers and goes round a slow link, on which starts still pile up. |
+| Fewer starts under strain. | On paper. A node's own unread queue is no strain, and the first thousand would have gone already. |
+| 128 starts, and more only while others wait. | The line is empty half the time, so the limit never grew: 25.9 s on eight cores, with no thread half busy. |
+| **128 starts, and more while they take under 200 ms.** Reads wait while starts do. | Chosen. |
+
+A start first kept its place for 2 s. Beside late keepers, 57 of 200 streams then missed their deadline in a test, so it keeps it for 400 ms.
+
+| three busy cores, resumed | subscriptions refused | a bystander's publishes refused | seconds |
+|---|---|---|---|
+| before | 0, 0, 146 | none, now that the gate's floor is a rate | 21.8, 18.7, 21.9 |
+| `Resume` at its turn, in turn with those | 0, 30, 59 | 0, 0, 3 | 17.2, 23.3, 19.0 |
+| and the first limit on starts, later | none in four | none | 19 to 33 |
+| and the last, later still and beside another network | none in two | none | 31, 24 |
+
+| eight cores, in turn | seconds, resumed | the bystander's slowest in ms: fresh; resumed | delivery p99 just after, ms |
+|---|---|---|---|
+| before | 6.9, 13.8, 9.1 | 344, 663, 627; 220, 133, 119 | 1,407, 172, 98 |
+| after | 7.9, 9.6, 10.6 | 232, 275, 215; 134, 206, 81 | 429, 149, 148 |
+
+So it is no faster. The refusals were rare, and six clean runs do not prove them gone.
+
+**The limit.** The core thread is fully busy, at about 190 µs a topic for one read and one start, and the stores spend about 500 µs. That makes 7.4 s for these topics. A start checks at least three keepers' signatures,
+and each keeper makes one, so a report that covers many topics at once is what would lower it.
+
+**Left.** One run of 3,000 users, beside another network on the same cores, had 25 of 60,000 resumes refused. And a fresh subscription must be answered in 8 s, so a crowd that takes longer to start is refused and retries, now as `overloaded`.

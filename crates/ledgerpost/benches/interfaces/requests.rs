@@ -227,7 +227,7 @@ impl Load {
                 let mut command = tokio::process::Command::new(BINARY);
                 command.args([verb, &ask.topic(), "--json", "--config"]).arg(&node.config);
                 command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-                let mut child = command.spawn().unwrap();
+                let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
                 if let (Ask::Publish(_), Some(mut input)) = (ask, child.stdin.take()) {
                     input.write_all(&ask.payload()).await.unwrap();
                 }

@@ -33,7 +33,7 @@ const MAX_BACKLOG: usize = 128 << 20;
 const MAX_TAILS: usize = 32 << 20;
 /// Writing to a client costs about this much, however little is written. So the hub rests that long for
 /// each client that it has woken, and the messages that come meanwhile share the next write. At zero
-/// they come sooner, at three times the CPU. See journal/what-a-user-costs.md.
+/// they come sooner, at up to twice the CPU. See journal/what-a-user-costs.md.
 const REST_EACH: Duration = Duration::from_micros(10);
 const RESTS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
 
