@@ -97,7 +97,7 @@ That run's resumed storm reached only 205 ms and refused nothing, so for resumes
 | Fewer reads while they are slow. | On paper. A read asks any four keepers and goes round a slow link, on which starts still pile up. |
 | Fewer starts under strain. | On paper. A node's own unread queue is no strain, and the first thousand would have gone already. |
 | 128 starts, and more only while others wait. | The line is empty half the time, so the limit never grew: 25.9 s on eight cores, with no thread half busy. |
-| **128 starts, and more while they take under 200 ms.** Reads wait while starts do. | Chosen. |
+| 128 starts, and more while they take under 200 ms. Reads wait while starts do. | Built, and taken out again. |
 
 A start first kept its place for 2 s. Beside late keepers, 57 of 200 streams then missed their deadline in a test, so it keeps it for 400 ms.
 
@@ -115,7 +115,11 @@ A start first kept its place for 2 s. Beside late keepers, 57 of 200 streams the
 
 So it is no faster. The refusals were rare, and six clean runs do not prove them gone.
 
+**Why it is out again.** The outside check paused three keepers of ten stores and subscribed to 3,000 topics. Stuck starts held the places, and a fifth of the subscriptions to sound keepers were refused, against none before.
+With no fault, 3,000 starts at 40 ms took 4.6 s against 1.0. That is worse than what it mended, so **the odd refusal stays**. The branch `paced-starts` has the code.
+A start's time cannot tell a queue from distance or death. The limit should be for each link, and follow the standing queue that the transport already reports.
+
 **The limit.** The core thread is fully busy, at about 190 µs a topic for one read and one start, and the stores spend about 500 µs. That makes 7.4 s for these topics. A start checks at least three keepers' signatures,
 and each keeper makes one, so a report that covers many topics at once is what would lower it.
 
-**Left.** One run of 3,000 users, beside another network on the same cores, had 25 of 60,000 resumes refused. And a fresh subscription must be answered in 8 s, so a crowd that takes longer to start is refused and retries, now as `overloaded`.
+**Left.** One run of 3,000 users, beside another network on the same cores, had 25 of 60,000 resumes refused. And a fresh subscription must be answered in 8 s, so a crowd that takes longer to start is refused and retries.

@@ -52,8 +52,8 @@ async fn main() {
             run(name("page of 50, IRC"), async |load| load.irc(page).await).await;
         }
     }
-    let crowd = async |load: &mut Load| load.fan_out(256, 9_000, Way::Binary).await;
-    run("deliver, 9,000 binary, 256 B".into(), crowd).await;
+    let crowd = async |load: &mut Load| load.fan_out(256, 8_000, Way::Binary).await;
+    run("deliver, 8,000 binary, 256 B".into(), crowd).await;
     for (network, label) in [(Network::Far, "40 ms"), (Network::Chapters, "40 ms, chapters")] {
         for size in [256, LARGE] {
             let (name, page) = (|what| format!("{what}, {label}, {size} B"), Ask::HotPage(size));

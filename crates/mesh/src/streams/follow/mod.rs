@@ -2,7 +2,6 @@
 
 mod follower;
 mod handover;
-mod starts;
 mod suspicion;
 mod sweep;
 mod tally;
@@ -16,7 +15,6 @@ use base::{Bucket, Instant, Key, Map, Now, Rate, Refusal, Stamp, Topic, TopicId}
 
 use self::follower::{Follower, LONG_ABSENCE, Outcome, Stage};
 pub use self::handover::Handover;
-use self::starts::Starts;
 use self::sweep::{Cause, Turn, Way};
 use self::tally::Opened;
 use self::watch::{Verdict, Watch, usual_interval};
@@ -63,7 +61,6 @@ pub struct Followers {
     audiences: Map<TopicId, Vec<Call>>,
     pub wishes: VecDeque<Wish>,
     timers: Timers<Call>,
-    starts: Starts,
     queue: Queue,
     /// What each sweep's read counts as, by its ticket.
     reading: Map<u64, usize>,
@@ -123,7 +120,7 @@ impl Followers {
         follower.set_timer(&mut self.timers);
         self.all.insert(call, follower);
         if !is_paced {
-            self.line_up(cx.now, id, call);
+            self.join(id, call);
         }
     }
 
@@ -135,7 +132,6 @@ impl Followers {
             audience.retain(|&other| other != call);
             if audience.is_empty() {
                 self.audiences.swap_remove(&topic);
-                self.starts.give_up(topic);
                 self.wishes.push_back(Wish::Unfollow(topic));
             }
         }
@@ -143,27 +139,12 @@ impl Followers {
     }
 
     pub fn end(&mut self, cx: &mut Cx, call: Call, reason: Refusal) {
-        let is_in_line = self.in_line(call).is_some() && reason == Refusal::Unreachable;
-        let reason = if is_in_line { Refusal::Backlogged } else { reason };
         self.remove(call);
         cx.out.reply(call, Reply::Subscribed(Err(reason)));
     }
 
     /// The user is ready for the next page of its backlog.
-    pub fn read_backlog(&mut self, cx: &mut Cx, call: Call, extent: (usize, usize)) {
-        match self.starts.waiting.is_empty() {
-            true => self.read_now(cx, call, extent),
-            false => self.starts.reads.push((call, extent)),
-        }
-    }
-
-    fn release_reads(&mut self, cx: &mut Cx) {
-        for (call, extent) in std::mem::take(&mut self.starts.reads) {
-            self.read_now(cx, call, extent);
-        }
-    }
-
-    fn read_now(&mut self, cx: &mut Cx, call: Call, (limit, max_bytes): (usize, usize)) {
+    pub fn read_backlog(&mut self, cx: &mut Cx, call: Call, (limit, max_bytes): (usize, usize)) {
         if let Some(follower) = self.all.get_mut(&call)
             && let Stage::Backlog { ticket: ticket @ None, .. } = &mut follower.stage
         {
@@ -182,7 +163,6 @@ impl Followers {
         source: LinkId,
         only: Option<Call>,
     ) {
-        self.starts.on_started(cx.now, start.topic);
         let Some(gap) = self.open(cx, start.topic, start.reports.clone(), parcels) else { return };
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
@@ -193,7 +173,6 @@ impl Followers {
     }
 
     pub fn on_failure(&mut self, cx: &mut Cx, topic: TopicId, reason: Refusal) {
-        self.starts.give_up(topic);
         for call in self.audience(topic) {
             self.update(cx, call, |cx, follower, _| follower.on_failure(cx, reason));
         }
@@ -271,17 +250,8 @@ impl Followers {
         }
     }
 
-    /// Starts the next waiting stream or sweep, if there is room. Returns whether a queue moved.
+    /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
     pub fn step(&mut self, cx: &mut Cx, keepers: impl Fn(TopicId) -> Option<Marks>) -> bool {
-        if self.starts.has_room()
-            && let Some(call) = self.starts.waiting.pop_front()
-        {
-            self.in_line(call).into_iter().for_each(|topic| self.join(cx.now, topic, call));
-            if self.starts.waiting.is_empty() {
-                self.release_reads(cx);
-            }
-            return true;
-        }
         let Some(waiting) = self.queue.waiting.iter_mut().find(|it| !it.is_empty()) else {
             return false;
         };
@@ -331,7 +301,7 @@ impl Followers {
                 let topic = follower.topic.id();
                 match follower.on_backlog(cx, page) {
                     Ok(true) => {}
-                    Ok(false) => self.line_up(cx.now, topic, call),
+                    Ok(false) => self.join(topic, call),
                     Err(reason) => self.end(cx, call, reason),
                 }
             }
@@ -353,8 +323,6 @@ impl Followers {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         self.notice_absence(cx);
-        self.starts.tick(cx.now);
-        self.release_reads(cx);
         // Only a read tells it, and it may be ever so short.
         if self.retention.is_none()
             && let Some(at) = self.all.values().position(|it| it.has_paused(cx.now))
@@ -395,26 +363,8 @@ impl Followers {
         }
     }
 
-    fn line_up(&mut self, now: Instant, topic: TopicId, call: Call) {
-        match self.starts.has_room() || self.audiences.contains_key(&topic) {
-            true => self.join(now, topic, call),
-            false => self.starts.waiting.push_back(call),
-        }
-    }
-
-    /// The topic of a follower that waits for its turn to start.
-    fn in_line(&self, call: Call) -> Option<TopicId> {
-        let follower =
-            self.all.get(&call).filter(|it| matches!(it.stage, Stage::Waiting { .. }))?;
-        let audience = self.audiences.get(&follower.topic.id());
-        audience.is_none_or(|it| !it.contains(&call)).then(|| follower.topic.id())
-    }
-
-    fn join(&mut self, now: Instant, topic: TopicId, call: Call) {
+    fn join(&mut self, topic: TopicId, call: Call) {
         let audience = self.audiences.entry(topic).or_default();
-        if audience.is_empty() {
-            self.starts.begin(now, topic);
-        }
         audience.reserve_exact(base::growth(audience.len(), audience.capacity()));
         audience.push(call);
         self.wishes.push_back(Wish::Follow(topic, call));

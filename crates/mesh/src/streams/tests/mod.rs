@@ -1,11 +1,11 @@
 mod rig;
 mod room;
 
-use base::{Key, Set, Topic};
+use base::{Key, Set};
 
 use self::rig::{CALL, READER, RELAY, Rig};
-use super::host::{Action, Host};
-use crate::api::{Call, Command};
+use super::host::Host;
+use crate::api::Command;
 use crate::wire::frame::{Frame, Item};
 
 const HOMES: [usize; 3] = [0, 1, 2];
@@ -111,22 +111,4 @@ fn whatever_a_relay_does_to_a_stream_no_cursor_passes_a_message_that_was_not_giv
         rig.run(25);
         assert!(rig.events.len() == sent.len() || rig.reads > 0, "seed {seed}");
     }
-}
-
-#[test]
-fn a_crowds_streams_start_a_few_at_a_time_and_those_that_are_stuck_hold_up_no_others() {
-    let mut rig = Rig::new();
-    let (streams, node) = &mut rig.nodes[READER];
-    for number in 0..1000 {
-        let subscribe =
-            Command::Subscribe { topic: Topic::new(&number.to_string()).unwrap(), after: None };
-        streams.handle_command(node, Call { number, ..CALL }, subscribe);
-    }
-    let is_subscribe = |it: &Action| matches!(it, Action::Send(_, Frame::Subscribe { .. }));
-    let lost = std::iter::from_fn(|| streams.poll(node)).filter(is_subscribe).count();
-    assert!(lost <= 128, "{lost} were asked for at once");
-    rig.run(3);
-    let is_start = |frame: &Frame| matches!(frame, Frame::Item { item: Item::Started(_), .. });
-    let started = rig.frames.iter().filter(|it| it.1 == READER && is_start(&it.2)).count();
-    assert!(started >= 1000 - lost, "only {started} have started");
 }
