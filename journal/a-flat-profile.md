@@ -22,7 +22,7 @@ At 120,000 a second, for all three nodes, before the changes below.
 The origin's cryptography alone is 7.6 µs, and the three logs 4.4. So 10 µs is out of reach on this machine while each message has its own signature, even if the core cost nothing.
 Beyond the signature no function has 4%. The largest are look-ups in tables, at 140 to 250 ns each, which we take for cache misses: a record meets about seven tables at each of three keepers.
 
-**The highest rate** is bound by the core's thread, at 5.7 µs a publish on each node. Signing and sealing are not on it. All that could still leave it without a second core is the 10%, for a quarter more rate and a hop between threads for each packet. That was not built.
+**The highest rate** with none refused was 160,000, three times, and one run at 200,000 refused 2%. NATS with `GOMAXPROCS=2` held 88,000, 78,000 and 89,000 in turn. Ours is bound by the core's thread, at 5.7 µs a publish on each node. Signing and sealing are not on it. All that could still leave it without a second core is the 10%, for a quarter more rate and a hop between threads for each packet. That was not built.
 
 **What releases have lost.** Settling is new since 0.2.0, and is three tenths of the core's thread. It keeps an entry for each copy, though busy homes compare whole runs. Keeping runs in its place is the largest gain that is left, and a new design of a part that guards against lost messages.
 The 15% that 0.2.0 lost against 4ed7657 was not traced further. Its known cause is mended: a link whose first dial is missed tries large packets again.

@@ -39,6 +39,8 @@ Nobody but its author has read it, and its constant time is by construction, not
 
 An undisturbed pair at 100,000 a second gave 23,500 and 30,600. By its profile a signature now takes 5 µs, so it took about 15. The curve is 2.7 of them, SHA-512 1.4, and scalars most of the rest.
 
+At 160,000 a second, on undisturbed cores, all changes together gave 34,400, 34,200 and 36,000 against 22,700, 22,700 and 22,600. The p99 was 64 to 92 ms. The old build refused nothing in those 3 s either, but fell a second behind.
+
 **Wrong guess.** Counting instructions gave 1 µs for the curve. A multiplication of eight takes 32 ns, where the count gave about 22, and the additions between them weigh more than was thought.
 
 Fifty signatures of one origin are checked in about 320 µs, of which the curve is 230. [Pages](pages-on-spare-cores.md) has the rates.

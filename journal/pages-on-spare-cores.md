@@ -21,6 +21,8 @@ A stream's pages stay on the core. A record is now decrypted once, where it was 
 | one decryption, and spare cores | 2,990, which is all | 2,380 | 2,520 |
 | *that, for each CPU-second of the reader* | 1,980 | 1,540 | 1,600 |
 
+On eight undisturbed cores it answered all of 4,500 a second, three times, at 1,490, 1,550 and 1,510 for each CPU-second. No higher rate was tried.
+
 The second decryption was 6% of the reader's profile, and was not timed by itself. The reader is also a keeper. About a tenth of the pages fit its cache, and a fifth of the signatures its table of checked ones. Each topic has one origin, so its terms merge; many origins cost more.
 
 **The limit.** The target was 2,000 pages a core, on all cores. What stays on the core's thread is the links, hashing the records for the proof, merging four lists, and its own keeper's answer. That is about a third of the reader's work, so more than three openers would idle.
