@@ -4,10 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use aws_lc_rs::signature::{self, Ed25519KeyPair};
-use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use sha2::{Digest, Sha512};
 
 use crate::signers::Signer;
 use crate::{NodeId, OperatorId, Signature};
@@ -47,12 +45,6 @@ impl Identity {
     /// Signs `bytes`, which must start with a tag that names their purpose.
     pub fn sign(&self, bytes: &[u8]) -> Signature {
         Signature(self.signer.sign(bytes).as_ref().try_into().expect("a signature has 64 bytes"))
-    }
-
-    /// The secret scalar, and the prefix from which nonces derive.
-    pub(crate) fn expanded(&self) -> (Scalar, [u8; 32]) {
-        let hash = Sha512::digest(self.seed());
-        (self.key.to_scalar(), *hash.last_chunk().expect("the hash has 64 bytes"))
     }
 
     /// The same private key, for X25519.

@@ -8,8 +8,6 @@ mod fading;
 mod hash;
 mod ids;
 mod keys;
-#[cfg_attr(not(target_arch = "x86_64"), path = "lanes/absent.rs")]
-mod lanes;
 mod ranked;
 mod record;
 mod refusal;

@@ -1,44 +1,18 @@
-//! Many Ed25519 signatures, made or checked together.
+//! Many Ed25519 signatures, checked together.
 
-use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, ED25519_BASEPOINT_POINT};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
 use crate::signers::Signer;
-use crate::{Identity, Map, NodeId, Signature, lanes};
-
-/// Fewer signatures than these are made, or checked, quicker by the libraries.
-const WORTH_LANES_TO_SIGN: usize = 3;
-const WORTH_LANES_TO_CHECK: usize = 7;
+use crate::{Map, NodeId, Signature};
 
 /// RFC 8032's k.
 pub fn challenge(commitment: &[u8], signer: &NodeId, text: &[u8]) -> Scalar {
     let hash = Sha512::new().chain_update(commitment).chain_update(signer.0).chain_update(text);
     Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
-}
-
-/// What [`Identity::sign`] gives for each of `texts`.
-pub fn sign_each<const N: usize>(signer: &Identity, texts: &[[u8; N]]) -> Vec<Signature> {
-    let together = (texts.len() >= WORTH_LANES_TO_SIGN).then(|| sign_in_lanes(signer, texts));
-    together.flatten().unwrap_or_else(|| texts.iter().map(|text| signer.sign(text)).collect())
-}
-
-fn sign_in_lanes<const N: usize>(signer: &Identity, texts: &[[u8; N]]) -> Option<Vec<Signature>> {
-    let (id, (secret, prefix)) = (signer.id(), signer.expanded());
-    let nonce = |text| {
-        let hash = Sha512::new().chain_update(prefix).chain_update(text);
-        Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
-    };
-    let (nonces, commitments) = lanes::times_base(|| texts.iter().map(nonce).collect())?;
-    let signatures =
-        texts.iter().zip(nonces).zip(commitments).map(|((text, nonce), commitment)| {
-            let response = nonce + challenge(&commitment, &id, text) * secret;
-            let halves = [commitment, response.to_bytes()];
-            Signature(halves.as_flattened().try_into().expect("a signature has two halves"))
-        });
-    Some(signatures.collect())
 }
 
 /// Whether each passes RFC 8032's equation with the cofactor.
@@ -68,15 +42,9 @@ pub fn all_hold<const N: usize>(signed: &[(NodeId, [u8; N], Signature)]) -> bool
         points.push(commitment);
     }
     scalars.extend(of_keys.values().chain([&of_base]));
-    points.extend(of_keys.keys().map(|it| it.0).chain([ED25519_BASEPOINT_COMPRESSED.0]));
-    if signed.len() >= WORTH_LANES_TO_CHECK
-        && let Some(verdict) = lanes::sum_has_small_order(&scalars, &points)
-    {
-        return verdict;
-    }
     let decode = |bytes: &[u8; 32]| CompressedEdwardsY(*bytes).decompress();
     let key = |id| Signer::if_frequent(id).map(|it| it.key.to_edwards()).or_else(|| decode(&id.0));
-    let points = points[..signed.len()].iter().map(decode).chain(of_keys.keys().map(key));
+    let points = points.iter().map(decode).chain(of_keys.keys().map(key));
     EdwardsPoint::optional_multiscalar_mul(scalars, points.chain([Some(ED25519_BASEPOINT_POINT)]))
         .is_some_and(|sum| sum.is_small_order())
 }
@@ -84,21 +52,11 @@ pub fn all_hold<const N: usize>(signed: &[(NodeId, [u8; N], Signature)]) -> bool
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Otherwise a retry would be a second message.
-    #[test]
-    fn a_signature_is_the_same_in_any_company() {
-        for count in 0..40 {
-            let signer = Identity::from_seed([count; 32]);
-            let texts: Vec<_> = (0..count).map(|it| [it; 53]).collect();
-            let alone: Vec<_> = texts.iter().map(|it| signer.sign(it)).collect();
-            assert_eq!(sign_each(&signer, &texts), alone);
-        }
-    }
+    use crate::Identity;
 
     #[test]
     fn one_changed_bit_fails_a_batch_of_any_size() {
-        for count in [3, WORTH_LANES_TO_CHECK, 20] {
+        for count in [3, 7, 20] {
             let sign = |number| {
                 let (signer, text) = (Identity::from_seed([number % 5; 32]), [number; 32]);
                 (signer.id(), text, signer.sign(&text))

@@ -206,54 +206,45 @@ impl Draft<'_> {
     }
 }
 
-/// Drafts that will be signed together.
+/// Drafts that will share a signature. A record's id depends on the whole batch, so a message that
+/// may have to be sealed again must be [sealed alone](Topic::seal).
 #[derive(Default)]
 pub struct Batch {
     drafts: Vec<(Topic, [u8; HEADER], Range<usize>)>,
-    leaves: Vec<Hash>,
     contents: Vec<u8>,
-    is_repeatable: bool,
 }
 
 impl Batch {
-    /// Each record will be the one that [`Topic::seal`] gives. In any other batch they share one
-    /// signature, which is cheaper, but makes each id depend on the whole batch.
-    pub fn repeatable() -> Self {
-        Self { is_repeatable: true, ..Self::default() }
-    }
-
     pub fn is_full(&self) -> bool {
         self.drafts.len() == MAX_BATCH
     }
 
-    /// Returns a hash of the draft and its topic.
-    ///
     /// # Panics
     /// If the batch is full.
-    pub fn add(&mut self, topic: Topic, draft: Draft<'_>) -> Result<[u8; 32], RecordError> {
+    pub fn add(&mut self, topic: Topic, draft: Draft<'_>) -> Result<(), RecordError> {
         assert!(!self.is_full());
         let (start, header) = (self.contents.len(), draft.header(SIGNED, &topic));
         draft.write_content(&mut self.contents)?;
-        let leaf = attestation::leaf(&topic.0.secret, &header, &self.contents[start..]);
-        self.leaves.push(leaf);
         self.drafts.push((topic, header, start..self.contents.len()));
-        Ok(leaf)
+        Ok(())
     }
 
     /// Empties the batch, in the order that it was filled. The records take their bytes from the spare
     /// capacity of `room`: those that lie end to end are much cheaper for another core to read.
     pub fn seal(&mut self, signer: &Identity, room: &mut BytesMut) -> ArrayVec<Record, MAX_BATCH> {
-        let Self { drafts, leaves, contents, is_repeatable } = self;
-        let attestations: ArrayVec<_, MAX_BATCH> = match *is_repeatable || leaves.is_empty() {
-            true => attestation::attest_each(signer, leaves).collect(),
-            false => attestation::attest(signer, leaves).collect(),
+        if self.drafts.is_empty() {
+            return ArrayVec::new();
+        }
+        let Self { drafts, contents } = self;
+        let leaf = |(topic, header, range): &(Topic, [u8; HEADER], Range<usize>)| {
+            attestation::leaf(&topic.0.secret, header, &contents[range.clone()])
         };
-        let signed = drafts.drain(..).zip(attestations);
+        let leaves: ArrayVec<Hash, MAX_BATCH> = drafts.iter().map(leaf).collect();
+        let signed = drafts.drain(..).zip(attestation::attest(signer, &leaves));
         let records = signed.map(|((topic, header, range), attestation)| {
             topic.encrypt(room, &header, Some(attestation), &contents[range])
         });
         let records = records.collect();
-        leaves.clear();
         contents.clear();
         records
     }
@@ -275,9 +266,8 @@ mod tests {
 
     fn full_batch(topic: &Topic, draft: Draft<'_>) -> ArrayVec<Record, MAX_BATCH> {
         let mut batch = Batch::default();
-        for salt in 0..MAX_BATCH as u32 {
-            batch.add(topic.clone(), Draft { salt, ..draft }).unwrap();
-        }
+        (0..MAX_BATCH as u32)
+            .for_each(|salt| batch.add(topic.clone(), Draft { salt, ..draft }).unwrap());
         batch.seal(&ORIGIN, &mut BytesMut::new())
     }
 
@@ -302,17 +292,6 @@ mod tests {
     fn the_documented_record_keeps_its_id() {
         let record = general().seal(draft(b"hello"), &ORIGIN).unwrap();
         assert_eq!(record.id().to_string(), "46a9bb9557ce91e303871894004d0fc2");
-    }
-
-    #[test]
-    fn a_repeatable_batch_of_any_size_gives_the_records_of_its_drafts_alone() {
-        let (mut batch, topic) = (Batch::repeatable(), general());
-        for count in 0..=MAX_BATCH as u32 {
-            let drafts = (0..count).map(|salt| Draft { salt, ..draft(b"hello") });
-            drafts.clone().for_each(|it| _ = batch.add(topic.clone(), it).unwrap());
-            let alone = drafts.map(|it| topic.seal(it, &ORIGIN).unwrap());
-            assert!(alone.eq(batch.seal(&ORIGIN, &mut BytesMut::new())), "{count}");
-        }
     }
 
     #[test]

@@ -3,19 +3,18 @@
 //! A message counts once if it is acknowledged, or if some keeper may hold it, since the operator then
 //! pays for it. Any other try that leaves the node counts only in the node's own traffic.
 
+use base::Key;
+
 use super::clock;
 use super::focus::Place;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Session, Wait};
-use super::tries::Tried;
 use super::usage::Kind;
 
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
     place: Place,
     bytes: usize,
-    /// `None` if nothing can repeat it.
-    message: Option<Tried>,
     /// An earlier try counts in its place.
     is_repeat: bool,
     may_be_kept: bool,
@@ -23,18 +22,17 @@ pub(super) struct Charge {
 
 impl Charge {
     pub fn at(place: Place) -> Self {
-        Self { place, bytes: 0, message: None, is_repeat: false, may_be_kept: false }
+        Self { place, bytes: 0, is_repeat: false, may_be_kept: false }
     }
 }
 
 impl Session {
     /// Counts the try that call `number` is, unless it only repeats one of this `message`.
-    pub(super) fn charge(&mut self, number: u64, message: Option<Tried>, payload: usize) {
+    pub(super) fn charge(&mut self, number: u64, message: Option<Key>, payload: usize) {
         let is_repeat =
-            message.is_some_and(|it| !self.service.tries.lock().add(clock::now().instant, it));
+            message.is_some_and(|it| !self.service.tries.lock().add(clock::now().instant, it.id));
         let Some(Wait::Publish { charge, .. }) = self.wait_of(number) else { return };
         (charge.bytes, charge.is_repeat) = (MESSAGE_OVERHEAD + payload, is_repeat);
-        charge.message = message;
         let Charge { place, bytes, .. } = *charge;
         if !is_repeat {
             self.user.usage.add(Kind::Publish, bytes);
@@ -58,10 +56,9 @@ impl Session {
 
     /// Gives back what a try that has failed need not count for. One that `may_go_on` has not been answered.
     pub(super) fn refund(&mut self, number: u64, may_go_on: bool) {
-        let Some(&mut Wait::Publish { charge, .. }) = self.wait_of(number) else { return };
-        let Charge { place, bytes, message, may_be_kept, .. } = charge;
-        let stays = may_be_kept || may_go_on;
-        if message.map_or(!stays, |it| self.service.tries.lock().take_back(it, stays)) {
+        let Some(&mut Wait::Publish { charge, message, .. }) = self.wait_of(number) else { return };
+        let Charge { place, bytes, may_be_kept, .. } = charge;
+        if self.service.tries.lock().take_back(message.id, may_be_kept || may_go_on) {
             self.user.usage.refund(bytes);
             self.user.usage.add_at(clock::wall_clock(), Kind::Publish, place, -(bytes as i64));
         }

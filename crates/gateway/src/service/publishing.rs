@@ -14,7 +14,6 @@ use super::charges::Charge;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
-use super::tries::Tried;
 use super::usage::Kind;
 use super::{Service, clock, invalid, refused, too_large};
 
@@ -34,9 +33,7 @@ pub enum Time {
 /// Those that wait for the session's flush.
 #[derive(Default)]
 pub(super) struct Publishes {
-    /// Those with no stamp. Nothing can repeat one, so they share a signature.
-    unstamped: Option<Box<Unsigned>>,
-    stamped: Option<Box<Unsigned>>,
+    unsigned: Option<Unsigned>,
     signed: Vec<Outgoing>,
     /// Each publish that waits for the disk has a clone. Later ones must not overtake it.
     behind_disk: Arc<()>,
@@ -44,24 +41,14 @@ pub(super) struct Publishes {
     behind: HashSet<TopicId>,
 }
 
-/// They will be signed together.
+/// They will share a signature.
+#[derive(Default)]
 struct Unsigned {
     batch: Batch,
     calls: Vec<Call>,
 }
 
-impl Time {
-    fn salt(self) -> Option<u32> {
-        let (Self::Stamp(stamp) | Self::FirstTry(stamp)) = self else { return None };
-        Some(stamp.salt)
-    }
-}
-
 impl Publishes {
-    fn unsigned(&mut self, is_stamped: bool) -> &mut Option<Box<Unsigned>> {
-        if is_stamped { &mut self.stamped } else { &mut self.unstamped }
-    }
-
     /// A client's stamp is never changed, or a retry would be another message.
     fn time(
         &mut self,
@@ -93,51 +80,38 @@ impl Publishes {
 }
 
 impl Session {
-    /// A publish that is signed with those that have come together with it.
+    /// A publish with no stamp. Nothing can repeat it, so its id may depend on its batch.
     pub(super) fn publish_in_batch(
         &mut self,
         tag: Tag,
         name: &str,
-        time: Time,
         payload: &[u8],
     ) -> Result<(), Refusal> {
-        let is_stamped = time.salt().is_some();
-        if let Time::Stamp(stamp) | Time::FirstTry(stamp) = time
-            && self.service.topics.may_be_unsigned(Stamp(stamp.sent_at))
-        {
-            return self.publish(tag, name, time, payload).map(drop);
-        }
         let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = self.stamp(topic.id(), time)?;
+        let sent_at =
+            self.publishes.time(&self.service, clock::wall_clock(), topic.id(), Time::Node)?;
+        let salt = self.service.topics.salt(sent_at);
         let wait = awaited(tag, topic.id(), Key::MIN, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        let mut unsigned = self.publishes.unsigned(is_stamped).take().unwrap_or_else(|| {
-            let batch = if is_stamped { Batch::repeatable() } else { Batch::default() };
-            Box::new(Unsigned { batch, calls: Vec::new() })
-        });
-        match unsigned.batch.add(topic, self.draft(sent_at, salt, payload)) {
-            Ok(hash) => {
-                self.charge(call.number, is_stamped.then(|| Tried::of(&hash)), payload.len());
-                unsigned.calls.push(call);
-            }
-            Err(error) => self.fail(call.number, invalid(error).unsent()),
+        self.charge(call.number, None, payload.len());
+        let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
+        let added = unsigned.batch.add(topic, self.draft(sent_at, salt, payload));
+        match added {
+            Ok(()) => unsigned.calls.push(call),
+            Err(error) => self.fail(call.number, invalid(error)),
         }
         if unsigned.batch.is_full() {
             self.sign(&mut unsigned);
         }
-        *self.publishes.unsigned(is_stamped) = Some(unsigned);
+        self.publishes.unsigned = Some(unsigned);
         Ok(())
-    }
-
-    fn stamp(&mut self, topic: TopicId, time: Time) -> Result<(Stamp, u32), Refusal> {
-        let sent_at = self.publishes.time(&self.service, clock::wall_clock(), topic, time)?;
-        Ok((sent_at, time.salt().unwrap_or_else(|| self.service.topics.salt(sent_at))))
     }
 
     /// Passes them on in the order in which they were asked for.
     pub(super) fn flush_publishes(&mut self) {
-        let batches = [self.publishes.unstamped.take(), self.publishes.stamped.take()];
-        batches.into_iter().flatten().for_each(|mut unsigned| self.sign(&mut unsigned));
+        if let Some(mut unsigned) = self.publishes.unsigned.take() {
+            self.sign(&mut unsigned);
+        }
         let Publishes { signed, behind_disk, .. } = &mut self.publishes;
         signed.sort_unstable_by_key(|it| it.call.number);
         let first_keyed = signed.iter().position(|it| it.key.is_some()).unwrap_or(signed.len());
@@ -171,12 +145,16 @@ impl Session {
         payload: &[u8],
     ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let (sent_at, salt) = self.stamp(topic.id(), time)?;
+        let sent_at = self.publishes.time(&self.service, clock::wall_clock(), topic.id(), time)?;
+        let salt = match time {
+            Time::Stamp(stamp) | Time::FirstTry(stamp) => stamp.salt,
+            Time::Node => self.service.topics.salt(sent_at),
+        };
         let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
         let message = record.key();
         let wait = awaited(tag, record.topic(), message, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(call.number, time.salt().map(|_| Tried::of(&message.id.0)), payload.len());
+        self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: None });
         Ok(message)
     }
@@ -212,7 +190,7 @@ impl Session {
         }
         let wait = awaited(tag, record.topic(), record.key(), Some(key));
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
-        self.charge(call.number, Some(Tried::of(&record.id().0)), payload.len());
+        self.charge(call.number, Some(record.key()), payload.len());
         self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
         Ok(())
     }

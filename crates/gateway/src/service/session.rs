@@ -142,13 +142,15 @@ impl Session {
     pub fn request(&mut self, tag: Tag, request: Request<'_>) {
         let started = match request {
             Request::Publish { topic, stamp: None, payload } => {
-                self.publish_in_batch(tag, topic, Time::Node, payload)
+                self.publish_in_batch(tag, topic, payload)
             }
             Request::Publish { topic, stamp: Some(stamp), payload } => self
-                .publish_in_batch(tag, topic, Time::Stamp(stamp), payload)
+                .publish(tag, topic, Time::Stamp(stamp), payload)
+                .map(drop)
                 .map_err(Refusal::unsent),
             Request::FirstTry { topic, stamp, payload } => self
-                .publish_in_batch(tag, topic, Time::FirstTry(stamp), payload)
+                .publish(tag, topic, Time::FirstTry(stamp), payload)
+                .map(drop)
                 .map_err(Refusal::unsent),
             Request::History { topic, start, limit, partial } => page_limit(limit)
                 .and_then(|limit| self.history(self.admit()?, tag, topic, start, limit, partial)),

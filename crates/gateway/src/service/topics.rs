@@ -47,15 +47,10 @@ impl Topics {
         self.salts.hash_one(sent_at) as u32
     }
 
-    /// Whether the previous release may have stored a message of that time.
-    pub fn may_be_unsigned(&self, sent_at: Stamp) -> bool {
-        // If the clock was ahead at the upgrade, that must not stop the signing until then.
-        sent_at < self.signs_since && self.signs_since <= clock::wall_clock()
-    }
-
     /// The same draft always gives the same record, across an upgrade too.
     pub fn seal_alone(&self, topic: Topic, draft: Draft<'_>) -> Result<Record, Refusal> {
-        if self.may_be_unsigned(draft.sent_at) {
+        // If the clock was ahead at the upgrade, that must not stop the signing until then.
+        if draft.sent_at < self.signs_since && self.signs_since <= clock::wall_clock() {
             return topic.seal_unsigned(draft).map_err(invalid);
         }
         let mut batch = Batch::default();

@@ -1,6 +1,6 @@
 //! How often each message has been tried lately, so that a retry does not count again in a quota.
 
-use base::Instant;
+use base::{Instant, MessageId};
 use foldhash::HashMap;
 
 use super::clock::RETRY_WINDOW;
@@ -10,21 +10,12 @@ const TRIES_FOR_ONE: u16 = 8;
 /// Exactly fills a hash table of 2^20 slots. A busier node forgets sooner.
 const GENERATION: usize = (1 << 20) / 8 * 7;
 
-/// Names a message by the start of a hash that all its tries share.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Tried([u8; 8]);
-
-impl Tried {
-    pub fn of(hash: &[u8]) -> Self {
-        Self(*hash.first_chunk().expect("a hash is longer"))
-    }
-}
-
 #[derive(Default)]
 pub struct Tries {
     began: Instant,
-    newer: HashMap<Tried, Count>,
-    older: HashMap<Tried, Count>,
+    /// By the start of their message's id.
+    newer: HashMap<[u8; 8], Count>,
+    older: HashMap<[u8; 8], Count>,
 }
 
 #[derive(Default)]
@@ -37,10 +28,11 @@ struct Count {
 
 impl Tries {
     /// Returns whether this try counts.
-    pub fn add(&mut self, now: Instant, id: Tried) -> bool {
+    pub fn add(&mut self, now: Instant, message: MessageId) -> bool {
         if now - self.began > RETRY_WINDOW || self.newer.len() >= GENERATION {
             (self.began, self.older) = (now, std::mem::take(&mut self.newer));
         }
+        let id = start(message);
         let count =
             self.newer.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or_default());
         count.tries = count.tries.saturating_add(1);
@@ -48,7 +40,8 @@ impl Tries {
     }
 
     /// A try has been refused. Returns whether something that had counted no longer does.
-    pub fn take_back(&mut self, id: Tried, may_be_kept: bool) -> bool {
+    pub fn take_back(&mut self, message: MessageId, may_be_kept: bool) -> bool {
+        let id = start(message);
         let Some(count) = self.newer.get_mut(&id).or(self.older.get_mut(&id)) else {
             return !may_be_kept;
         };
@@ -63,4 +56,8 @@ impl Tries {
 
 fn counts(number: u16) -> bool {
     number == 1 || number > TRIES_FOR_ONE
+}
+
+fn start(message: MessageId) -> [u8; 8] {
+    *message.0.first_chunk().expect("an id has 16 bytes")
 }
