@@ -105,6 +105,9 @@ impl Transport {
         socket.register(registry, token)?;
         let mut transport = Self::over(Box::new(socket), options);
         transport.lateness.has_cores = std::thread::available_parallelism()?.get() > 1;
+        if transport.lateness.has_cores {
+            transport.writers.lift_quantum();
+        }
         Ok(transport)
     }
 
@@ -255,6 +258,7 @@ impl Transport {
 
     /// Tells every peer that this node is going.
     pub fn shut_down(&mut self, now: Instant) {
+        self.writers.lift_quantum();
         self.flush(now);
         self.links.ids().into_iter().for_each(|id| self.abort(now, id, "shutting down"));
         self.socket.send_due(Instant::MAX);

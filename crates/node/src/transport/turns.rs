@@ -21,6 +21,10 @@ const UPLINK_TURNS: f64 = 1000.0;
 const BURST: Duration = Duration::from_millis(16);
 /// A turn that took longer was interrupted, which is not its link's doing.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
+/// What a node with one core sends between two reads, at first: about a dozen full packets. It grows
+/// by a quarter while more waits, and shrinks likewise, so it limits no lasting load.
+const QUANTUM: f64 = 16_000.0;
+const QUANTUM_GROWTH: f64 = 1.25;
 
 /// Lower ranks give way for this long after a good neighbour was last seen to have a backlog.
 const GIVING_WAY: Duration = Duration::from_millis(250);
@@ -97,6 +101,8 @@ pub struct Writers {
     ranked: Ranked<(LinkId, bool)>,
     cap: Option<(Bucket, Rate)>,
     give_way_until: Instant,
+    /// The most bytes that the next flush cuts.
+    quantum: f64,
 }
 
 impl Writers {
@@ -106,7 +112,13 @@ impl Writers {
             ranked: Ranked::new(BATCH as u64),
             cap: bytes_per_second.map(|it| (Bucket::default(), rate(it))),
             give_way_until: Instant(0),
+            quantum: QUANTUM,
         }
+    }
+
+    /// For a last flush, or a node with several cores, where a long train holds little up.
+    pub fn lift_quantum(&mut self) {
+        self.quantum = f64::INFINITY;
     }
 
     /// The bytes of one batch, and of one turn.
@@ -127,22 +139,27 @@ impl Writers {
         }
     }
 
-    /// Cuts as many segments as the cap allows, by rank.
+    /// Cuts as many segments as the cap and the quantum allow, by rank.
     pub fn cut(&mut self, now: Instant, links: &mut Links) {
-        let mut left = self.cap.map_or(f64::INFINITY, |(bucket, rate)| bucket.left(now, rate));
-        while left > 0.0
+        let room = self.cap.map_or(f64::INFINITY, |(bucket, rate)| bucket.left(now, rate));
+        let (share, mut total) = (self.batch().min((self.quantum / 4.0) as usize), 0.0);
+        while total < room.min(self.quantum)
             && let Some((id, hot)) = self.ranked.pop()
         {
             let Some(link) = links.touch(id) else { continue };
             link.queued.writing[usize::from(hot)] = false;
-            let most = if hot == link.channel.is_hot_next() { self.batch() } else { 0 };
+            let most = if hot == link.channel.is_hot_next() { share } else { 0 };
             let bytes =
                 link.channel.cut(now, most, link.rank >= NEWCOMER && now < self.give_way_until);
-            left -= bytes as f64;
+            total += bytes as f64;
             let flow = if hot { Flow::Hot } else { Flow::Ordinary };
             self.ranked.charge((id, hot), link.rank, bytes as u64 * surcharge(flow));
             self.offer(now, link);
         }
+        self.quantum = match total < self.quantum {
+            true => QUANTUM.max(self.quantum / QUANTUM_GROWTH),
+            false => self.quantum * QUANTUM_GROWTH,
+        };
     }
 
     pub fn on_sent(&mut self, now: Instant, bytes: usize) {
@@ -161,5 +178,76 @@ impl Writers {
 
     pub fn prune(&mut self) {
         self.ranked.prune();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, SocketAddr};
+    use std::sync::{Arc, mpsc};
+
+    use base::{Identity, NetworkId};
+    use mesh::Urgency;
+
+    use super::*;
+    use crate::Clock;
+    use crate::transport::{Datagram, Event, Options, Transport, Wire};
+
+    struct Pipe(SocketAddr, mpsc::Sender<Datagram>, mpsc::Receiver<Datagram>);
+
+    impl Wire for Pipe {
+        fn address(&self) -> SocketAddr {
+            self.0
+        }
+
+        fn receive(&mut self, _: Instant, into: &mut Vec<Datagram>) -> Duration {
+            into.extend(self.2.try_iter());
+            Duration::ZERO
+        }
+
+        fn send(&mut self, _: Instant, _: (SocketAddr, Option<IpAddr>), packet: &[u8], _: usize) {
+            self.1.send(Datagram { from: self.0, local_ip: None, bytes: packet.into() }).unwrap();
+        }
+
+        fn segments(&self) -> usize {
+            1
+        }
+
+        fn next_due(&self) -> Option<Instant> {
+            None
+        }
+    }
+
+    fn end(key: u8, to: mpsc::Sender<Datagram>, from: mpsc::Receiver<Datagram>) -> Transport {
+        let options = Options {
+            identity: Arc::new(Identity::from_seed([key; 32])),
+            network: NetworkId([0; 32]),
+            listen: ([192, 0, 2, key], 1).into(),
+            reachable: true,
+            uplink: None,
+            impairment: None,
+            clock: Clock::start(),
+        };
+        Transport::over(Box::new(Pipe(options.listen, to, from)), options)
+    }
+
+    #[test]
+    fn one_core_sends_a_long_train_in_growing_parts_and_the_rest_as_it_stops() {
+        let (there, back, now) = (mpsc::channel(), mpsc::channel(), Instant(1));
+        let (mut near, mut far) = (end(1, there.0, back.1), end(2, back.0, there.1));
+        near.dial(now, ([192, 0, 2, 2], 1).into(), None);
+        near.flush(now);
+        far.receive(now);
+        near.receive(now);
+        let up = |event| if let Event::Up { link, .. } = event { Some(link) } else { None };
+        let link = std::iter::from_fn(|| near.poll(now)).find_map(up).unwrap();
+        near.send(now, link, Urgency::Normal.into(), |batch| batch.extend([0; 100_000]));
+        let steps = [Transport::flush, Transport::flush, Transport::shut_down];
+        let kilobytes = steps.map(|step| {
+            let before = near.traffic().wire_bytes_sent;
+            step(&mut near, now);
+            (near.traffic().wire_bytes_sent - before) / 1000
+        });
+        assert!(matches!(kilobytes, [16..19, 20..23, 60..70]), "{kilobytes:?}");
     }
 }
