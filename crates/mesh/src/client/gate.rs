@@ -10,7 +10,7 @@
 //! under way would let fewer through the longer each takes.
 
 use std::collections::VecDeque;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ const CALM: Duration = Duration::from_secs(2);
 const LIGHT: Rate = Rate::new(2.0, 32.0);
 /// The floor has room for this many times the usual load.
 const HEADROOM: f64 = 1.25;
+/// A load is usual once it has met no queue for so many ticks, since a queue takes seconds to build.
+const TRIAL_TICKS: usize = 16;
 /// An errand that takes this long counts against the usual load, since a hidden queue sheds none.
 const UNBEARABLE: Duration = Duration::from_secs(2);
 /// One that is shed shows a true overload, and costs the floor so many more.
@@ -48,6 +50,8 @@ pub struct Gate {
     floor: Bucket,
     /// Errands a second that the network has been seen to carry.
     usual: f64,
+    /// The load at each of the last ticks that found no queue, oldest first.
+    on_trial: [u32; TRIAL_TICKS],
     /// Errands let through since the last tick, and turned away.
     admitted: u32,
     refused: u32,
@@ -169,11 +173,15 @@ impl Gate {
 
     fn learn_usual_load(&mut self) {
         let (admitted, refused) = (take(&mut self.admitted), take(&mut self.refused));
-        let news = f64::from(2 * admitted) - self.usual;
+        let news = |count: u32| f64::from(2 * count) - self.usual;
         self.usual += match refused {
-            0 if self.pressure <= 0.5 => news / 8.0,
+            0 if self.pressure <= 0.5 => {
+                let tried = replace(&mut self.on_trial[0], admitted);
+                self.on_trial.rotate_left(1);
+                news(tried) / 8.0
+            }
             // A load that rises along with a queue may be its cause.
-            0 => news / 128.0,
+            0 => news(admitted) / 128.0,
             _ if 2 * refused <= admitted => 0.0,
             _ => -self.usual / 8.0,
         };
