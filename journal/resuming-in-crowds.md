@@ -116,7 +116,7 @@ A start first kept its place for 2 s. Beside late keepers, 57 of 200 streams the
 So it is no faster. The refusals were rare, and six clean runs do not prove them gone.
 
 **Why it is out again.** The outside check paused three keepers of ten stores and subscribed to 3,000 topics. Stuck starts held the places, and a fifth of the subscriptions to sound keepers were refused, against none before.
-With no fault, 3,000 starts at 40 ms took 4.6 s against 1.0. That is worse than what it mended, so **the odd refusal stays**. The branch `paced-starts` has the code.
+With no fault, 3,000 starts at 40 ms took 4.6 s against 1.0. That is worse than what it mended, so **the odd refusal stays**. Two more runs on three cores refused 2 of 162 and 8 of 141 publishes. The branch `paced-starts` has the code.
 A start's time cannot tell a queue from distance or death. The limit should be for each link, and follow the standing queue that the transport already reports.
 
 **The limit.** The core thread is fully busy, at about 190 µs a topic for one read and one start, and the stores spend about 500 µs. That makes 7.4 s for these topics. A start checks at least three keepers' signatures,
