@@ -19,11 +19,12 @@ Its others kept 96%, so it is still kinder. Temporary counters of each frame and
 | | others' refused | packets a publish | of them history | delivery p99 |
 |---|---|---|---|---|
 | before | 278 | 211 | 63.5 | 21.5 s |
+| **as it now stands** | 19 | 187 | 36.3 | 5.4 s |
 | all, with what failed below, and dials paced by the CPU | 5 | 187 | 35.8 | 5.2 s |
 | but no gap is filled | 17 | 195 | 45.8 | 7.1 s |
 | but swamped stores are chosen | 24 | 192 | 42.3 | 6.7 s |
 | but four losses mean "cut off" | 9 | 187 | 36.3 | 5.4 s |
-| but a moved stream dials its shortcut at once, **as it now does** | 8 | 185 | 35.5 | 5.7 s |
+| but a moved stream dials its shortcut at once | 8 | 185 | 35.5 | 5.7 s |
 | but a sweep takes its records from any home, and not that of its newest mark | 11 | 188 | 36.9 | 5.3 s |
 
 Two runs of nearly the same code gave 5 and 8 refusals, and differed by 1.3 packets. So only larger differences mean anything.
@@ -51,10 +52,10 @@ A cursor moves only at a gap's last message, so one who resumes from within it g
 **Wrong guess: that filling gaps would do.** It left the first fault with no sweeps, and took only 8 packets of 210 from the whole run. The second fault comes while the first one's machines are still saturated, and then a twentieth of the groups lack three keepers.
 
 **Taken out again,** and kept on the branch `paced-shortcuts`. A moved stream waited for up to a minute before its next shortcut, which gains nothing once dials are paced.
-Longer pauses between a busy node's searches, and dropping a check that too few keepers answered, gave 189.7 packets against 189.4. No run has all three out together.
+Longer pauses between a busy node's searches, and dropping a check that too few keepers answered, gave 189.7 packets against 189.4.
 
 **Filled starts made a quiet root worse.** One that sends no message now sends no such start either, and a sweep waited for its channel to start. So `nor_from_anybody_in_any_crowd…` found a subscriber
-that knew of a message and did not read it for 9 s. The wait before a shortcut had hidden that. A sweep now waits only once the search has failed. The figures above are from before this.
+that knew of a message and did not read it for 9 s. The wait before a shortcut had hidden that. A sweep now waits only once the search has failed. All figures but the row in bold are from before this.
 
 **Not built: moving a quiet stream only at its next message.** It would replace word of a dead store by a spare's tip. But a restarted root has forgotten its subscribers, and their next message would be up to a minute late.
 
