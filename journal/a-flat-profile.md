@@ -2,6 +2,9 @@
 
 **Problem.** The targets were five times NATS's highest rate, and three times its publishes a CPU-second. Earlier ratios, of 2.6 and 2.2, were taken without stamps.
 
+**Now** three nodes hold 120,000 stamped publishes a second, at 25,600, 26,300 and 26,100 a CPU-second: 1.4 and 0.8 times NATS. All our figures below, but those of memory, were taken with [signatures in lanes](eight-signatures-at-once.md),
+which were not kept. They show that even those would not do.
+
 On eight cores of a busy 2.1 GHz Xeon, NATS 2.9.10 with `GOMAXPROCS=1` did 33,200, 30,300 and 32,500 a CPU-second. [We did](eight-signatures-at-once.md) 36,300, 33,400 and 30,000 in the same rounds, stamped and without link-time optimisation.
 So they are level, and three times would be 10 µs a publish.
 
@@ -29,7 +32,7 @@ The 15% that 0.2.0 lost against 4ed7657 was not traced further. Its known cause 
 
 ## Small changes
 
-These were timed only together, where they gave 28%, 4% and 8% more for a CPU-second. Rounds differed by that much themselves. So each has only its share of the profile before.
+These were timed only together, where they gave 28%, 4% and 8% more for a CPU-second. Rounds differed by that much themselves. Without the lanes they gave 16% at 160,000 a second, though not in turn. So each has only its share of the profile before.
 
 | change | what it aims at, % |
 |---|---|

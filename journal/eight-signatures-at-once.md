@@ -1,5 +1,8 @@
 # Eight signatures at once
 
+**Built, and not kept.** It is on the branch `eight-signatures`. It gives 30% more publishes a CPU-second at the peak, and half as many pages again. But it is unreviewed curve arithmetic on the node's private key, and it gains
+nothing on the sparse loads that the network is for. It could come back after an outside review, or when a library offers it. Only the merging of a key's terms in a batch has stayed, on the curve library's arithmetic.
+
 **Problem.** The bench sent no stamps, so sixteen publishes shared a signature. Both clients do stamp, and a stamped message is [signed alone](signed-messages.md), so that its retry has the same id.
 Once the bench stamped too, a publish took 43 µs in place of 28. Readers pay as well: a full page has fifty signatures, and a node read only 650 to 920 such pages a second.
 
@@ -14,7 +17,7 @@ The first five were weighed on paper.
 | after a crash, ask the keepers for the first try | it may be on one that is away, so the retry doubles it |
 | the client names a batch, and repeats all of it | a new protocol in two clients, which must keep acknowledged payloads; no gain for pages that many wrote |
 | four signatures at once with AVX2 | its 32-bit multiplier computes to about the speed of scalar code |
-| **eight at once with AVX-512 IFMA** | curve arithmetic of our own, and nothing for other processors |
+| eight at once with AVX-512 IFMA | curve arithmetic of our own, and nothing for other processors |
 
 Ed25519 is deterministic, so the last gives the library's bytes. No format, client or promise changes, and a first try that was signed in company can be retried alone.
 The curve library has IFMA code too, but spreads *one* addition over four lanes, and takes square roots without it. Here each lane has a signature of its own, so nothing is shuffled.
@@ -40,6 +43,8 @@ Nobody but its author has read it, and its constant time is by construction, not
 An undisturbed pair at 100,000 a second gave 23,500 and 30,600. By its profile a signature now takes 5 µs, so it took about 15. The curve is 2.7 of them, SHA-512 1.4, and scalars most of the rest.
 
 At 160,000 a second, on undisturbed cores, all changes together gave 34,400, 34,200 and 36,000 against 22,700, 22,700 and 22,600. The p99 was 64 to 92 ms. The old build refused nothing in those 3 s either, but fell a second behind.
+
+With the lanes taken out again, a quarter of an hour later, it was 26,500, 26,300 and 26,900, and half a second behind.
 
 **Wrong guess.** Counting instructions gave 1 µs for the curve. A multiplication of eight takes 32 ns, where the count gave about 22, and the additions between them weigh more than was thought.
 

@@ -1,6 +1,6 @@
 # Pages on spare cores
 
-**Problem.** A node read under 1,000 full pages a second that it had not cached, however many cores it had. With [cheaper signatures](eight-signatures-at-once.md), opening the records was still 54% of the reader's time, all on the core's thread.
+**Problem.** A node read under 1,000 full pages a second that it had not cached, however many cores it had. Even with [signatures in lanes](eight-signatures-at-once.md), which were not kept, opening the records was still 54% of the reader's time, all on the core's thread.
 
 | option | verdict |
 |---|---|
@@ -23,7 +23,9 @@ A stream's pages stay on the core. A record is now decrypted once, where it was 
 
 On eight undisturbed cores it answered all of 4,500 a second, three times, at 1,490, 1,550 and 1,510 for each CPU-second. No higher rate was tried.
 
+**Without the lanes,** as it is now, it answered all of 3,000 a second there, at 1,030, 1,030 and 1,040 for each CPU-second.
+
 The second decryption was 6% of the reader's profile, and was not timed by itself. The reader is also a keeper. About a tenth of the pages fit its cache, and a fifth of the signatures its table of checked ones. Each topic has one origin, so its terms merge; many origins cost more.
 
-**The limit.** The target was 2,000 pages a core, on all cores. What stays on the core's thread is the links, hashing the records for the proof, merging four lists, and its own keeper's answer. That is about a third of the reader's work, so more than three openers would idle.
+**The limit.** The target was 2,000 pages a core, on all cores. What stays on the core's thread is the links, hashing the records for the proof, merging four lists, and its own keeper's answer. That was a third of the reader's work with the lanes, and computes to under a quarter without. So it could feed few more than three openers.
 Going further takes a second core, which [costs sparse loads 27%](peak-rate.md#sharding-the-core).

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::disk::Reporter;
 
-/// The core's own part of a page is a third of the work, so it cannot keep more busy.
+/// The core keeps about a quarter of each page's work, so it could feed few more.
 const MOST: usize = 3;
 
 pub struct Openers {
