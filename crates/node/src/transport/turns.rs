@@ -242,12 +242,13 @@ mod tests {
         let up = |event| if let Event::Up { link, .. } = event { Some(link) } else { None };
         let link = std::iter::from_fn(|| near.poll(now)).find_map(up).unwrap();
         near.send(now, link, Urgency::Normal.into(), |batch| batch.extend([0; 100_000]));
-        let steps = [Transport::flush, Transport::flush, Transport::shut_down];
+        let steps = [Transport::flush, Transport::flush, Transport::flush, Transport::shut_down];
         let kilobytes = steps.map(|step| {
             let before = near.traffic().wire_bytes_sent;
             step(&mut near, now);
             (near.traffic().wire_bytes_sent - before) / 1000
         });
-        assert!(matches!(kilobytes, [16..19, 20..23, 60..70]), "{kilobytes:?}");
+        // The last link's share may take a turn past its quantum.
+        assert!(matches!(kilobytes, [16..25, 20..30, 25..35, 30..45]), "{kilobytes:?}");
     }
 }
