@@ -518,6 +518,46 @@ fn two_stopped_stores_that_wrote_elsewhere_acknowledge_nothing_from_their_old_ma
     });
 }
 
+/// A keeper whose disk hangs lets both catch up and saves neither's new life, so it can later work with
+/// their old machines. Returns whether a whole page then lacks a message.
+fn has_hole_after_moves_beside_a_hung_disk(seed: u64, stores: usize) -> Option<bool> {
+    let mut world = filled(lossy(seed, stores));
+    let all = world.stores();
+    let (movers, hung) = (&all[..2], all[all.len() - 1]);
+    world.relays().into_iter().for_each(|relay| world.stop(relay));
+    world.hang_disk(hung, true);
+    movers.iter().for_each(|&store| world.stop(store));
+    let moved = Vec::from_iter(movers.iter().map(|&store| world.add_twin(store, true)));
+    moved.iter().for_each(|&store| world.start(store));
+    world.run_for(90 * SECOND);
+    let mut acknowledged = vec![world.publish(all[2], &topic(0), b"new").ok()?.0];
+    moved.iter().chain(&all[2..all.len() - 1]).for_each(|&store| world.stop(store));
+    world.kill(hung);
+    world.hang_disk(hung, false);
+    let mut has_hole = false;
+    for returning in [&[movers[0], movers[1], hung][..], &all[2..all.len() - 1]] {
+        returning.iter().for_each(|&store| world.start(store));
+        world.run_for(30 * SECOND);
+        acknowledged.extend(world.publish(all[0], &topic(0), b"old").map(|it| it.0));
+        let page = world.history(all[0], &topic(0));
+        has_hole |= page
+            .is_ok_and(|page| acknowledged.iter().any(|id| page.iter().all(|it| it.key.id != *id)));
+    }
+    Some(has_hole)
+}
+
+#[test]
+fn two_of_five_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machines() {
+    assert_none(4, |seed| has_hole_after_moves_beside_a_hung_disk(seed, 5));
+}
+
+/// This is why the guarantees count them as two keys that run twice.
+#[test]
+#[should_panic(expected = "of 4 seeds")]
+fn nor_do_two_of_four_that_moved_beside_a_hung_disk() {
+    assert_none(4, |seed| has_hole_after_moves_beside_a_hung_disk(seed, 4));
+}
+
 /// A guest joins a group of five that cannot become ready, and goes again with nothing. Two of the
 /// group have lost power, so those that remember the guest need every keeper of that group to answer.
 fn guest_goes_with_nothing(seed: u64, revoked: bool) -> Option<bool> {
