@@ -91,6 +91,12 @@ pub enum Refusal {
          operator must start it, or theirs must run `ledgerpost give-up`"
     )]
     Stranded,
+    /// Said only by the origin, in place of [`Refusal::NeverStored`].
+    #[error(
+        "an earlier try had a wrong time, and may be on the disk of a store that lately dropped out, \
+         lost power or was restored; send it as a new message, which may then appear twice"
+    )]
+    MaybeStored,
 }
 
 /// Whose trouble a refusal is, which says what may get round it.
@@ -111,7 +117,7 @@ impl Refusal {
         use Refusal::*;
         match self {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
-            Backlogged | TooHot => Party::Origin,
+            Backlogged | TooHot | MaybeStored => Party::Origin,
             Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
             NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
             OverBudget | Unconfirmed | Stranded => Party::Keeper,
@@ -124,7 +130,8 @@ impl Refusal {
 
     /// How long a user should wait before trying again.
     pub fn retry_after(self) -> Duration {
-        let is_long = self.is_lasting() || matches!(self, Self::OverQuota | Self::Stranded);
+        let is_long = self.is_lasting()
+            || matches!(self, Self::OverQuota | Self::Stranded | Self::MaybeStored);
         Duration::from_secs(if is_long { 10 } else { 1 })
     }
 

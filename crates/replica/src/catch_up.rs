@@ -5,13 +5,14 @@ mod room;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Set};
+use base::{GROUP, Instant, Map, NodeId, Set, Span};
 use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
 use self::room::Aim;
 use crate::answering::{Readiness, Room, confirmers};
 use crate::api::{Access, Action};
+use crate::away::{MATTERS_FOR, Whose};
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::heirs;
@@ -339,6 +340,24 @@ impl CatchUp {
             self.merge = Some((merge, cx.now.instant));
         }
         false
+    }
+
+    /// Once we are ready, notes the disks that are [away](crate::away). Today's keepers speak for themselves.
+    pub fn note_disks_away(&self, cx: &mut Context, memory: &Memory) {
+        let earlier = self.quorum(cx, memory).earlier_groups();
+        let stores = earlier.iter().flat_map(|past| &past.keepers).chain(&self.candidates);
+        let formers: Set<_> = stores.filter(|id| !memory.keepers.contains(id)).copied().collect();
+        let (now, span) = (cx.now.instant, memory.epoch.span);
+        for former in formers {
+            let disk = Whose::Life(former, cx.lives.of(&former).life.process);
+            cx.away.add(now, (disk, span, MATTERS_FOR));
+            if let Some((_, standing)) = self.standings().find(|it| it.0 == former) {
+                cx.away.on_merged(now, disk, span, &standing.away);
+            }
+        }
+        if cx.may_have_other_disk(memory) {
+            cx.away.add(now, (Whose::Other(cx.me), Span::ALL, MATTERS_FOR));
+        }
     }
 
     /// It begins only once no proof from the disk that we lost can count.

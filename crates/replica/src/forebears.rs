@@ -50,11 +50,6 @@ impl Forebears {
         self.0.iter().map(count).max().unwrap_or(0)
     }
 
-    /// Whether all their keepers are among `stores`.
-    pub fn are_among(&self, stores: &[NodeId]) -> bool {
-        self.0.iter().flatten().all(|it| stores.iter().any(|id| short(id) == *it))
-    }
-
     fn push(&mut self, group: Group) {
         if !self.0.contains(&group) {
             self.0.push(group);

@@ -13,6 +13,7 @@ mod absent;
 mod answering;
 mod api;
 mod arrivals;
+mod away;
 mod catch_up;
 mod clock;
 mod context;

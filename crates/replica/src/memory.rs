@@ -7,6 +7,7 @@ use store::Condition;
 
 use crate::absent::Absent;
 use crate::arrivals::Watermark;
+use crate::away;
 use crate::clock::Anchor;
 use crate::forebears::Forebears;
 use crate::generation::Generation;
@@ -282,6 +283,7 @@ pub(crate) struct Saved {
     pub seals: Vec<(NodeId, Signature)>,
     pub heirs: Vec<Heirs>,
     pub watermark: Watermark,
+    pub away: Vec<away::Listed>,
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.

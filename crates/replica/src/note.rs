@@ -13,6 +13,7 @@ use store::{Bucket, Entry, Outline, Position, Stored};
 pub(crate) use self::brief::Brief;
 use crate::absent::Absence;
 use crate::arrivals::{Named, Run, Shown, Word};
+use crate::away;
 use crate::clock::{Basis, Reading};
 use crate::forebears::Forebears;
 use crate::generation::Generation;
@@ -329,6 +330,8 @@ pub(crate) struct Standing {
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,
     pub cleared: Vec<(Span, Absence)>,
+    #[serde(default)]
+    pub away: away::Told,
 }
 
 impl Standing {

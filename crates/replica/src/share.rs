@@ -4,6 +4,7 @@ use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::absent::Absence;
 use crate::answering::carries_on;
+use crate::away::{MATTERS_FOR, MAX_TOLD, Whose};
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::errand::Errands;
@@ -172,6 +173,10 @@ impl Share {
     pub fn standing(&self, cx: &Context) -> Standing {
         let members: Set<_> = self.memory.members().copied().collect();
         let cleared = cx.absent.cleared().iter();
+        let mut away = cx.away.in_span(cx.now.instant, self.memory.epoch.span);
+        away.extend(
+            cx.may_have_other_disk(&self.memory).then_some((Whose::Other(cx.me), MATTERS_FOR)),
+        );
         Standing {
             is_saved: true,
             own: cx.lives.own(),
@@ -185,6 +190,7 @@ impl Share {
             unheard: self.memory.unheard.clone(),
             forebears: self.memory.forebears.clone(),
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
+            away: away.into_iter().take(MAX_TOLD).collect(),
         }
     }
 
@@ -275,6 +281,7 @@ impl Share {
             if !catch_up.advance(cx, &self.memory) {
                 return false;
             }
+            catch_up.note_disks_away(cx, &self.memory);
             catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
             self.relief = Relief::after(catch_up.merged(), catch_up.rehearsed(), &mut self.memory);

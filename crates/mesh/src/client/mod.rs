@@ -372,7 +372,7 @@ impl Client {
                 let reason = match result {
                     Ok(()) if !findings.iter().all(|it| lacks(&it.1)) => Refusal::Invalid,
                     // A disk that is away may have it.
-                    Ok(()) if findings.iter().any(|it| it.1.renewed) => Refusal::BadClock,
+                    Ok(()) if findings.iter().any(|it| it.1.renewed) => Refusal::MaybeStored,
                     Ok(()) => Refusal::NeverStored,
                     Err(reason) => reason,
                 };

@@ -169,7 +169,7 @@ impl Keeper {
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),
             renewed: matches!(read.question, Question::Fetch(_))
-                && self.is_renewed(now.instant, read.topic),
+                && self.replica.has_disk_away(read.topic.prefix()),
             load: matches!(read.question, Question::Load)
                 .then(|| self.weights.load(&self.condition, read.topic)),
         };

@@ -7,11 +7,8 @@
 //! A store may [carry](super::carried) home a record of any age, since it could bring that as a
 //! former keeper anyway.
 
-use std::time::Duration;
-
-use base::{Instant, Key, Now, Record, Refusal, Topic, TopicId, codec};
+use base::{Key, Now, Record, Refusal, Topic, codec};
 use ledger::Standing;
-use replica::Replica;
 use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 
 use super::backlog::{Line, Party};
@@ -23,8 +20,6 @@ use crate::wire::chapter::{Pointer, longest_lease};
 
 /// Wrong clocks do not last for more chapters than this.
 const MAX_POINTERS: usize = 64;
-/// How long a gateway gives a key the same time.
-const RETRIED_FOR: Duration = Duration::from_secs(600);
 
 impl Keeper {
     pub(super) fn look_for_untimely(
@@ -74,13 +69,6 @@ impl Keeper {
             Err(reason) => Err(reason),
         };
         result.unwrap_or_else(|reason| self.refuse(duty.owner, duty.leg, reason));
-    }
-
-    /// Whether a try that can still be retried may lie on a disk that its origin cannot ask: a former
-    /// keeper's, a twin's or an earlier one of ours. Those that were cut off wrote on until their horizon.
-    pub(super) fn is_renewed(&self, now: Instant, topic: TopicId) -> bool {
-        let ready_for = now - self.replica.ready_since(topic.prefix()).unwrap_or(now);
-        ready_for <= RETRIED_FOR + Replica::HORIZON && self.replica.has_predecessors(topic.prefix())
     }
 
     fn write_untimely(&mut self, now: Now, duty: Duty, bundle: &Bundle) -> Result<(), Refusal> {

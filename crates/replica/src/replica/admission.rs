@@ -9,7 +9,9 @@ use store::in_range;
 use super::Replica;
 use crate::answering::{self, Readiness};
 use crate::api::Access;
+use crate::away::Whose;
 use crate::clock::{Basis, COPY_MARGIN, HORIZON, MAX_LAG};
+use crate::context::Context;
 use crate::share::{Share, State};
 use crate::terms::{Terms, is_stranded};
 
@@ -39,10 +41,15 @@ impl Replica {
         Some(repair.since)
     }
 
-    /// Whether `position` may have been kept by a store that keeps it no more, or by us on another disk.
-    pub fn has_predecessors(&self, position: u64) -> bool {
-        let has_formers = |it: &Share| !it.memory.forebears.are_among(&it.memory.keepers);
-        self.cx.lives.own().life.number > 1 || self.share_at(position).is_none_or(has_formers)
+    /// Whether a try at `position` that can still be retried may lie on a disk that no keeper runs on.
+    pub fn has_disk_away(&self, position: u64) -> bool {
+        let Some(share) = self.share_at(position).filter(|it| it.is_ready()) else { return true };
+        let Context { me, lives, away, now, .. } = &self.cx;
+        let disk_of = |id: &NodeId| {
+            Whose::Life(*id, if id == me { lives.own() } else { lives.of(id) }.life.process)
+        };
+        let is_back = |disk| share.memory.keepers.iter().any(|id| disk_of(id) == disk);
+        away.all(now.instant).any(|(disk, span, _)| span.contains(position) && !is_back(disk))
     }
 
     /// Since when `position` has surely had five keepers, by the arrival clock.

@@ -6,6 +6,7 @@ use membership::Directory;
 use super::Replica;
 use crate::answering::{broken_by, carries_on, keeps_life};
 use crate::api::{Action, Intact, Setup};
+use crate::away::Away;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::delays::PROOF_LIFE;
@@ -34,8 +35,9 @@ impl Replica {
         let carried = carried.filter(|_| same_life);
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         recovery.outset.lossy |= intact == Intact::Refuted;
-        let Saved { memories, seen, anchor, roll, generation, seals, heirs, watermark, .. } =
-            saved.unwrap_or_default();
+        let Saved {
+            memories, seen, anchor, roll, generation, seals, heirs, watermark, away, ..
+        } = saved.unwrap_or_default();
         let intact = !matches!(intact, Intact::Unknown | Intact::Refuted) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
             true => ((roll.life, true), roll.sure_round),
@@ -75,6 +77,7 @@ impl Replica {
                 me: identity.id(),
                 lives: Lives::new(identity, life, sure_round, roll.others, seals),
                 absent: roll.absent,
+                away: Away::resume(now.instant, away),
                 outages: Outages::new(now.instant, &condition),
                 generation,
                 heirs,
@@ -121,7 +124,17 @@ impl Replica {
 
     pub(super) fn save(&mut self) {
         let Context {
-            fellows, lives, absent, saves, port, now, caught_up, generation, heirs, ..
+            fellows,
+            lives,
+            absent,
+            away,
+            saves,
+            port,
+            now,
+            caught_up,
+            generation,
+            heirs,
+            ..
         } = &mut self.cx;
         // While the directory may be incomplete, so may the list of our fellows.
         if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
@@ -139,6 +152,7 @@ impl Replica {
             seals: lives.seals(),
             heirs: heirs.clone(),
             watermark: self.settling.watermark(),
+            away: away.all(now.instant).collect(),
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

@@ -187,6 +187,7 @@ impl Replica {
                 own: cx.lives.own(),
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
                 cleared: Vec::new(),
+                away: Vec::new(),
             };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);

@@ -79,7 +79,9 @@ impl Open {
         }
         let refusal = match (reply, &self.purpose) {
             (
-                Reply::Published(Err(Refusal::NeverStored | Refusal::BadClock)),
+                Reply::Published(Err(
+                    Refusal::NeverStored | Refusal::MaybeStored | Refusal::BadClock,
+                )),
                 Purpose::Publish { turn: Turn::Untimely, .. },
             )
             | (Reply::Subscribed(Err(Refusal::TooLate)), _) => None,

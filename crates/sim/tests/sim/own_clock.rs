@@ -146,15 +146,25 @@ fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
     }
 }
 
+fn with_quick_votes(stores: usize) -> World {
+    let mut settings = lossy(1, stores, 1);
+    settings.replica.vote_out_after = 20 * SECOND;
+    World::running(settings)
+}
+
+fn seal_wild(world: &mut World, number: usize) -> Record {
+    let origin = world.relays()[0];
+    world.set_clock(origin, DAYS_40);
+    let record = world.seal(origin, world.now(), &topic(number), b"wild");
+    world.set_clock(origin, 0);
+    record
+}
+
 /// A wild try that one store alone has taken, and that store, which has crashed since.
 fn with_lone_wild_copy() -> (World, Record, Node) {
-    let mut settings = lossy(1, 5, 1);
-    settings.replica.vote_out_after = 20 * SECOND;
-    let mut world = World::running(settings);
+    let mut world = with_quick_votes(5);
     let (origin, taker) = (world.relays()[0], world.stores()[0]);
-    world.set_clock(origin, DAYS_40);
-    let record = world.seal(origin, world.now(), &topic(0), b"wild");
-    world.set_clock(origin, 0);
+    let record = seal_wild(&mut world, 0);
     world.set_clock(taker, DAYS_40);
     world.command(origin, Command::Publish(record.clone()));
     while !world.disk(taker).messages().contains(&record.id()) {
@@ -171,7 +181,7 @@ fn a_wild_try_is_not_void_while_a_store_that_took_it_is_voted_out() {
     let (mut world, record, taker) = with_lone_wild_copy();
     let origin = world.relays()[0];
     world.run_for(60 * SECOND);
-    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::BadClock));
+    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
     world.start(taker);
     world.run_for(30 * SECOND);
     assert_eq!(try_once(&mut world, origin, &record), Ok(()));
@@ -181,7 +191,7 @@ fn a_wild_try_is_not_void_while_a_store_that_took_it_is_voted_out() {
 fn a_wild_try_is_not_void_while_a_store_that_took_it_runs_on_another_disk() {
     let (mut world, record, taker) = with_lone_wild_copy();
     let (origin, mut disk) = (world.relays()[0], sim::Disk::default());
-    for expected in [Err(Refusal::BadClock), Ok(())] {
+    for expected in [Err(Refusal::MaybeStored), Ok(())] {
         disk = world.swap_disk(taker, disk);
         world.start(taker);
         world.run_for(30 * SECOND);
@@ -192,19 +202,101 @@ fn a_wild_try_is_not_void_while_a_store_that_took_it_runs_on_another_disk() {
 
 #[test]
 fn a_wild_try_is_void_again_once_a_lost_keeper_has_been_gone_too_long_to_have_it() {
-    let mut settings = lossy(1, 5, 1);
-    settings.replica.vote_out_after = 20 * SECOND;
-    let mut world = World::running(settings);
+    let mut world = with_quick_votes(5);
     let origin = world.relays()[0];
     world.kill(world.stores()[0]);
     for (pause, refusal) in
-        [(360 * SECOND, Refusal::BadClock), (600 * SECOND, Refusal::NeverStored)]
+        [(360 * SECOND, Refusal::MaybeStored), (600 * SECOND, Refusal::NeverStored)]
     {
         world.run_for(pause);
-        world.set_clock(origin, DAYS_40);
-        let record = world.seal(origin, world.now(), &topic(0), b"wild");
-        world.set_clock(origin, 0);
+        let record = seal_wild(&mut world, 0);
         assert_eq!(try_once(&mut world, origin, &record), Err(refusal));
+    }
+}
+
+#[test]
+fn a_wild_try_is_not_void_though_the_store_that_took_it_comes_back_from_a_vote_empty() {
+    let (mut world, record, taker) = with_lone_wild_copy();
+    let origin = world.relays()[0];
+    world.run_for(180 * SECOND);
+    world.swap_disk(taker, sim::Disk::default());
+    world.start(taker);
+    world.run_for(30 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
+}
+
+#[test]
+fn a_wild_try_is_not_void_though_the_store_that_took_it_leaves_from_another_disk() {
+    let (mut world, record, taker) = with_lone_wild_copy();
+    let origin = world.relays()[0];
+    world.swap_disk(taker, sim::Disk::default());
+    world.start(taker);
+    world.run_for(30 * SECOND);
+    replace(&mut world, taker);
+    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
+}
+
+#[test]
+fn a_wild_try_is_not_void_though_all_that_voted_its_taker_out_restart_or_are_replaced() {
+    let (mut world, record, _) = with_lone_wild_copy();
+    let (origin, voters) = (world.relays()[0], world.stores().split_off(1));
+    world.run_for(60 * SECOND);
+    for change in [|world: &mut World, store| restart(world, store, World::kill), replace] {
+        voters.iter().for_each(|&store| change(&mut world, store));
+        assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
+    }
+}
+
+#[test]
+fn a_wild_try_that_nobody_took_is_void_once_a_store_that_was_voted_out_is_back() {
+    type Step = fn(&mut World, Node);
+    let ways: [(Step, Step); 2] = [(World::kill, World::start), (World::pause, World::resume)];
+    for (stores, (go, come)) in [5, 6].into_iter().flat_map(|it| ways.map(|way| (it, way))) {
+        let mut world = with_quick_votes(stores);
+        let (origin, store) = (world.relays()[0], world.stores()[0]);
+        go(&mut world, store);
+        world.run_for(60 * SECOND);
+        assert_eq!(world.status(origin).stores, stores - 1);
+        come(&mut world, store);
+        world.run_for(15 * SECOND);
+        assert_wild_tries_are_void(&mut world);
+    }
+}
+
+#[test]
+fn a_wild_try_that_nobody_took_is_void_after_restarts_a_join_and_a_leave() {
+    for stores in [3, 5, 6] {
+        let mut world = with_quick_votes(stores);
+        let store = world.stores()[1];
+        for end in [World::shut_down, World::kill, World::stop] {
+            restart(&mut world, store, end);
+            assert_wild_tries_are_void(&mut world);
+        }
+        replace(&mut world, store);
+        assert_wild_tries_are_void(&mut world);
+    }
+}
+
+fn restart(world: &mut World, store: Node, end: fn(&mut World, Node)) {
+    end(world, store);
+    world.start(store);
+    world.run_for(10 * SECOND);
+}
+
+fn replace(world: &mut World, store: Node) {
+    let newcomer = world.add(Role::Store);
+    world.start(newcomer);
+    world.run_for(20 * SECOND);
+    world.command(store, Command::Leave);
+    world.run_for(40 * SECOND);
+    assert!(world.status(store).store.unwrap().replica.handed_over);
+}
+
+#[track_caller]
+fn assert_wild_tries_are_void(world: &mut World) {
+    for number in 0..10 {
+        let (origin, record) = (world.relays()[0], seal_wild(world, number));
+        assert_eq!(try_once(world, origin, &record), Err(Refusal::NeverStored), "topic {number}");
     }
 }
 
