@@ -42,3 +42,16 @@ The guarantees came to count it as one, which allows one in a group where two ol
 
 **Wrong guess: that a second move would show a hole.** In the third case the old machines do acknowledge, and the message stayed in history when the others returned. After a second move the page was refused.
 `two_stopped_stores_that_wrote_elsewhere…` tries each way among three, four and five stores. Stores that crash and are moved remain twins, as they were.
+
+### Among four, it is
+
+A second reader found a fourth way. A keeper whose disk hangs gives its messages to a catch-up, and saves nothing. So both stores get ready on their new machines with no fence, and that keeper never learns of it.
+If it then crashes and meets only their old machines, all three are ready.
+
+| stores | a publish there | a whole page there |
+|---|---|---|
+| four | acknowledged | lacked a message in 3 of 4 seeds |
+| five | acknowledged | refused in 4 of 4 |
+
+Nothing was lost once all had met. Among three a stop never keeps the life. So the wider promise holds for groups of three and five, and **not for four**. Streams were not tried.
+`nor_do_two_of_four_that_moved_beside_a_hung_disk` is expected to fail. Ending the life at every stop among four should mend it, at the price of a wait wherever a fellow is down and not yet excused.

@@ -26,3 +26,33 @@ A store in its first life, in a span that nobody else has kept, has no such disk
 **Not covered.** A first try that waits in some queue until after the void, and then meets a keeper whose clock has gone as wrong again. No seed has shown it.
 
 **Tests.** `a_wild_try_is_not_void_while…` (two) and `a_wild_try_is_void_again…` all fail without the fix.
+
+## That fix refused far too much
+
+On real nodes, 13 of 13 keys stayed refused after a keeper was voted out and came back, and the refusal blamed a clock that was right.
+The rule was also too weak. Fellows forget the lives of a store that has departed, so one that came back empty passed for a store in its first life.
+
+A keeper now [lists the disks that are away](../crates/replica/src/away.rs), and doubts a try only while one is. It saves that list, and a former keeper hands its own over. The refusal has a cause of its own.
+
+| step | what was still refused, or wrong |
+|---|---|
+| list the former keepers that a catch-up did not merge from, and our own disk if it was unproven | Everything: a simulated store is listed before its first start, so its disk counts as emptied. |
+| but not our own in a first life under a first listing | Plain joins and leaves. A former keeper that hears of the change a moment late is merged from only afterwards. |
+| strike a disk off after that merge too | The same, less often. It goes once three keepers have merged, and the other two still listed it. |
+| **or once two fellows say that they have** | The cases below. |
+
+A store that returns clears only the life that was missed, since its twin may have taken the try.
+
+**Two cases have no cure.** In each, two histories look the same to all who can be asked, and in one of them a new stamp doubles the message.
+
+- A keeper was dropped unheard, and is still away. It took the try, or it did not.
+- A keeper starts with no note that fellows can confirm. It lost power, or this is a copy from just before the try. The try's time is wrong, so it cannot show that the copy is later.
+
+**Still wider than needed.** A try that was first sent after the power cut is doubted too. So is any beside a store that was voted out and then rebooted cleanly.
+And while a keeper is down but not yet voted out, the refusal can still blame the clock.
+
+**On real nodes**, six stores, two runs: 25 of 27 keys that were doubted while a store was out were called void 15 s after its return, and none appeared twice.
+The other two were still doubted after a kill, on a machine with four times its load. That is not traced.
+
+**Tests.** Three fail under the first rule: `a_wild_try_that_nobody_took_is_void…` (two) and `…comes_back_from_a_vote_empty`. Two more guard the saving and the handing over, and pass under both.
+Trial seeds 9600000 to 9600199 pass.

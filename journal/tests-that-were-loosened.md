@@ -254,3 +254,34 @@ It covers e1a0f598 to 82edb626, and was made by a model that wrote none of those
 | `a_message_is_one_publish…` | 117 bytes, not 116 | It follows the format. |
 | `an_irc_client_is_put_in_its_rooms…` | It waits for the first message before it sends the second. | Right: a node now shows a room in the order of arrival. |
 | other simulated stops | Unless a test asks for the marker, its stores start from the note in memory. Half of the trials' stops are marked, and none of the turnover trial's. | That is what a real stop does now, but starts from a marker get fewer runs. |
+
+## The review of the changes since 73d21233
+
+It covers all up to 378000fb, and was made by reading, by a model that wrote none of those changes but the last table's.
+**No older test was bent, so none is restored.** None was deleted without a successor, given another seed, or newly marked. The older workloads and the limits on packets and on a burst did not change.
+
+| test | what had happened | verdict |
+|---|---|---|
+| `only_a_message_that_came_before_its_time…` | replaced by `only_a_message_that_a_fast_clock…` | Right: the old test demanded [the bug](a-trail-for-irc.md). Doubt now lasts longer, and both its ends are tested. |
+| `a_fast_message_that_comes_only_after…` | no longer expected to fail | Stricter. |
+| `a_resumed_stream_reads_again…` | replaced by `a_resumed_stream_gets_what_it_missed…` | Stricter: the same messages, with no second read. |
+| `no_fault_at_any_step_of_any_change…` | no longer ignored, and tries one step of each change unless `SEED` is set | More than ran before, but less than its name says: 28 cases of 1,176. |
+| `pages_that_the_core_never_answers…` | its pages differ, so that they share no read | As strict. No test has a user leave a shared page that hangs. |
+| `an_organiser_makes_and_moderates…` | uses `INVITE` and `JOIN` | It follows the design, and no longer invites through RoomServ. |
+| `the_window_opens_on_a_quick_line…` | 2 pieces on a slow line, not 3 | It follows the design, and is as exact. |
+| `senders_who_retry…`, `learns_of_a_late_message`, `a_store_does_not_resume_from_the_folder…`, `the_example_alerts…`, the simulator's liar | demand more | Stricter. |
+| the tests of the gate, read marks, tallies, `REDACT`, shipped workloads and the transport | followed their code | As strict. |
+
+**New tests.** Each asserts something, but for one that is ignored and prints a figure. These are weaker than they look:
+
+- `two_stopped_stores_that_wrote_elsewhere…` [missed a way](a-stop-is-a-pause.md#among-four-it-is) that gives a hole.
+- The bounds of `one_core_sends_a_long_train…` were widened after it failed. A turn with no quantum would still break them.
+- The community bench first counted a resumed stream's repeats as violations, and now only reports them. The manual allows them, but nothing bounds them.
+- The unchanged test of a burst passes again after [the system was tuned against it](after-a-burst.md). Seed 18 still takes twice its limit, as it did before.
+
+**Nobody but their author has checked these.**
+
+| test | what had happened |
+|---|---|
+| three tests named `a_wild_try_is…` | They expect [the new refusal](a-void-try-that-came-back.md#that-fix-refused-far-too-much) in place of `BadClock`. |
+| the trials' check of refusals | It allows that refusal where it allowed `BadClock`: for a retry under a wrong time. So no trial finds one that is needless. |
