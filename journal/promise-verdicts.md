@@ -1,71 +1,58 @@
 # Verdicts on the promises
 
-## At commit e737e50f
+## At commit 378000fb
 
-**No run lost an acknowledged message, gave a page with a hole, or had a cursor or a stream skip one in silence.** P6 and P44, which the last check found broken, held.
-**One wrong answer is open:** a room's `edit` or `react` can get `404` for a message that exists (P81). One leave among four million messages refused pages (P79).
-The checker wrote none of the code. Each node was its own process, and the seeds were fresh.
+**No run lost an acknowledged message, gave a page with a hole, made two messages of a retry, or had a cursor or a stream skip one.** The five promises held, and so did upgrades from all three releases.
+**Four wrong answers are open:** a false `over_quota`, a join that is acknowledged and then void, IRC times that go back, and `expired` in vain.
+The checker wrote none of the code. Each node was its own process, and the seeds were fresh. [Earlier checks](promise-verdicts-at-e737e50f.md) have their own page.
 
-| commit | [runs](#the-runs) | acknowledged | pages | live deliveries | faults inside a change of group |
-|---|---|---|---|---|---|
-| b8fe588b | 21 | 187,025 | 180,008 | 475,011 | 36 |
-| 65c16864 | 19 | 181,574 | 160,493 | 449,629 | 28 |
-| **e737e50f** | 10 | 70,579 | 60,027 | 179,101 | 8 |
+| commit | [runs](#the-runs) | acknowledged | pages | live deliveries |
+|---|---|---|---|---|
+| five from 972277d8 to 16bf3d85 | 17 | 123,371 | 97,075 | 344,265 |
+| **378000fb** | 7 | 42,394 | 30,171 | 121,420 |
 
-They began with 3 to 14 stores. All but six first filled those with further messages, since a change is not rehearsed among empty stores. Seven runs had two or four million.
-Each page of those is known exactly and was compared, and at the end each was on three disks.
-
-| also ran | result |
-|---|---|
-| 24 restores of a backup that predates a revocation, on 65c16864 | No token worked again. The node was stopped, marked, rebooted or killed, before the backup and before the restore. |
-| ten faults on a silent network of 20 nodes, on 65c16864 | Each quiet topic's message came within 3.3 s of the fault's end. |
-| 20 ways to spoil a record | The checker caught each. The rules for P77 to P83 were not tested that way. |
-
-## The promises since the [70 rows](promises.md)
-
-| | promise | verdict | how |
-|---|---|---|---|
-| P71 | A restore revives no revoked token. | held | See above. |
-| P72 | An old cursor that missed nothing does not hear `expired`. | not tried | It was broken at 659128ea, and the README still lists it. |
-| P73 | A stream keeps a sender's order across chapters. | not tried | |
-| P74 | Resumed streams that share a read have no gap. | held for single readers | Those that resumed in fours were only timed. |
-| P75 | IRC's `AFTER` gives all that a user missed, or warns. | not tried | |
-| P76 | From 0.3.0 on, nodes upgrade one at a time. | not tried | It takes a next release. |
-| P77 | A room's pages have all that was acknowledged 5 s ago, `updates` misses nothing, a retry has the same id and time, and nodes end with the same messages. | held | 3,175 messages in four runs, two on e737e50f. |
-| P78 | A deletion holds within 5 s. A removed member reads nothing that is sent 5 s later. | the first held | 364 deletions were asked for. Removals were not tried. |
-| P79 | A join, a leave, further places or a vote refuses nothing. | **broken once**, on 65c16864 | Of 30 changes with no other fault, 29 refused nothing. On e737e50f seven refused none of 16,851 requests. Full stores are not counted. |
-| P80 | A room's rows never move, `updates` gives each once unless `rebuilt`, edits and reactions show everywhere, and search finds a message. | held | The runs of P77. Unread counts and mentions were not tried. |
-| P81 | A member's call about an acknowledged message works or gets `503`. | **broken** | See the breaches. |
-| P82 | No mix of stops, markers, reboots and backups makes an old folder answer as a current one. | held | Folders were swapped or overwritten in place, some marked after the restore, some beside a partition. Keys also ran elsewhere meanwhile. `mark-stopped` refuses a running store. |
-| P83 | A store with no `address` follows a change within a minute. | held in a spot check | Three changes of port on loopback took 5.3 to 5.4 s. Routers and names were not tried. |
+The host's load was mostly 60 to 230 on 32 cores, much of it builds at the lowest priority. The recorder never lagged by over 0.5 s.
 
 ## The breaches
 
-| promise | what happened |
-|---|---|
-| P81, open | While its node is cut off, or reads its rooms again after a lost disk or a power cut, an `edit` or a `react` gets `404`, "that room shows no such message". A retry works. On e737e50f that came 14 times in two runs, and in 6 of a script's 10 cases. On b8fe588b members also got `403`, and a `delete` either code. Those did not come again. |
-| P79, cause not proved | In 6140042 on 65c16864 a leave refused 71 pages over 20 s, each after 8 s. See below. |
-| P26, open as far as is known | A live stream that had missed nothing heard `expired` in calm times. Its topic had been quiet for 30 to 50 s, a minute or so after two keepers were refilled, with a retention of 60 s. It came once in each of two runs on b8fe588b, and not in a shorter one on e737e50f. |
-| P45 and P54, on 65c16864 | In 6140034 the stores were full, so a leave rightly waited. But neither status nor health said why, and 17 publishes were refused with "check its links". |
-| P46, mended | After a partition inside a change, a keeper refused reads for 30 to 60 s while it copied from a late store, in 6140004 and 6140021. That did not come in 11 such partitions on 65c16864, which has 37ede944. |
-| P46, as before | Stores are unready for moments while others take more places (6140033). No request was refused in those calm times. |
-| P48, as before | A page's p99 was 2.2 s with chapters of 2 MB (6140026). |
+| promise | state | what happened |
+|---|---|---|
+| P14, P45 | **open**, and in 04958a8 too | Twelve new, honest relays published 13 messages a second each to three stores, one of which had `request_time = "5ms"`. For some seconds a relay's users heard `over_quota`, "past its hard limit". It had taken 180 of 448,000 units from a store, which showed it as `indebted` and counted no refusal. That came in one of three runs, in two of three on 04958a8, and in none of three on 73d21233. One run without the slow store had none. It is not traced. |
+| P81 | **open** | A join by link that races somebody else's removal gets `200`, and is then void: 7 of 37, with the two within 0.3 s and no fault. The joiner gets `403`, and the owner's node agrees. A removal closes the links, and so beats what they admitted meanwhile. |
+| P87 | **open** on 16bf3d85 | An IRC client that logs in while its node first reads a room gets old messages as live lines, some a minute out of order. One run on 378000fb did not show it, but nothing has mended it. |
+| P26 | **open** on 3d7289ba, and not tried since | The retention was 60 s. Two keepers went back to old disks, and then a reader's node was paused for 42 s. Six of its streams heard `expired` on waking, having missed nothing. |
+| P45, P47, P66 | mended by a revert | [Paced starts](#streams-that-waited-behind-stuck-ones) refused streams whose keepers were sound. |
+| P20, P45 | mended by e2c797af | After a try under a wrong clock, a keeper was voted out and came back. All 13 such keys stayed refused with "set this node's clock", though every clock was right. Now all 12 work at the second retry after the return. The script asked once before, and now twice, since the first answer says to retry. |
+| P87 | mended by 835538cb | An IRC echo came after later messages, in 11 of 220 sends. |
+| P46 | once, not traced | Among 50 nodes, 3 of 2,844 calm requests were refused as overloaded, all in the first 2 s of load (7310017). A busy host may be the cause. Two later runs refused none. |
 
-### A leave among four million messages
+IRC sends to a room also wait one behind another, so an echo took up to 17 s beside a partition.
 
-Six stores held them, with no delay on the links. Each row is one run, on its own ring.
+### Streams that waited behind stuck ones
 
-| seed | commit | cores | stamped late | the leave took | refused | slowest answer |
-|---|---|---|---|---|---|---|
-| 6140036 | 65c16864 | 3, beside builds | 40% | no switch in 140 s, by when two stores had been started | none | 0.3 s |
-| 6140042 | 65c16864 | 3, beside builds | 40% | 88 s | **71 pages** | 8.0 s |
-| 6140042 | e737e50f | 8 | 40% | 22 s | none | 0.3 s |
-| 6140055 | e737e50f | 3 | 40% | 61 s | none | 3.0 s |
-| 6140056 | e737e50f | 3 | none | 36 s | none | 0.5 s |
+Three keepers of one group were paused among ten stores. One user subscribed to 3,000 topics, and a bystander to 16 sound ones. The first two rows ran side by side.
 
-In the slow runs, the two keepers that had nothing to copy showed backlogs of up to 0.9 million again and again. In 6140042 they took 21 s to catch up after the switch.
-The likely cause is the late stamps. A pass compares the times of sending that were appended to, and here those fell among four million messages sent within two minutes.
-The last two rows fit that, but do not prove it. The guarantees ask for spare CPU, and nothing shows that e737e50f would do better without it.
+| commit | trials | sound topics refused | their median wait | the bystander's |
+|---|---|---|---|---|
+| 972277d8, before the pacing | 4 | 0 of 4,227 | 0.6 to 1.0 s | 0.3 s |
+| 3cf14a91, with it | 4 | 950 of 5,077 | 4.9 to 5.5 s | 4.4 to 5.0 s |
+| 378000fb, without it | 2 | 0 of 3,041 | 0.7 to 1.5 s | 0.3 s |
+
+## The promises since the [70 rows](promises.md)
+
+| | promise | verdict | how, on 378000fb unless it says otherwise |
+|---|---|---|---|
+| P74 | Resumed streams that share a read have no gap. | held | Twelve users resumed or began 3,000 streams amid five faults. There the resumes ended before the second fault struck. On 972277d8 they did not, and waited up to 28 s in a partition. |
+| P77, P80 | A room's pages and updates are whole, its rows never move, and nodes end alike. | held | 337 messages, and 1,090 on earlier commits. |
+| P78 | A deletion holds within 5 s. A removed member reads nothing that is sent 5 s later. | held | 63 deletions and 15 removals, by HTTP and IRC. No piece came in 340 tries for deleted files, nor in 382 by removed members. Their pages, searches, updates and IRC showed nothing either. |
+| P81 | A member's call about an acknowledged message works or gets `503`. | **broken** | Only by the void join. No false `404` came. |
+| P84 | A stamped publish is the same message in any frame, on any connection, and across a crash. No two messages share an id. | held | 6,440 messages in 12,480 tries, in shuffled frames, a tenth of them unstamped. 1,575 were retried across a restart of their node. |
+| P85 | A try that "was not sent" never appears. | held on 972277d8 | 164 messages, under wrong clocks. |
+| P86 | A file comes back unaltered through any member's node, and its retry is the same message. | held | 149 files of up to 200 kB. |
+| P87 | Over IRC, a room shows each message once, its history is whole, and times never go back. | the last is **broken** | 1,533 lines and 63 walks of `CHATHISTORY`. |
+| P88 | Origins at their floor do not displace a creditor. | held | Twelve relays asked a store for up to twelve times what it can do. Its creditor got all of 4,240 publishes, each within 0.2 s. On 972277d8 a slow disk refused it none either. |
+
+P71 to P73, P75, P76, P79, P82 and P83 were not tried again.
 
 ## The 70 rows
 
@@ -73,110 +60,70 @@ The last two rows fit that, but do not prove it. The guarantees ask for spare CP
 
 | verdict | promises |
 |---|---|
-| held | P1 to P8, P14, P17 to P19, P21 to P25, P27 to P32, P44, P50, P51, P54 (but for the silent wait), P55, P56, and P69 from 04958a8 only |
-| held in a spot check | P34, P52, P53, P57, P65 |
-| broken by a run | P26, P45, P46, P48 |
-| not tried | P9 to P13, P15, P16, P20, P33, P35 to P43, P47, P49, P58 to P64, P66 to P68, P70 |
+| held | P1 to P3, P5 to P11, P17 to P24, P27 to P32, P44, P47, P48, P50, P51, P54, P56, P69 |
+| held, but tried only before 378000fb | P4, P15, P25, P39, P40 |
+| held in a spot check | P37, P38, P49 |
+| broken by a run | P14, P26, P45, P46 |
+| not tried | P12, P13, P16, P33 to P36, P41 to P43, P52, P53, P55, P57 to P68 (but for P66 above), P70 |
 
-- **P6:** 1,182 checkpoints came back to lost disks, each within 2.3 s. Some of those stores had been heard by nobody in their last seconds.
-- **P44:** the slowest answer to a resumed stream took 9.6 s, and on e737e50f 8.6 s.
-- **P69:** three upgrades, after stops, crashes and power cuts. In two, backups of the old release were then restored.
-- A store that was stopped and started beside two dead ones was healthy after 4.2 s, where the manual says that it serves within a second. That is one trial, and was not traced.
+- **P8:** among 50 nodes, 2,450 ends of links agreed within 2 s of a heal.
+- **P9:** a freeloader heard `over_quota` 130 requests after a neighbour first cut it off, and a liar after 41. Their streams ended with it.
+- **P15 and P40:** 120 throwaway identities got 1.8% of the work, and a taker 2.5% of the fullest disk.
+- **P69:** each of a06651c, 4ed7657 and 04958a8 founded a network, took 20,000 messages and was upgraded under load. With the last two, their backups were then restored. Users and their tokens were not compared.
 
-Nor were IRC, the web pages, the two clients, overload or the data of the first two releases tried. Sleeping machines had only pauses, and slow ones only shared cores.
-Wrong clocks, twins, cheats, and full and damaged disks were tried before e737e50f only.
+Nor were these tried: disks with millions of messages, full or damaged ones, twins, files over 200 kB or on slow lines, direct rooms, `#` channels, the web pages, the two clients, and more than one machine.
 
 ## Flags that were no breach
 
 | run | flag | cause |
 |---|---|---|
-| 6140009, 6140010 | P54 | The script asked for the leave before the restarted store listened. |
-| 6140013 | P44, P50 | The script's copy of a store listened on another port than it was asked at. |
-| 6140016 | P50 | Two of four stores were down, which the manual says is too many. |
-| 6140016, 6140018 | P44 | A port opened over a second after its process was started, on shared cores. |
-| 6140025, 6140033 | P54 | Another fault restarted the leaver, which calls a leave off. In 6140033 a join amid faults also took 39 s. |
-| 6140034 | P1, P46, P48, P79 | The stores filled up. Full stores free what they have handed over, and every message was on three disks. |
-| 6140036 | P46 | Refilling two disks took 38 s. |
-| 6140037 | P2, P6, P8 | A fault started a store again that had left, and the checker no longer looked at it. Each flag names that store. 6140040 repeats the run without that fault. |
-| 6140038 | P44 | The script ended in an error, when one fault woke a store that another had stopped. 6140041 repeats it with the two in turn. |
+| 7310002 | P87 | That commit did not promise it yet. |
+| 7310011, 7310016 | P44 | A node that was started on a slow disk had yet to open its port. |
+| 7310021 | four of its P26 | That reader was a retention behind. |
+| 7310032 | three of its P81 | Those files had been deleted. The other flags are void joins. |
 
-The one run on 04958a8 had a cursor skip 15 expired messages without saying so (P25). It was not traced, and the same seed on b8fe588b did not.
+## What this check taught
 
-## What earlier checks taught
-
-| commit | result |
-|---|---|
-| 659128ea and the four before | 58 runs acknowledged 567,091 messages, and lost or skipped none. Resumed streams waited up to 20 s (P44), a checkpoint was lost with a disk (P6), and old cursors heard `expired` in vain (P72). IRC, users, keys, credit and throwaway identities held, and P73 did in calm times without loss. |
-| 1d39ab1 | 48 runs acknowledged 530,271 messages, and lost or skipped none. 36 promises held, 30 were broken and 4 not tried. That count includes tests that are expected to fail, so it cannot be compared with today's. |
-| 432dab7 | 41 runs lost or skipped none, but the judge had written some of the code. |
-
-- Random faults under load seldom find a wrong answer. Scripts for one sequence did: joins through a relay that was cut off, and a stream from the cursor of an empty page.
-- Saturated cores break the limits on time, and say nothing about them. Look at the recorder's own lag first.
-- Count each `4xx` that a correct client gets, and time each return to health. P81 and the mended P46 first showed in runs that raised no flag.
+- The false `over_quota` was in the first run's counts, and no rule flagged it, since that script judged only the creditor. It was followed up an hour late. Judge every honest client in every script.
+- The storm of streams raised no flag with paced starts, because refusals are allowed during a fault. Only a script that knew which keepers were sound showed the harm.
+- A record was spoiled in twelve ways for the new rules, and each was caught.
 
 ## The runs
 
-Unless a row says otherwise, a run has two relays and 20 publishes a second on 40 topics, and links have 40 ms round trips and 2% loss. Keys are random, so a seed repeats the faults but not the ring.
+The options are [as before](promise-verdicts-at-e737e50f.md#the-runs). A `*` stands for `--fill 20000 --hard --volatile`.
 
 | option or fault | means |
 |---|---|
-| `--fill N` | N messages of 40 bytes are published first. |
-| `--hard`, `--punctual` | 40% of the publishes are stamped up to seven minutes late, and 40% sent again after their acknowledgement. Without it 4% are late, and with the second none. |
-| `--volatile` | A power cut takes what was not synced. |
-| `joinXwipe` and the like | The second strikes two keepers or the changing store in the middle of the first. |
-| `restore2`, `allmixed`, `elsewhere` | P82's cases. |
-| `signlose` | A store is cut off, mostly in one direction, and loses its disk. |
+| `--batches`, `--files` | P84's frames, and P78, P86 and P87's room. |
+| `--same N` | N readers a second ask one node for the same latest page. |
+| `slowdisk`, `hangdisk`, `slowpower` | Syncs take up to 1.5 s, or hang for 16 s, or are slow when the power fails. |
+| `longpause`, `stutter` | Nodes are paused for 42 s, or run a fifth of the time. |
+| `sources`, `origins` | Those that deliver most, or those that take the frames, fail again and again. |
+| `void` | Clocks jump at the relays and at one keeper, which then dies. |
 
 | seed | commit | options and faults | acknowledged | flags |
 |---|---|---|---|---|
-| 6140001 | b8fe588b | `--fill 8000 --stores 6 --volatile restore2 stopbeside2 restorecut allreboot markrunning restore2 allmixed signlose` | 8,731 |  |
-| 6140002 | b8fe588b | `--fill 8000 --stores 4 restore1 restore2 allmixed restorecut kill1 restore2 allreboot restore2` | 6,276 |  |
-| 6140003 | b8fe588b | `--fill 20000 --stores 6 join leave joinbig leave swap settle` | 4,887 |  |
-| 6140004 | b8fe588b | `--fill 20000 --stores 7 --volatile --chapters 64kB joinXkill leaveXwipe joinXcut leaveXold bigXpower leaveXcut joinXwipe` | 9,113 |  |
-| 6140005 | b8fe588b | `--fill 20000 --stores 8 --set store.vote_out_after = "15s" vote settle join settle vote voteback voteback` | 7,977 |  |
-| 6140006 | b8fe588b | `--fill 20000 --stores 5 --volatile --rooms 4 kill2 wipeall allpower pause3 half restore2 join allmixed` | 5,945 |  |
-| 6140007 | b8fe588b | `--fill 20000 --stores 7 --volatile --chapters 64kB --old 04958a8 kill2 join upgrade settle join leave restore2 allpower wipe2` | 6,210 |  |
-| 6140008 | b8fe588b | `--fill 20000 --stores 8 --cells 4 --chapters 64kB --volatile chaos+joins` | 6,604 |  |
-| 6140009 | b8fe588b | `--fill 20000 --stores 4 --volatile joinXhalt leaveXhalt joinXold leaveXpause joinXpower leaveXpower` | 10,754 | P54 |
-| 6140010 | b8fe588b | `--fill 20000 --stores 3 restore1 join leave joinXwipe leaveXwipe joinXcut leaveXcut allmixed` | 10,687 | P54 |
-| 6140011 | b8fe588b | `--fill 2000000 --links cuts --stores 6 --set ledger.allowances=false join leave settle joinXkill leaveXwipe restore2 joinXcut` | 12,028 |  |
-| 6140012 | b8fe588b | `--fill 20000 --hard --stores 6 --chapters 64kB join wipe2 leavepower swap wipe2 turnover allkill` | 6,795 |  |
-| 6140013 | b8fe588b | `--fill 20000 --hard --stores 7 --volatile readdress elsewhere joinXfull leaveXdamage leaveXfull joinXdamage elsewhere twin` | 12,392 | P44, P50 |
-| 6140014 | b8fe588b | `--rate 30 --bytes 600 --retention 60 --stores 7 --chapters 64kB calm calm join leave joinXwipe leaveXold allreboot restore2` | 9,190 | P26 |
-| 6140015 | b8fe588b | `--fill 20000 --hard --stores 5 --cells 2 --volatile leaveXhalt joinXhalt leaveXkill bigXcut leaveXwipe bigXold leaveXold` | 7,738 |  |
-| 6140016 | b8fe588b | `--fill 20000 --hard --stores 4 elsewhere restore2 elsewhere readdress stopbeside2 elsewhere allmixed signlose` | 9,504 | P44, P50 |
-| 6140017 | b8fe588b | `--fill 20000 --hard --stores 7 --chapters 64kB --volatile --set store.vote_out_after = "15s" longhalf+join leaveXcut+kill1 voteback+join ahead:leave behind:joinXold` | 9,132 |  |
-| 6140018 | 04958a8 | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle old2 idle calm` | 7,673 | P25 |
-| 6140018 | b8fe588b | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle old2 idle calm` | 7,755 | P26, P44 |
-| 6140019 | b8fe588b | `--hard --chapters 64kB --stores 8 --cells 4 --rate 30 chaos half pause3` | 11,168 |  |
-| 6140020 | b8fe588b | `--relays 3 --chapters 200kB --cells 4 --cheats freeloader,liar --fill 20000 island oneway join quietheal burst+leave` | 13,683 |  |
-| 6140021 | b8fe588b | `--fill 20000 --hard --stores 6 --volatile --rooms 4 chaos allpower_lose2 leaveXcut` | 10,456 | P81 |
-| 6140023 | 65c16864 | `--fill 20000 --hard --stores 9 --cells 4 --chapters 64kB island mesh flap kill2 pause3 oneway leaveXcut cutwipe` | 11,678 |  |
-| 6140024 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile blackouts wipepower allpower_lose2 pause3 cutwipe signlose restorecut` | 8,801 |  |
-| 6140025 | 65c16864 | `--fill 20000 --hard --stores 14 --relays 4 --poll 1 --chapters 64kB arcpower join leave joinXold+leaveXkill swap+kill1 grow shrink` | 10,318 | P54 |
-| 6140026 | 65c16864 | `--chapters 2MB --stores 8 --rate 12 --bytes 15000 --topics 30 --gap 5 calm join leave settle kill2 restore2` | 5,015 | P48 |
-| 6140027 | 65c16864 | `--fill 20000 --hard --stores 6 --volatile leaveXcut joinXcut leaveXcut joinXcut leaveXcut` | 8,340 |  |
-| 6140028 | 65c16864 | `--fill 20000 --hard --stores 7 joinXcut leaveXcut joinXpause leaveXcut joinXcut leaveXpause` | 7,862 |  |
-| 6140030 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 6 --volatile --into 20 --set store.repair_rate = "256KiB/s" joinXold leaveXwipe allkill joinXhalt leaveXold allkill leaveXpower` | 9,116 |  |
-| 6140031 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --old 04958a8 leave upgraderough leaveXold joinXwipe allmixed` | 6,654 |  |
-| 6140032 | 65c16864 | `--rate 30 --fill 20000 --hard --stores 6 --chapters 64kB --into 20 --set store.repair_rate = "256KiB/s" leave join settle bigXwipe leaveXcut allkill leaveXdamage` | 9,527 |  |
-| 6140033 | 65c16864 | `--relays 3 --rate 100 --topics 60 --fill 20000 --hard --volatile --chapters 100kB --stores 7 --sizes 100GB,20GB,60GB turnover+chaos` | 27,984 | P46, P54 |
-| 6140034 | 65c16864 | `--stores 8 --relays 1 --rate 30 --sizes 40MB,40MB,40MB,40MB,40MB,40MB,40MB,40MB --bytes 6000 --set ledger.allowances = false calm calm calm leave join calm leave` | 8,417 | P1, P46, P48, P54, P79 |
-| 6140035 | 65c16864 | `--fill 20000 --hard --stores 6 --volatile deadjoinstop deadleavepower deadstop calloff comeback giveup revoke` | 9,462 |  |
-| 6140036 | 65c16864 | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --into 10 leave join settle joinXold leaveXhalt wipe2 allmixed` | 15,364 | P46, P54 |
-| 6140037 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile --chapters 64kB behind_power ahead:restore2 wild minutes+leave driftbehind+joinXkill` | 6,584 | P2, P6, P8 |
-| 6140038 | 65c16864 | `--fill 20000 --hard --stores 5 --cells 2 --volatile twin elsewhere twin+join restorecut+pause2 signlose` | 6,053 | P44 |
-| 6140039 | 65c16864 | `--fill 20000 --hard --stores 3 --volatile allmixed restore1 restore2 oldstopped allreboot elsewhere allmixed restorecut` | 6,821 |  |
-| 6140040 | 65c16864 | `--fill 20000 --hard --stores 7 --volatile --chapters 64kB behind_power ahead:restore2 wild manyminutes+leave driftbehind+joinXkill` | 6,564 |  |
-| 6140041 | 65c16864 | `--fill 20000 --hard --stores 5 --cells 2 --volatile twin elsewhere twin+join restorecut pause2 signlose` | 10,725 |  |
-| 6140042 | 65c16864 | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false leave` | 6,289 | P79 |
-| 6140042 | e737e50f | `--hard --fill 4000000 --links cuts --stores 6 --set ledger.allowances=false leave` | 3,306 |  |
-| 6140051 | e737e50f | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --rooms 4 join leave joinXwipe leaveXcut leaveXold bigXpower wipeall` | 8,650 | P81 |
-| 6140052 | e737e50f | `--rate 30 --fill 20000 --hard --stores 7 --volatile --chapters 64kB --old 04958a8 upgraderough restore2 restorecut allmixed signlose allpower_lose2` | 10,979 |  |
-| 6140053 | e737e50f | `--rate 30 --fill 20000 --hard --stores 8 --cells 4 --volatile --chapters 64kB --rooms 4 chaos+joins` | 7,403 | P81 |
-| 6140055 | e737e50f | `--fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --hard leave` | 5,000 |  |
-| 6140056 | e737e50f | `--fill 4000000 --links cuts --stores 6 --set ledger.allowances=false --punctual leave` | 4,254 |  |
-| 6140057 | e737e50f | `--fill 2000000 --hard --stores 6 --set ledger.allowances=false --set store.vote_out_after = "30s" join settle vote joinXold leaveXwipe restore2` | 9,135 |  |
-| 6140058 | e737e50f | `--bytes 600 --retention 60 --stores 7 --chapters 64kB calm old2 wipe2 idle` | 5,220 |  |
-| 6140059 | e737e50f | `--rate 30 --fill 20000 --hard --stores 9 --cells 4 --chapters 64kB island pause3 mesh kill2 readdress` | 9,416 |  |
-| 6140060 | e737e50f | `--rate 30 --fill 20000 --hard --volatile --stores 4 restore2 allmixed elsewhere joinXhalt leaveXold` | 7,216 |  |
+| 7310001 | 972277d8 | `* --stores 7 --chapters 64kB --batches 2 origins slowdisk sources hangdisk slowpower stutter` | 7,993 |  |
+| 7310002 | 972277d8 | `* --stores 5 --files 3 --rooms 3 kill2 half allpower` | 3,706 | P87 |
+| 7310003 | 972277d8 | `* --stores 10 --cells 4 sources island longpause sources+flap` | 8,063 |  |
+| 7310004 | 972277d8 | `* --stores 7 --batches 1 --set store.vote_out_after = "15s" void void void wild void` | 8,606 |  |
+| 7310005 | 972277d8 | `--relays 3 --rate 40 --stores 7 --cells 2 --cheats freeloader,liar,non_signer calm oneway pause2 quietheal allkill` | 8,357 |  |
+| 7310006 | 972277d8 | `--fill 20000 --hard --stores 7 --batches 1 --old a06651c kill2 upgrade wipe2 join allpower` | 4,820 |  |
+| 7310011 | 73805506 | `* --stores 7 --chapters 64kB --batches 4 origins origins+slowdisk blackouts origins+flap joinXwipe slowpower origins+pause3` | 13,572 | P44 |
+| 7310012 | 73805506 | `* --stores 6 --files 3 --rooms 3 calm pause3 half slowpower wipeall hangdisk` | 6,139 | P87 |
+| 7310013 | 73805506 | `* --stores 7 --batches 2 --chapters 64kB --old 4ed7657 kill2 upgraderough origins leave` | 6,765 |  |
+| 7310014 | 73805506 | `* --stores 8 --cells 2 --batches 1 mesh mesh+wipe2 mesh+join oneway mesh+leave` | 10,411 |  |
+| 7310016 | 3cf14a91 | `* --stores 8 --cells 4 --same 40 --chapters 64kB calm sources+slowdisk stutter pause3 sources+wipe2 hangdisk+sources` | 8,584 | P44 |
+| 7310017 | 3cf14a91 | `--stores 30 --relays 20 --founders 3 --crowd 20 --poll 2 longhalf allpower crowdkill crowdpause quietheal` | 6,126 | P46 |
+| 7310018 | 3d7289ba | `* --stores 7 --batches 2 --chapters 64kB --old 04958a8 slowdisk upgraderough origins joinXpause` | 7,578 |  |
+| 7310019 | 3d7289ba | `* --stores 8 --cells 4 --batches 1 --same 15 --files 2 --chapters 64kB chaos` | 7,547 | P87 |
+| 7310020 | 3d7289ba | `--stores 30 --relays 20 --founders 3 --crowd 20 --poll 2 crowdcut` | 3,039 |  |
+| 7310021 | 3d7289ba | `--bytes 600 --retention 60 --stores 7 --cells 2 --chapters 64kB calm sources old2 longpause wipe2 idle` | 7,893 | P26 |
+| 7310022 | 16bf3d85 | `* --stores 6 --files 3 --rooms 3 pause3 half slowpower wipeall` | 4,172 | P81, P87 |
+| 7310031 | 378000fb | `* --stores 7 --chapters 64kB --batches 3 origins blackouts origins+flap slowdisk slowpower joinXwipe` | 9,855 |  |
+| 7310032 | 378000fb | `* --stores 8 --cells 4 --batches 1 --same 15 --files 2 --rooms 2 --chapters 64kB chaos` | 7,899 | P81 |
+| 7310033 | 378000fb | `* --stores 9 --cells 4 --cheats freeloader,liar sources stutter longpause hangdisk mesh` | 7,422 |  |
+| 7310034 | 378000fb | `--fill 20000 --hard --stores 7 --batches 1 --old a06651c upgrade wipe2 join allpower` | 4,095 |  |
+| 7310035 | 378000fb | `* --stores 7 --batches 1 --chapters 64kB --old 4ed7657 upgraderough leave` | 4,287 |  |
+| 7310036 | 378000fb | `* --stores 7 --batches 1 --chapters 64kB --old 04958a8 upgraderough origins` | 4,680 |  |
+| 7310037 | 378000fb | `--stores 30 --relays 20 --founders 3 --crowd 20 --poll 2 half allpower crowdkill` | 4,156 |  |
