@@ -95,3 +95,20 @@ Under the faults, 39 of the other 40 machines reported. They kept **96.9%** of t
 Twelve nodes did not list their peers in time, and 477 requests went unanswered, of which those named were a sybil's.
 
 Does the memory of slow neighbours gain on real machines what it does in the simulator? The imitation has no pauses, and shows only its cost.
+[It does not](hosts-that-pause.md#on-real-machines). That fifth set then ran commit ff6092a, which was ready in 23 s.
+
+| network | load | acknowledged | publish p99, ms | delivery p99, ms | packets a publish | median core |
+|---|---|---|---|---|---|---|
+| first | realistic | all | 288 | 876 | 114 | 58% |
+| | realistic | all | 330 | 1,568 | 114 | 58% |
+| | faults | 98.96% | refused | 19,712 | 181 | 79% |
+| | aged, from 45 machines | 99.93% | 748 | 1,928 | 165 | 72% |
+| | stress, from 45 machines | 54.7% | refused | 15,616 | 13.5 | 100% |
+| second | aged | 95.3% | refused | 21,760 | 229 | 85% |
+| | stress | 18.4% | refused | 29,056 | 14.6 | 100% |
+
+The power cut had ended our script on five machines. So their topics' past was never published, and the first aged run reported 1,532 pages without it. The second had all drivers, and no such page.
+Its stress load followed an overloaded run, and is the worst that we have seen. We do not know whether that or the code is why.
+
+**Two deliveries never came in the run with faults:** publish 28834 from n484 to n219, and 59629 from n957 to n279. The driver waits 30 s after its last answer.
+We suspect quiet streams whose source and entry died together, since a death no longer makes every link beat, and a quiet shortcut's beat can be 260 s away. That would be a delay and no loss, but past the promised minute. It is not traced.

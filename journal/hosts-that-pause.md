@@ -26,16 +26,26 @@ ledgerpost sim workloads/harborline.toml --nodes 400 --seed 17 \
 | A and B | 254, 244 | 440, 389 | 1,501, 1,224 | 127.4, 127.4 |
 | and keepers by that memory too | 232, 202 | 422, 385 | 1,532, 1,067 | 127.4, 127.7 |
 | and C | 218, 181 | 402, 358 | 1,374, 917 | 128.3, 129.0 |
-| and origins retry sooner: not kept | 216, 210 | 397, 390 | 1,390, 1,470 | 128.6, 128.8 |
-| **kept:** the row before that, with one term for slowness and one threshold | 194, 193 | 438, 379 | 1,935, 943 | 127.7, 128.4 |
+| and origins retry sooner | 216, 210 | 397, 390 | 1,390, 1,470 | 128.6, 128.8 |
+| the row before that, with one term for slowness and one threshold | 194, 193 | 438, 379 | 1,935, 943 | 127.7, 128.4 |
 
 The last row also has that day's other changes. In B, reads passed a keeper over from 10 ms.
 
-So it takes a third off the publish p99 for 3% more packets, since a copy on a spare must be carried home. Deliveries gain nothing: a root is not chosen by its speed.
+So in the model it takes a third off the publish p99 for 3% more packets, since a copy on a spare must be carried home. Deliveries gain nothing: a root is not chosen by its speed.
 C keeps to [the rule on lateness](../docs/overload.md#hedging), as each hedge still comes out of the budget.
 
 In the milder model we also hedged *sooner* for a slow keeper, with quicker retries. That gave 177 ms against 182 for C and A, for six more packets.
 
 ## On real machines
 
-See [the runs](fifty-real-machines.md).
+One program with switches ran on one set of 50, in the order off, on, on, off, off, on, each for 40 s on a new network. *On* is the row "and C", with 30 ms for reads too.
+
+| | publish p99, ms | page p99 | delivery p99 | packets a publish | median core | the latest generator's p99, ms |
+|---|---|---|---|---|---|---|
+| off | 239, 308, 338 | 358, 432, 476 | 612, 1,200, 1,040 | 115, 117, 115 | 59, 59, 59% | 38, 146, 129 |
+| on | 318, 288, 262 | 584, 524, 454 | 1,472, 1,264, 988 | 121, 122, 121 | 63, 63, 61% | 471, 202, 102 |
+
+**The cost shows and the gain does not, so it was taken out again.** It is on the branch `remember-slow-neighbours`. The runs with it met worse pauses, so a small gain may hide there.
+
+Our guess is that the model is wrong in keeping each machine's share fixed. The worst real machines changed from one run to the next, and a memory of minutes then mostly sends copies to spares for nothing.
+C costs no packets in the model, and has not run alone on real machines.
