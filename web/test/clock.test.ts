@@ -47,8 +47,8 @@ test("a reply follows a question from a fast clock, in that topic alone and not 
   const clock = new Clock();
   clock.set(HOUR, steadyTime());
   const ahead = (seconds: number) => new Date(HOUR / 1000 + seconds * 1000).toISOString();
-  clock.witness({ topic: "fast", sent_at: ahead(3) });
-  clock.witness({ topic: "wild", sent_at: ahead(600) });
+  clock.observe({ topic: "fast", sent_at: ahead(3) });
+  clock.observe({ topic: "wild", sent_at: ahead(600) });
   const reply = clock.stamp("fast").sent_at;
   assert(HOUR + 3e6 < reply && reply < clock.stamp("fast").sent_at);
   assert(["other", "wild"].every((topic) => clock.stamp(topic).sent_at < HOUR + 1000));

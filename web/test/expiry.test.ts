@@ -21,7 +21,7 @@ test("a page and a stream say that messages expired", async () => {
   assert.deepEqual([(await stream.next()).value.text, told], ["later", 1]);
 });
 
-test("the command line says so, through the Rust client", () => {
+test("the command line tells of expiry, through the Rust client", () => {
   const history = (...more: string[]) => {
     const args = ["history", "brief", "--config", cluster.relay.config, ...more];
     const { status, stderr } = spawnSync(BINARY, args, { encoding: "utf8" });

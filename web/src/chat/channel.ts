@@ -23,7 +23,7 @@ const MAX_KEPT_WHILE_READING = 10_000;
 const KEPT_AT_A_CUT = 200;
 
 /** A message, and how many pixels below the top of the window its row ends. */
-export interface Place {
+export interface ScrollAnchor {
   id: string;
   bottom: number;
 }
@@ -45,7 +45,7 @@ export class Channel {
   /** Settles once the stream is live, or over. */
   readonly opened: Promise<unknown>;
   /** Where the reader is, if they have scrolled away from the newest message. */
-  place?: Place;
+  place?: ScrollAnchor;
   private stream?: Subscription;
   private readonly byId = new Map<string, Message>();
   private readonly leaving = new AbortController();

@@ -3,7 +3,7 @@
 import type { Hello } from "../client/index.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
-import type { Channel, Place } from "./channel.ts";
+import type { Channel, ScrollAnchor } from "./channel.ts";
 import { mayPass } from "./history.ts";
 import { rows } from "./rows.ts";
 
@@ -64,7 +64,7 @@ export class Transcript {
   }
 
   /** The last stored message in view, unless the view is at the bottom. */
-  private place(): Place | undefined {
+  private place(): ScrollAnchor | undefined {
     const { scrollHeight, scrollTop, clientHeight } = this.scroller;
     if (scrollHeight - scrollTop - clientHeight <= BOTTOM_PX) return;
     const edge = bottomOf(this.scroller);

@@ -87,7 +87,7 @@ export class Client {
     const ask = () => call<Answer>(this.link.endpoint, "updates", { topics, limit });
     const answer = await this.retry(ask);
     const read = answer.topics.flatMap((it) => ("messages" in it ? it.messages : []));
-    for (const message of read) this.link.clock.witness(message);
+    for (const message of read) this.link.clock.observe(message);
     return answer.topics.map(({ topic, ...rest }) =>
       isRefusal(rest) ? { topic, error: refused(rest) } : { topic, page: rest },
     );

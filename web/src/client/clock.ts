@@ -52,7 +52,7 @@ export class Clock {
    * Without this a reply could precede what it answers. A message from a fast clock moves the stamps
    * of its own topic alone.
    */
-  witness({ topic, sent_at }: Pick<Message, "topic" | "sent_at">): void {
+  observe({ topic, sent_at }: Pick<Message, "topic" | "sent_at">): void {
     const [time, now] = [(Date.parse(sent_at) + 1) * 1000, steadyTime() + this.earliest];
     if (time <= now + LEAD_US) {
       this.last = Math.max(this.last, time);

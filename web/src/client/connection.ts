@@ -165,8 +165,8 @@ export class Connection {
     this.expectFrame(SILENCE_MS);
     if (this.onSilence) this.watch();
     const { type, ...fields } = frame;
-    if (frame.type === "event") this.clock.witness(frame.message);
-    if (frame.type === "page") frame.messages.forEach((message) => this.clock.witness(message));
+    if (frame.type === "event") this.clock.observe(frame.message);
+    if (frame.type === "page") frame.messages.forEach((message) => this.clock.observe(message));
     if (frame.type === "hello") {
       this.clock.set(frame.now, tag !== CONNECTION || !this.isGreeted ? this.asked : undefined);
       this.isGreeted = true;
