@@ -14,7 +14,7 @@ cold start thousands of stores join together.
 | announce the version; compare digests; offer ids; pull the missing | chosen: two round trips a hop |
 
 One mechanism covers a lone change, a new node and a healed partition, and each record reaches a node
-once. The figures are in [the manual](../docs/membership.md). The price is the storm: pulling
+once. The figures are in [the manual](../docs/internals/membership.md). The price is the storm: pulling
 from one neighbour at a time, at a limited pace, 1,000 simultaneous joins take 25 times as long to
 settle as one does. That pace also bounds the snapshots that a node builds, which matters more, since
 each one moves keepers.

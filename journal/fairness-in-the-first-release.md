@@ -3,7 +3,7 @@
 These runs are of commit a06651c, before [allowances](allowances.md), with one node-wide gift.
 
 All but `throughput` have 40 ms round trips and 2% loss. The settings are the defaults, except that the real runs of `busy-node`, `failures` and `throughput --rate 700000` had a `gift` of 200,000. Real processes shared one 32-core AMD EPYC with other heavy work.
-A *hold* is an honest node's request that another [made wait](../docs/ledger.md#waiting); as a rule it is then served another way.
+A *hold* is an honest node's request that another [made wait](../docs/internals/ledger.md#waiting); as a rule it is then served another way.
 
 ## Workloads
 
@@ -73,7 +73,7 @@ Most links are quiet: a network carries 2 publishes/s, a page every 4 s and 176 
 to 30 s, and one sends 200 publishes/s for 3 s.
 
 There were **0 throttles and 9 holds in 400,709 link-hours**, against a target of 0 in 300,000. None of 5.3 million publishes was refused. The ratio check's
-computed error rate is in [the ledger](../docs/ledger.md#the-ratio-check).
+computed error rate is in [the ledger](../docs/internals/ledger.md#the-ratio-check).
 
 | hour | 1 | 4 | 8 | 12 | 18 | 24 |
 |---|---|---|---|---|---|---|

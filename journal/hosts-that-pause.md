@@ -32,7 +32,7 @@ ledgerpost sim workloads/harborline.toml --nodes 400 --seed 17 \
 The last row also has that day's other changes. In B, reads passed a keeper over from 10 ms.
 
 So in the model it takes a third off the publish p99 for 3% more packets, since a copy on a spare must be carried home. Deliveries gain nothing: a root is not chosen by its speed.
-C keeps to [the rule on lateness](../docs/overload.md#hedging), as each hedge still comes out of the budget.
+C keeps to [the rule on lateness](../docs/internals/overload.md#hedging), as each hedge still comes out of the budget.
 
 In the milder model we also hedged *sooner* for a slow keeper, with quicker retries. That gave 177 ms against 182 for C and A, for six more packets.
 

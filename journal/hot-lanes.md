@@ -8,7 +8,7 @@ already shared time among links shares it among flows. Each flow has its own del
 is no longer refused early. A queue for every topic was only reasoned about: the receiver would have to decode each frame before it could
 choose, and batches would shrink to one frame.
 
-The bystander's p99 in ms, in the experiment of `docs/overload.md`. Alone it has about 55. Single runs:
+The bystander's p99 in ms, in the experiment of `docs/internals/overload.md`. Alone it has about 55. Single runs:
 
 | step | one topic: CPU, uplink | one user: CPU, uplink, disk | a minimal server: CPU, uplink |
 |---|---|---|---|

@@ -20,7 +20,7 @@ These options were reasoned about, not built:
 block of 128 rows and a Bloom filter of topics, so a lookup is one read, and a segment without the
 topic costs none. The price is 17% more disk than the frames alone, and up to 50 index reads for a
 page of a sparse topic: 571 µs warm, against 83 µs for the longest topic. The other figures are in
-`docs/storage.md`.
+`docs/internals/storage.md`.
 
 **A wrong guess: keeping the active index sorted.** Messages arrive nearly in order, so I expected
 an insertion from the end of the topic's list to be free, and the same search to find duplicates.

@@ -118,4 +118,4 @@ subscribers' links, and origins slow down. Past 400 ms it refuses. A slow subscr
 
 `hot-topic-faults.toml` has 20,000 a second and eight subscribers, of which one is paused and another, a store, killed for 4 s. Every delivery arrived,
 17 of 1.4 million came again, and their p99 was 104 ms. That leaves out the two nodes' own subscribers while they catch up.
-They read history at about 15,000 messages a second beside the live ones, which come [out of turn](../docs/streams.md#limits) meanwhile.
+They read history at about 15,000 messages a second beside the live ones, which come [out of turn](../docs/internals/streams.md#limits) meanwhile.

@@ -77,4 +77,4 @@ Each keeper saves its horizon every minute.
 |---|---|
 | A keeper stamps a publish only if three keepers' horizons lie 17 s beyond it. | One that hears too few fellows for minutes refuses writes. |
 | Three keepers' clocks must be known to have come within 3 s of it. | After a step, writes wait for a round trip. |
-| The origin acknowledges only proofs whose [dates](../docs/protocol.md#requests) agree. | A publish that a step falls across is stored again, by the new clock. |
+| The origin acknowledges only proofs whose [dates](../docs/internals/protocol.md#requests) agree. | A publish that a step falls across is stored again, by the new clock. |

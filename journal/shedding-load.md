@@ -10,7 +10,7 @@ max-min. Fixed delay thresholds were reasoned about and dropped: the marginal cl
 loudest peer take it all. Against one modelled queue, the third estimator tried gave creditors 100% and a p99 wait of 61-76 ms once
 settled, after an onset of up to 2.8 s.
 
-On real processes it collapsed. The experiment is the one in `docs/overload.md`; unloaded, the creditor's p99 is 55 ms.
+On real processes it collapsed. The experiment is the one in `docs/internals/overload.md`; unloaded, the creditor's p99 is 55 ms.
 
 | shortage | creditor's p99 at 2x, 10x | useful work at 2x, 10x | a light user, 4 s after the flood |
 |---|---|---|---|

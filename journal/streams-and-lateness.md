@@ -3,7 +3,7 @@
 **Problem.** On slow machines 04958a8 acknowledged 52% to 100% of publishes, at 147 to 288 packets each. Tips took 24 packets a publish, which was the margin. Then one saturated machine made streams move and
 read history, which saturated the rest.
 
-**The rule.** Lateness may only delay or merge work. Only evidence, or a fixed budget, may add any. [The manual](../docs/streams.md#when-something-is-late) has the result.
+**The rule.** Lateness may only delay or merge work. Only evidence, or a fixed budget, may add any. [The manual](../docs/internals/streams.md#when-something-is-late) has the result.
 
 ## What each change gains
 

@@ -1,6 +1,6 @@
 # The admitted limits of fairness and overload
 
-**Found by** reading the lists in [fairness](../docs/fairness.md#what-they-do-not-stop) and [overload](../docs/overload.md#limits) against the promises.
+**Found by** reading the lists in [fairness](../docs/fairness.md#what-they-do-not-stop) and [overload](../docs/internals/overload.md#limits) against the promises.
 
 ## Places for strangers
 

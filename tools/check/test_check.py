@@ -31,7 +31,7 @@ from .record import (
 )
 from .report import violations
 
-# The test vector of docs/ledger.md.
+# The test vector of docs/internals/ledger.md.
 LOW = "8139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b394"
 HIGH = "8a88e3dd7409f195fd52db2d3cba5d72ca6709bf1d94121bf3748801b40f6f5c"
 SIGNED = ledgers.PREFIX + b"\7" * 32 + bytes.fromhex(LOW + HIGH) + struct.pack(">8Q", 100, 0, 800, 0, 16, 64, 0, 700)

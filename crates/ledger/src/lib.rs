@@ -3,7 +3,7 @@
 //! A node has one [`Ledger`]. It [opens](Ledger::open) an account for each link,
 //! [admits](Ledger::admit) each request against it, and records the work that was proven in either
 //! direction. The ledger answers with [`Action`]s: notes to send, records to save, peers to probe.
-//! `docs/ledger.md` gives the rules and their reasons.
+//! `docs/internals/ledger.md` gives the rules and their reasons.
 
 mod account;
 mod allowance;

@@ -1,6 +1,6 @@
 //! The core of a node, without IO. A shell drives it through [`Machine`].
 //!
-//! Each folder is one part. `docs/architecture.md` follows a message through them.
+//! Each folder is one part. `docs/internals/architecture.md` follows a message through them.
 
 mod api;
 mod calls;

@@ -6,8 +6,8 @@
 //!
 //! A store becomes ready by merging from enough of the stores that keep or kept the span. It does
 //! so after a start, after damage, and when the span's group changes. Once ready, it runs the same
-//! merge in the background, to keep every message on three live stores. `docs/replication.md` has
-//! the rules and what they assume.
+//! merge in the background, to keep every message on three live stores.
+//! `docs/internals/replication.md` has the rules and what they assume.
 
 mod absent;
 mod answering;

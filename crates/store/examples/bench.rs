@@ -1,4 +1,4 @@
-//! Measures the log on a real disk, and prints the figures of `docs/storage.md`. Linux only.
+//! Measures the log on a real disk, for `journal/log-figures.md`. Linux only.
 //!
 //! `bench fill DIR` appends to an empty folder. `bench read DIR`, with the same options, then
 //! opens it in a fresh process with a cold cache. `bench refill DIR --into OTHER` copies it as repair does.

@@ -1,4 +1,4 @@
-//! A segment is a run of frames, one for each arrival. `docs/storage.md` has the layout.
+//! A segment is a run of frames, one for each arrival. `docs/internals/storage.md` has the layout.
 
 use std::io;
 use std::ops::Range;

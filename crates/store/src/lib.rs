@@ -1,7 +1,8 @@
 //! The message log: append-only segments with a topic index each, behind one disk trait.
 //!
 //! [`Store::append`] commits a batch, [`Store::query`] answers from the indexes, and
-//! [`Store::upkeep`] does everything else. `docs/storage.md` has the formats and the guarantees.
+//! [`Store::upkeep`] does everything else. `docs/internals/storage.md` has the formats and the
+//! guarantees.
 
 mod append;
 mod config;

@@ -1,6 +1,6 @@
 //! Overloads one store of a new cluster: `overload LEDGERPOST NEW_DIR cpu|uplink|disk|room|crowd`.
 //!
-//! `docs/overload.md` describes the experiment.
+//! `docs/internals/overload.md` describes the experiment.
 
 mod flow;
 mod rig;

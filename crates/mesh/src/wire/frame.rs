@@ -1,4 +1,4 @@
-//! What neighbours say to each other. `docs/protocol.md` describes each exchange.
+//! What neighbours say to each other. `docs/internals/protocol.md` describes each exchange.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub const MAX_ANSWER: usize = 256 << 10;
 /// The most relays between an origin and a keeper: one on a straight path, and the rest for detours.
 pub const MAX_RELAYS: u8 = 4;
 
-/// It is [`extensible`]: new variants and fields go at the end. See `docs/protocol.md`.
+/// It is [`extensible`]: new variants and fields go at the end. See `docs/internals/protocol.md`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Frame {
