@@ -24,7 +24,7 @@ So it was never acknowledged (`merge/jury.rs`). A catch-up asks that of each gro
 
 **Wrong guess: that a source which lists nothing lacks the message.** Three that agree are passed over, so a spare would take old messages for new, and cursors repeat them. Those are now listed along with any other.
 
-**Test.** `so_does_one_whose_keepers_change_or_restart_before_it_appears`, in which 100 were missed.
+**Test.** `readers_get_a_failed_publish_whose_keepers_change_or_restart_before_it_appears`, in which 100 were missed.
 
 **Cost.** Longer listings, in a merge that passes over what three others hold.
 
@@ -34,7 +34,7 @@ The miss remained on busy topics, in five of five runs with a partition. The cop
 
 The publish's own node now looks for it among the chapter's keepers, and publishes it at the home unless two had it in time (`chapters/strays.rs`). One that left no copy stays failed. The tests are in `chapters/outages.rs`.
 
-It forgot them at a restart, as reading the code had shown. Each is now noted in `state.redb` within half a second (`such_a_publish_reaches_them_though_its_node_has_restarted`).
+It forgot them at a restart, as reading the code had shown. Each is now noted in `state.redb` within half a second (`a_failed_publish_in_a_closed_chapter_reaches_readers_though_its_node_has_restarted`).
 One that was refused for load is noted only once a search has failed, so that overload brings no more writes.
 
 **Rejected: hiding it from history.** An acknowledged message whose other two disks were lost looks just the same. **Rejected: reading a chapter's end from all five.** One dead store would keep every chapter near it in every cursor.
@@ -60,7 +60,7 @@ Only the origin looked for it, and noted it only once it had failed. A note befo
 **Fix.** A keeper of a chapter that gets a fresh copy, or a publish over 2 s old, looks the chapter's terms up. If the record came too late, and fewer than two keepers had it in time, the keeper *carries* it to the home:
 a publish in its own name, at its own cost. Only a store may carry another's message. One that the home holds already does not arrive anew.
 
-A tester of this fix crashed the keepers a second after they had copied it, before they had noted it. The note now goes to the disk along with the record (`it_does_so_though_all_stores_crash_just_after_it_came`).
+A tester of this fix crashed the keepers a second after they had copied it, before they had noted it. The note now goes to the disk along with the record (`a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_just_after_it_came`).
 The two are separate writes, so a crash of all its keepers between them still loses it.
 
 A full home refused such a message, as reading the code had shown. It now takes some in the room that it keeps for copies.
@@ -68,7 +68,7 @@ A full home refused such a message, as reading the code had shown. It now takes 
 **Wrong guess: that the jury's word would do as the sign.** It also finds any publish that is under way during a comparison, and misses one that reached three keepers too late.
 At first a chapter that the contents did not list was taken for one that had closed empty. Two tests with made-up chapters then found a copy too many. A book now remembers the last that it has struck.
 
-**Tests.** `such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed`, those in `chapters/outages/carriers.rs`, and `only_a_store_carries_anothers_message_and_nobody_a_pointer`.
+**Tests.** `a_failed_publish_in_a_closed_chapter_reaches_readers_though_its_node_crashed_before_it_failed`, those in `chapters/outages/carriers.rs`, and `only_a_store_carries_anothers_message_and_nobody_a_pointer`.
 
 **Cost.** A request to store is a byte longer. A keeper reads a topic's contents once for each chapter in which it gets a copy or a slow publish, and notes those on its disk until then.
 Anybody can make a message late, so a store carries at most 1/4096 of its disk in a day, and a full one takes as much. A modified store can make a message of the last day appear at the home as well as in its chapter, and cursors then repeat it.
@@ -79,7 +79,7 @@ When all keepers had lost power, none could speak, since each disk might be an o
 
 **Fix.** A disk that shows no loss now speaks. If it is old after all, what it alone of the homes lacks is taken for new, and a cursor gets that again. Repeats are allowed while keepers fail, and misses are not.
 
-**Test.** `so_does_one_that_appears_as_all_stores_return_from_a_power_cut`.
+**Test.** `readers_get_a_failed_publish_that_appears_as_all_stores_return_from_a_power_cut`.
 
 ## While two keepers are down
 
@@ -87,19 +87,19 @@ Fewer than three could speak, and the copy looked just like an acknowledged mess
 
 **Fix.** A home [knows how long it has held everything](a-stream-at-a-meeting.md), also after a restart. So the message is new there, at once or on its return.
 
-**Test.** `so_does_one_that_spreads_while_two_keepers_are_down`.
+**Test.** `readers_get_a_failed_publish_that_spreads_while_two_keepers_are_down`.
 
 ## After both other homes have lost their disks
 
 Then only the holder knows. **Fix.** A keeper notes when it last heard under two fellows, and for an hour says so of what was published there then. If nobody else has that, it is new.
 
-**Test.** `so_does_one_that_spreads_after_both_other_homes_have_lost_their_disks`. **Cost.** After two such losses, cursors can get the 15 s before the cut again. A fetched record is a byte longer.
+**Test.** `readers_get_a_failed_publish_that_spreads_after_both_other_homes_have_lost_their_disks`. **Cost.** After two such losses, cursors can get the 15 s before the cut again. A fetched record is a byte longer.
 
 ## In a chapter, after a day
 
 A home took no message over a day old from a carrier. **Fix.** It does now. Any store could bring the message as a former keeper anyway.
 
-**Tests.** `it_does_so_though_it_is_a_day_old_by_then` and `so_does_one_that_leaves_its_only_keeper_after_a_day`. **Cost.** A modified store can have cursors repeat a message of a chapter at any age.
+**Tests.** `a_publish_too_late_for_its_chapter_reaches_readers_though_it_is_a_day_old_by_then` and `a_publish_that_leaves_its_only_keeper_a_day_after_its_chapter_closed_reaches_readers`. **Cost.** A modified store can have cursors repeat a message of a chapter at any age.
 
 ## After half a retention
 
@@ -107,7 +107,7 @@ A home took no message over a day old from a carrier. **Fix.** It does now. Any 
 
 **Fix.** Only the last 64th of a retention is left out, or the last hour if that is more. Under two hours it is still the second half.
 
-**Test.** `so_does_one_that_first_spreads_after_half_a_retention`. **Cost.** A keeper that is wrong about its fellows' retention can have cursors repeat an old message.
+**Test.** `readers_get_a_failed_publish_that_first_spreads_after_half_a_retention`. **Cost.** A keeper that is wrong about its fellows' retention can have cursors repeat an old message.
 
 ## What is left
 
@@ -120,7 +120,7 @@ Each has a test that is expected to fail.
 | A cursor did not read its keeper, which was never cut off, and both other homes lose their disks before the next comparison (`…whose_keeper_was_never_cut_off…`). | Every disk is then just as if the three homes had acknowledged it. |
 
 **Tried for the last:** a keeper says of all that it took in the ten minutes between comparisons what it says of a cut. The cursor then got the message. But cursors also got acknowledged ones again
-when two keepers were merely down, and `so_does_one_that_spreads_while_two_keepers_are_down` failed. Kept to lost disks, it would still give new streams ten minutes of old messages. It was undone.
+when two keepers were merely down, and `readers_get_a_failed_publish_that_spreads_while_two_keepers_are_down` failed. Kept to lost disks, it would still give new streams ten minutes of old messages. It was undone.
 
 A reader that had read the lone copy may get it again.
 

@@ -16,7 +16,7 @@ No rule can give that page and be sure of it: the four that are up say the same 
 is worse than a refusal that names its remedy. The test keeps its faults, times and seed, and must still read everything back. The bench now gives the dead store up if the emptied one asks for that.
 That it needs an operator at all is an open fault: `a_store_that_loses_its_disk_just_after…` is expected to fail.
 
-**Tests.** `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk`, and `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
+**Tests.** `a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_lost_disk`, and `a_store_that_has_lost_its_disk_says_whom_it_waits_for_and_publishes_go_on`.
 
 ## A fellow that only the emptied store cannot reach
 
@@ -29,7 +29,7 @@ The test is `a_store_that_has_lost_its_disk_gets_everything_though…`, with and
 
 Fellows know of a restore only if the backup is older than the last beat that they had. The note in shared memory knew better, but a note that did not fit was thrown away, and a clean stop removed it.
 
-A log whose last arrival lies before the note's now counts as lost data, and a clean stop leaves that much of the note behind. The tests are `…beside_a_folder_that_is_a_moment_old` and `a_backup_with_its_own_marker…`.
+A log whose last arrival lies before the note's now counts as lost data, and a clean stop leaves that much of the note behind. The tests are `a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_folder_a_moment_old` and `a_backup_with_its_own_marker…`.
 Such a store waits for a dead fellow as an emptied one does. A stopped store leaves a file of some 50 bytes in `/dev/shm` until the machine restarts.
 
 At first a start that failed before it had saved the loss wrote over the note, and the next start saw nothing wrong. The note now keeps its last arrival until the next append. The marker's own test covers that. Who found it was not recorded.
@@ -38,7 +38,7 @@ At first a start that failed before it had saved the loss wrote over the note, a
 
 Errands do nothing beside a fellow that is dead. Nor would digests that homes send to the spares: the hidden message can be the last one, acknowledged just before both faults.
 Only a fourth keeper's word before each acknowledgement would tell the two runs apart, and publishes would then stop with two keepers down. So `a_store_that_loses_its_disk_just_after…` and
-`one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk` cannot both pass for every last message.
+`a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_lost_disk` cannot both pass for every last message.
 
 A store may go back to a copy of its disk from the same life while its machine restarts, so that nothing marks it as old. Take two runs, each with one keeper down. In the first, a second keeper loses power, and all are honest.
 In the second, it goes back to before a message that only the liar and the absent keeper still have. The four that are up hold the same bytes and say the same things in both.

@@ -11,11 +11,11 @@
 **Wrong guesses.** That it needed a second's margin at every keeper, which would repeat much of each answer. And that any copy at such a home could count: a tester of that fix
 paused a home for 12 s, and its backlog of 600 pushed the one late message out of the answer.
 
-**Tests.** `it_does_so_though_lost_packets…`, `it_does_so_at_once_though_its_source…`, `of_a_homes_backlog…`.
+**Tests.** `naming_a_live_message_skips_nothing_though_lost_packets_reorder_a_topic_without_chapters`, `naming_a_message_gives_at_once_what_the_streams_source_has_missed_and_yet_to_copy`, `of_a_homes_backlog…`.
 
 **Cost.** A reader may get again what a home missed in the second before the named message, and that takes a round trip more. For one that saw it live, that second [has become five](two-kinds-of-named-message.md).
 
 ## A spare ahead of the root
 
 The same tester's script still missed messages in 11 of 1,705 visits, with no spare on any receipt. The root of a crowd holds its own messages for up to 170 ms, and passed on at once one that a slow answer had also sent to a spare.
-It now sends its own first, and none was missed in 2,351 visits (`it_does_so_in_a_crowd`). That costs a crowd one more batch for each message from a spare.
+It now sends its own first, and none was missed in 2,351 visits (`naming_a_live_message_skips_nothing_in_a_crowd`). That costs a crowd one more batch for each message from a spare.

@@ -14,16 +14,16 @@
 **Wrong guess.** That the copies of a cut-off keeper show what it lacked. After 16 s they are dated back to before the named message, so only a warning is sound.
 
 **Cost.** `LATE_MESSAGES` comes in vain for a named message from before its home's disk was replaced. So it does for a time that names none while a home is down, or slow: in 3 of 900 reads at 2% loss.
-A tester of the fix also got it for acknowledged messages: for 15 to 60% of them after two stores were added, and in 59 of 360 polls while one store at a time was paused. Only today's keepers count, and no silent spare. The fix stays, since a skip is worse (`nor_does_it_bring_one_while_a_spare…`, expected to fail).
+A tester of the fix also got it for acknowledged messages: for 15 to 60% of them after two stores were added, and in 59 of 360 polls while one store at a time was paused. Only today's keepers count, and no silent spare. The fix stays, since a skip is worse (`naming_an_acknowledged_message_brings_no_warning_while_a_spare_that_took_it_is_down`, expected to fail).
 A first answer repeats a returning home's backlog, and up to 20 s more of a part that was held up.
 
-`it_does_so_though_one_part…` then showed no skip in 81 more seeds, with at most 4% of its reads refused. `a_first_answer_repeats_at_most…` bounds the repeats.
+`naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind` then showed no skip in 81 more seeds, with at most 4% of its reads refused. `a_first_answer_repeats_at_most…` bounds the repeats.
 
 ## What is left
 
-A home that was away for over 16 s still hides what it missed (`so_is_what_a_home_has_missed…`, expected to fail). A tester once saw `LATEST` skip three messages as two paused stores woke, and not in nine more runs.
+A home that was away for over 16 s still hides what it missed (`what_a_home_has_missed_in_a_long_cut_before_the_named_message_is_not_skipped`, expected to fail). A tester once saw `LATEST` skip three messages as two paused stores woke, and not in nine more runs.
 
-Only the reader's node knows of a hold-up, and it forgets at a restart (`it_does_so_though_its_node_has_restarted…`, expected to fail). Nor does it know of one that its stream never noticed.
+Only the reader's node knows of a hold-up, and it forgets at a restart (`naming_a_message_gives_what_a_cut_off_chapter_took_though_the_node_has_restarted_since`, expected to fail). Nor does it know of one that its stream never noticed.
 The stores hold the same whether that stream was held up or not. These were weighed on paper:
 
 | option | why not |

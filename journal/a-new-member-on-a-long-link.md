@@ -25,7 +25,7 @@ And a neighbour whose probe was still on its way said that it did not serve, whi
 | keepers cannot be reached | A publish that was held got its proofs one at a time. A proof lasts 3 s, so each renewal found the next one gone. | When one lapses, all that are over half as old are asked for again, together and at once. |
 | too many requests | It waited in line for 4 s while the node had no directory. | That wait counts from when the node knows the stores. |
 
-**Tests.** `with_no_loss_all_its_publishes_are_served…` and `with_loss_its_users_hear_of_no_debt…`.
+**Tests.** `with_no_loss_all_a_new_members_publishes_are_served_at_round_trips_of_600_ms` and `with_loss_a_new_members_users_hear_of_no_debt_and_no_backlog`.
 
 | refused, of 21,000 publishes in 150 seeds | before | after |
 |---|---|---|
@@ -73,4 +73,4 @@ The rows for 200 seeds also had at most 1 s between retries. That gained nothing
 Asking the keeper itself only once gave 17 in three of the 1,200 seeds, which is no different, so the simpler rule stayed.
 
 **The test was wrong too.** In both of those seeds the first publish is served after more than 6 s. Probation then truly is what the rest run out of time on, and no count of them holds for every seed.
-`at_600_ms_it_refuses_only_publishes_whose_time_runs_out…` counts from the first publish that is served. It allows `Unsettled`, but no longer `Backlogged`, nor any refusal before the deadline. It fails without these fixes.
+`a_new_member_at_600_ms_refuses_only_publishes_whose_time_runs_out_during_its_probation` counts from the first publish that is served. It allows `Unsettled`, but no longer `Backlogged`, nor any refusal before the deadline. It fails without these fixes.

@@ -19,7 +19,7 @@
 
 ## Over chapters
 
-Each part waits only 4 s, since the page has further reads to make. So such a page could still lack messages (`so_is_one_over_chapters`).
+Each part waits only 4 s, since the page has further reads to make. So such a page could still lack messages (`a_partial_page_over_chapters_is_whole_though_keepers_fall_silent_as_their_group_changes`).
 
 **Fix.** Once it has read all its parts, it reads again those that had no majority, if over 1 s is left. If that runs out of time, it gives what it had.
 

@@ -23,4 +23,4 @@ Those ran out of [feeds](feeds-without-end.md) at the same time, and no new stre
 
 **Cost.** A byte in each `Subscribe`, and a keeper's table of feeds can be a fifth larger.
 
-**What is left.** Some 64 members that each plead for all they may use up one root's reserve. A few more that share a relay, and each take under 1,024 streams, can use up that relay's pleas (`so_do_members_that_take_little…`, expected to fail). Its other neighbours must then find another way.
+**What is left.** Some 64 members that each plead for all they may use up one root's reserve. A few more that share a relay, and each take under 1,024 streams, can use up that relay's pleas (`members_that_take_little_and_all_plead_through_one_relay_leave_it_a_plea`, expected to fail). Its other neighbours must then find another way.

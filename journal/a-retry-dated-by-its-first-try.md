@@ -15,12 +15,12 @@
 ## The first try's keeper
 
 It never learnt of the retry, and counted as one of three holders. So the date went if a spare lost its copy, and later both other homes lost theirs together
-(`it_gets_one_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks`). Digests cannot cover arrivals, which differ on every keeper.
+(`a_cursor_gets_a_retry_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks`). Digests cannot cover arrivals, which differ on every keeper.
 
 **Fix.** A home asks its fellows what was published there: after a start, after 5 s without a beat, and when a spare names or a fellow lists a message that it has held for over 10 s longer.
 If two show a later publish, it fetches the message, which arrives anew. A copy's date also follows the latest publish, whichever holder sends it.
 
-**Test.** `it_does_however_the_retry_went_past_the_first_trys_keeper`, for a pause, a power cut and a writer that cannot reach it.
+**Test.** `a_cursor_gets_a_retry_however_it_went_past_the_first_trys_keeper`, for a pause, a power cut and a writer that cannot reach it.
 
 **Cost.** One more question between keepers. A home that returns lists what its fellows took meanwhile, as far as it was sent before the home left. A reader that had the first try from that keeper may get it again.
 

@@ -11,7 +11,7 @@
 **Wrong guess: that a check is harmless.** When a root died, the tip came before the new source did. Its check then waited for the dead keeper, and held the message for a second more, in 48 of 60 seeds.
 A new source now ends a check and reads again, and so does the message that it was for.
 
-**Tests.** That one, `nor_from_a_far_subscriber_or_a_crowd…`, and `false_tips_without_end_cost_two_reads_a_minute`.
+**Tests.** That one, `one_keeper_cannot_withhold_from_a_far_subscriber_or_a_crowd_though_the_next_home_has_restarted`, and `false_tips_without_end_cost_two_reads_a_minute`.
 
 **Cost.** Simulated, `harborline-calm.toml` on 1,000 nodes for 30 s, one run each: the median relay sends 6.3 frames a second, not 4.9, and the median store 90, not 70. Bytes rose by 1%, and the delivery p99 from 331 to 336 ms.
 Each subscription takes some hundreds of bytes more, on its node and on one or two others. A second entry learns what a node follows.
@@ -25,7 +25,7 @@ A keeper tells such listeners only of what it stores itself, or two spares that 
 
 A tip names 32 messages at most, so a root could hide one in a burst. A check now follows the last full tip. And a far subscriber whose only other entry may be the root now asks its source too.
 
-**Tests.** `nor_while_the_home_that_gives_tips_is_dead`, `nor_from_anybody_in_any_crowd…` and `one_that_it_hides_in_a_burst…`. None is known to set up the last case.
+**Tests.** `one_keeper_cannot_withhold_a_message_while_the_home_that_gives_tips_is_dead`, `one_keeper_cannot_withhold_from_anybody_in_a_crowd_with_or_without_the_home_that_gives_tips` and `a_message_that_the_root_hides_in_a_burst_comes_within_a_minute`. None is known to set up the last case.
 
 **Cost.** Two more small frames for each subscription, and some hundreds of bytes on each spare, which sends tips only for what a home missed. One read after each burst. `Overhear` is a byte longer.
 Under overload the spares take many writes, and a saturated network then served 5,735 requests where its test asks for 5,760. So a strained node now tips only every 40 s, and it serves 6,029.
@@ -34,13 +34,13 @@ Under overload the spares take many writes, and a saturated network then served 
 
 **Found by** reading the code. A far subscriber has its tips from one entry, and nothing showed that entry's death. So a root could still hold a message back for 20 minutes.
 
-**Fix.** That link gets a beat after 40 s of silence. When it ends, the next entry has the keepers name their last eight messages of the last 90 s (`nor_for_over_a_minute_while_the_entry…`).
+**Fix.** That link gets a beat after 40 s of silence. When it ends, the next entry has the keepers name their last eight messages of the last 90 s (`one_keeper_cannot_withhold_for_over_a_minute_while_the_entry_that_passes_tips_on_is_dead`).
 
 **Tried first: a read for each stream whose entry has gone.** That broke `a_tree_is_mended_at_the_break…`, by which only a stream that has missed something reads.
 
 **Cost.** A frame in 40 s on each such link that is otherwise idle. `Overhear` is a byte longer, and a lost entry costs some frames more for each topic. A stream that has forgotten one of those eight reads once.
 
-**What is left.** That minute (`nor_while_the_entry_that_passes_tips_on_is_dead`, which allows 9 s). A second entry would double the tips, and may die with the first. Beats every few seconds would be most of what a quiet node sends.
+**What is left.** That minute (`one_keeper_cannot_withhold_a_message_while_the_entry_that_passes_tips_on_is_dead`, which allows 9 s). A second entry would double the tips, and may die with the first. Beats every few seconds would be most of what a quiet node sends.
 
 ## A throttled listener waited too long
 

@@ -1,6 +1,6 @@
 # A page gave up on its keepers before one resend
 
-**Found by** `it_does_so_though_one_part_of_the_stream_was_seconds_behind`. At round trips of 600 ms, 45 of 405 readers ran out of time, and a tenth may.
+**Found by** `naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind`. At round trips of 600 ms, 45 of 405 readers ran out of time, and a tenth may.
 
 **Wrong guesses.** The gate's new floor, paced links, and a new choice of the keeper that sends records. We did not find which change tipped the count over, since a trace of every round showed a larger cause.
 

@@ -54,7 +54,7 @@ A cursor moves only at a gap's last message, so one who resumes from within it g
 **Taken out again,** and kept on the branch `paced-shortcuts`. A moved stream waited for up to a minute before its next shortcut, which gains nothing once dials are paced.
 Longer pauses between a busy node's searches, and dropping a check that too few keepers answered, gave 189.7 packets against 189.4.
 
-**Filled starts made a quiet root worse.** One that sends no message now sends no such start either, and a sweep waited for its channel to start. So `nor_from_anybody_in_any_crowd…` found a subscriber
+**Filled starts made a quiet root worse.** One that sends no message now sends no such start either, and a sweep waited for its channel to start. So `one_keeper_cannot_withhold_from_anybody_in_a_crowd_with_or_without_the_home_that_gives_tips` found a subscriber
 that knew of a message and did not read it for 9 s. The wait before a shortcut had hidden that. A sweep now waits only once the search has failed. All figures but the row in bold are from before this.
 
 **Not built: moving a quiet stream only at its next message.** It would replace word of a dead store by a spare's tip. But a restarted root has forgotten its subscribers, and their next message would be up to a minute late.

@@ -54,4 +54,4 @@ If it then crashes and meets only their old machines, all three are ready.
 | five | acknowledged | refused in 4 of 4 |
 
 Nothing was lost once all had met. Among three a stop never keeps the life. So the wider promise holds for groups of three and five, and **not for four**. Streams were not tried.
-`nor_do_two_of_four_that_moved_beside_a_hung_disk` is expected to fail. Ending the life at every stop among four should mend it, at the price of a wait wherever a fellow is down and not yet excused.
+`two_of_four_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machines` is expected to fail. Ending the life at every stop among four should mend it, at the price of a wait wherever a fellow is down and not yet excused.

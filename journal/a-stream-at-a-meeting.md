@@ -16,7 +16,7 @@ Juries now go back from today's group to the first that can speak, and leave out
 **Wrong guess: that any home may speak.** The island's homes had held everything too. They made all of the rest's history new, and streams gave old messages in 98 of 100 seeds.
 A home now forgets that time when two stores come to its group that it had never heard of.
 
-**Tests.** `streams_do_so_however_the_meeting_falls`, `they_do_so_though_a_returning_store_is_ready_before_its_fellows`, and `the_meeting_does_not_bring_the_rests_streams_their_own_history_again`.
+**Tests.** `streams_give_what_was_acknowledged_apart_however_the_meeting_falls`, `readers_get_what_was_acknowledged_apart_though_a_returning_store_is_ready_before_its_fellows`, and `the_meeting_does_not_bring_the_rests_streams_their_own_history_again`.
 
 **Cost.** A store saves about 10 bytes more for each span, and saves twice more when a fellow's link drops. A home that has stood still for 5 s compares everything.
 If it is wrong about its last seconds before a failure, cursors get again what it missed in them.
@@ -29,7 +29,7 @@ If it is wrong about its last seconds before a failure, cursors get again what i
 
 **Fix.** Fellows that are not ready are asked too. They can show that three hold a message, and do nothing else: a copy from one of them might keep a date that readers have passed.
 
-**Tests.** `nor_does_a_newcomer_that_is_ready_first…`, and `it_brings_them_not_even_one_old_message`. `the_meeting_does_not_bring…` allows none again.
+**Tests.** `a_newcomer_that_is_ready_before_it_meets_a_former_keeper_brings_readers_no_old_message`, and `meeting_an_island_brings_the_rests_streams_not_one_old_message`. `the_meeting_does_not_bring…` allows none again.
 
 **Cost.** One more comparison with each such fellow. One that hangs delays that handover by 20 s.
 

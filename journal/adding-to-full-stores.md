@@ -48,7 +48,7 @@ to the span passes for whole only while it has taken nothing. The test is `keepe
 
 Passing over what a jury finds unacknowledged was only reasoned about: one lying juror would then cost a copy. Full keepers that lose power still take no pointer.
 
-That shifted the timing of `they_serve_no_hole_though…`, which then showed a false cause: a page that a full keeper refused said that two keepers did not answer. It now says that a keeper is full.
+That shifted the timing of `full_stores_serve_no_hole_after_one_is_revoked_and_two_have_lost_their_disks`, which then showed a false cause: a page that a full keeper refused said that two keepers did not answer. It now says that a keeper is full.
 
 ## Full keepers that were never ready again
 
@@ -61,7 +61,7 @@ An acknowledged message then shows three holders, or two if a liar hides its cop
 
 **Tests.** `five_full_stores_are_ready_beside_one_new_one`, and `every_acknowledged_message_has_three_copies_or…`. The test of pointers above now has a dead store too, since its keepers would otherwise be ready.
 
-**What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then (`they_are_ready_after_a_power_cut_too`, which is expected to fail). Pages are served while all keepers are up.
+**What is left.** Full keepers stay unready after a change of group while one of those stores is away or has lost data, or once they have lost power. They cannot tell refused messages from lost ones then (`five_full_stores_are_ready_beside_one_new_one_after_a_power_cut`, which is expected to fail). Pages are served while all keepers are up.
 
 **Why they cannot be ready.** Take two runs, in which all lose power and one keeper holds a message that no other has room for. In the first it was refused. In the second three acknowledged it, and two of them
 started on disks from just before. Every disk holds the same bytes in both. Ready keepers serve a page without any one of them, so in the second run that page has a hole, with only two disks lost.
@@ -71,7 +71,7 @@ Passing over what is older than every disk's last arrival was only reasoned abou
 ## A replacement that is no larger
 
 **Found by** a tester of those fixes. Two of five full stores died and were given up, and the other three served. A replacement of the same size took one serial, and all four were then unready, and refused streams.
-Pages stay whole, and larger stores end it (`they_are_ready_again_once_three_larger…`).
+Pages stay whole, and larger stores end it (`full_stores_beside_two_dead_ones_are_ready_once_three_larger_ones_have_joined`).
 
 **Not fixed** (`full_stores_stay_ready_beside_a_replacement_that_is_no_larger`, expected to fail). Both ways out were only reasoned about.
 

@@ -8,6 +8,6 @@ A connection kept that cursor only after a full answer. After any other it named
 **Fix.** It keeps the cursor of every `AFTER`, and `LATEST` uses it too, with [new laps](after-through-a-fast-topic.md). Without one, it is treated as a reader that saw the message live.
 The single second is now only what an answer falls back to, with a warning.
 
-**Test.** `a_client_goes_on_from_the_cursor_of_a_short_answer_too`.
+**Test.** `a_client_that_goes_on_from_a_short_answer_gets_a_late_message`.
 
 **Cost.** A reader that begins by naming a time gets the repeats of a first answer in its second too.

@@ -20,6 +20,6 @@ It pauses while handshakes are slow, as when many nodes start on one machine.
 
 **Fix.** From then on such a partner gets a *knock* of 14 B every 3 s. Only its own key answers, and it is then dialed as on the first day.
 
-**Tests.** `so_they_do_if_the_heal_comes_days_after…`, `many_unmet_partners_are_called…`, and `a_knock_is_tiny…` in the transport.
+**Tests.** `an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal_that_comes_days_after_the_start`, `many_unmet_partners_are_called…`, and `a_knock_is_tiny…` in the transport.
 
 **Cost.** Two new kinds of packet. With its headers, a dead partner costs 36 MB a month until it is forgotten. Whoever knows a node's id can ask whether it is at an address, which a dial would show too.

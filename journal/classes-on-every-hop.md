@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| A newcomer's flood got a creditor refused between two relays, or behind the second. | A relay looked for a queue only towards keepers, and the next relay saw only the first one's class. | It looks towards the next relays too, and one bit of the request says that it gives way. | `…the_way_to_the_next_relay_for_a_creditor`, `nor_does_it_at_a_second_relay` |
+| A newcomer's flood got a creditor refused between two relays, or behind the second. | A relay looked for a queue only towards keepers, and the next relay saw only the first one's class. | It looks towards the next relays too, and one bit of the request says that it gives way. | `…the_way_to_the_next_relay_for_a_creditor`, `a_newcomers_flood_does_not_use_up_a_creditors_way_to_the_keepers_at_a_second_relay` |
 | A contributor's flood of many topics used up the way for all others. | No topic was hot, and its class was theirs. | The rule that finds one user's burst now finds one neighbour's, whose work gives way too. | `a_contributors_flood_of_many_topics…` |
 | On a slow line that was not declared, a debtor got as much as a creditor. | The queue is outside the node. | While a good neighbour has a backlog, low classes have a second window, which any late round trip closes. | `a_slow_line_that_is_not_declared…` |
 

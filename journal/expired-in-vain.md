@@ -45,7 +45,7 @@ A partial page's cursor has only its key too, since the keepers that it did not 
 New disks that have yet to hear their fellows cannot tell a step of a month from a month (`nor_before_those_have_heard…`).
 Counts that began further apart than a retention were once listed here. 210 scripts of three stores with wrong clocks, restarts and a new disk did not show that.
 
-A page over chapters samples parts that add nothing to it, and their old messages dated its cursors, as a tester of operations found. They count no more (`nor_does_it_hear_of_old_messages…`).
+A page over chapters samples parts that add nothing to it, and their old messages dated its cursors, as a tester of operations found. They count no more (`a_reader_hears_of_no_expiry_of_old_messages_that_its_page_has_only_sampled`).
 A part that adds a few still dates them by all of its sample, since keepers name only the earliest arrival (`nor_though_the_page_has_one_message…`).
 
 A power cut of a whole group loses the readings since the last save, so a cursor from those five minutes can say it that much early. So can one from before the 33rd step in a retention, by two days.

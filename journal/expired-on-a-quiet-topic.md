@@ -19,11 +19,11 @@ One that was open and quiet for a whole retention still heard it when it resumed
 **Fix.** A stream checks history at least every 20 minutes already. A whole check after 20 quiet minutes now gives the user its cursor, as another `subscribed`. Under a short retention both times shrink with it.
 Server-sent events get an `id:` alone, as at their start. A WebSocket must ask with `?cursors=true`, since older clients take it for an error.
 
-**Tests.** `nor_does_one_whose_stream_was_open_and_quiet_for_a_retention`, `a_quiet_streams_new_cursor_goes_to_each_client_that_can_take_it`.
+**Tests.** `a_listener_whose_stream_was_open_and_quiet_for_a_retention_never_hears_expired`, `a_quiet_streams_new_cursor_goes_to_each_client_that_can_take_it`.
 
 **Cost.** One small frame to each quiet subscriber every 20 to 40 minutes. Its cursor is up to that old when its stream ends. Under a retention of less than 80 minutes, streams check more often.
 
-**Told once.** A tester of this fix found that a listener which had rightly heard `expired` heard it at each resume. An empty page that says so is now followed by a new cursor (`one_that_was_away_for_longer_hears_it_once`).
+**Told once.** A tester of this fix found that a listener which had rightly heard `expired` heard it at each resume. An empty page that says so is now followed by a new cursor (`a_reader_that_was_away_for_over_a_retention_hears_expired_once`).
 
 A stream at first learnt the retention only at its first check, which could be too late for its first cursor. That was [mended later](expired-in-vain.md).
 

@@ -46,7 +46,7 @@ What a store has deleted itself is never spared.
 
 **Rejected: keeping all that has gone by span.** A store that takes a span over, or whose spans merge, would know nothing of it, and be silent. An exception fails towards the notice.
 
-**Test.** `nor_does_it_to_those_that_get_new_disks`.
+**Test.** `a_short_retention_does_not_spread_to_stores_that_get_new_disks`.
 
 **Cost.** An answer about the time is some 20 bytes longer, and 25 more for each spared span.
 

@@ -14,7 +14,7 @@
 The tests are in `chapters/pointers.rs`.
 
 **Tried: a budget.** Each keeper took at most 24 open pointers of a topic, from publishes and from repair. That test then passed. But a liar need ask nobody: with 130 on its own disk the topic was refused as before, since
-a reader takes one keeper's word for a pointer (`nor_do_those_that_it_writes_on_its_own_disk`). Each restart also let a fellow copy 24 more. And a keeper that declines a copy may decline the last honest one of a true pointer, which
+a reader takes one keeper's word for a pointer (`open_chapters_that_a_keeper_writes_on_its_own_disk_leave_a_topic_readable`). Each restart also let a fellow copy 24 more. And a keeper that declines a copy may decline the last honest one of a true pointer, which
 hides acknowledged messages. It was undone.
 
 A cap needs each pointer signed by three keepers, who count them on their disks. Readers would have to know who was a keeper a month ago, and the unsigned pointers of earlier releases must still count.

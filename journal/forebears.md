@@ -24,7 +24,7 @@ Keepers that serve a page by some time give a hole in the first case, and those 
 | slow stores that are not known as forebears | what happens | the test that is expected to fail |
 |---|---|---|
 | of one or two families, beside ready keepers | pages have holes | `nor_if_they_took_over_while_apart` |
-| of three families | pages are refused until they are revoked | `so_do_those_of_three_families` |
-| beside keepers that catch up | the same | `so_do_those_that_meet_keepers_which_catch_up` |
+| of three families | pages are refused until they are revoked | `posers_of_three_families_stop_reads_only_briefly` |
+| beside keepers that catch up | the same | `posers_that_meet_keepers_which_catch_up_stop_reads_only_briefly` |
 
 The first draft of the posers' test was that last case: the departure of a member's stores makes their neighbours catch up, so it can bring that about. The last two rows stay, because a refusal is better than a hole.

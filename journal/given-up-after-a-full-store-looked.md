@@ -8,6 +8,6 @@
 
 **Fix.** It then merges again what no keeper holds, from the former keepers too, and notes its sources anew. Until that succeeds it goes on counting on the dead one.
 
-**Test.** `so_they_do_if_it_joined_after_a_power_cut…`.
+**Test.** `full_stores_serve_pages_if_one_joined_after_a_power_cut_and_before_two_were_given_up`.
 
 **Cost.** One more comparison. If what only a former keeper now holds does not fit, pages stay refused, as they must.

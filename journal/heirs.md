@@ -16,11 +16,11 @@ Their farewells then passed for "everyone has answered". Writing the tests showe
 
 Heirs count as an earlier group, and a later one that has been ready stands for them as for any. They are followed only if three keepers of a group may have forgotten the span, so one liar adds no wait.
 
-**Tests.** `so_they_do_for_listed_stores_that_took_over_unseen`, and those in the simulator's `regrouping/heirs.rs`.
+**Tests.** `new_stores_wait_for_listed_stores_that_took_over_unseen`, and those in the simulator's `regrouping/heirs.rs`.
 
 **Cost.** Such newcomers refuse the span until the heirs answer, or are given up. The saved state, a source's answer and a farewell each have a list more. A farewell grows by about 500 bytes, and by 4.5 KB at most.
 
-**The fix's own gap.** Its tester once got holes after a relay had been cut off while the network had only two stores. Such a group never has three keepers that forget. Its heirs are now followed if all that it has may have forgotten (`so_they_do_if_the_relay_has_known_only…`, which failed in one seed of eight). The real case showed in one run of four, so no rerun can confirm the fix.
+**The fix's own gap.** Its tester once got holes after a relay had been cut off while the network had only two stores. Such a group never has three keepers that forget. Its heirs are now followed if all that it has may have forgotten (`newcomers_wait_for_stores_that_took_over_if_the_relay_has_known_only_the_first_one_or_two`, which failed in one seed of eight). The real case showed in one run of four, so no rerun can confirm the fix.
 
 ## Heirs that were forgotten
 

@@ -11,10 +11,10 @@ A partial page now waits a second for the keepers of a lap that is still whole, 
 But an honest keeper says the same of that cursor for ever, so the refusal lasted while another keeper was down. Each answer now says how old the lap is,
 and the claim is believed once most say 10 s (`a_reader_that_needs_a_keeper_which_has_restarted_goes_on`).
 
-A tester of the promises met that refusal among full stores that all ran, since a page there needs all five. The same fix cures it (`so_does_one_among_full_stores_that_lose_power_in_its_laps`).
+A tester of the promises met that refusal among full stores that all ran, since a page there needs all five. The same fix cures it (`a_reader_goes_on_among_full_stores_that_lose_power_in_its_laps`).
 
 **Two that say so** (trial seed 9005099). After a change of group every keeper had caught up, and said so. The first was left out all the same, a liar would not take its place, and the page was refused.
-A claim is now doubted only if one keeper alone makes it (`so_does_one_at_once_if_two_keepers…`).
+A claim is now doubted only if one keeper alone makes it (`a_reader_goes_on_at_once_if_two_restarted_keepers_have_caught_up_beside_a_liar`).
 
 **Cost.** An answer to a read is a byte longer. Beside such a liar and a keeper that is down, a reader that asks seldom gets repeats in place of refusals.
 

@@ -31,7 +31,7 @@ Pages still lacked what was yet to be copied if the former keepers were over 16 
 So reads now wait without limit while stores of three families show one message, and go on waiting while two of those do. A merge begins again when a further family comes, or it would have seen only the first store.
 The tests are `…far_slower_than_the_rest` and the three after it.
 
-**Cost.** Three families that collude can stop the reads of all topics, also of those that they never kept, until they are revoked (`those_of_three_families_hold…`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
+**Cost.** Three families that collude can stop the reads of all topics, also of those that they never kept, until they are revoked (`slow_former_keepers_of_three_families_hold_pages_up_until_they_are_revoked`). Honest ones that are slow or past their allowance do so until they finish, or are switched off.
 That was chosen since a refusal that names its cause is better than a hole.
 
 **What is left.** Pages lack those messages until the first comparison. Stores of fewer families were [mended later](forebears.md), and so was [a catch-up beside revoked ones](a-revoked-store-that-trickled.md).
@@ -72,7 +72,7 @@ Each keeper also saves whom it refuses reads for, since a crash had opened them 
 
 Refusing reads whenever repair finds a message that most keepers lack was only reasoned about. Every failed publish would then hold reads up, and repair is not billed, so one keeper could do it for ever.
 
-**Tests.** `no_page_is_served_while_homes_copy_from_a_restored_store…` and `nor_after_all_have_crashed…`, which fail on 7 and 6 of 9 seeds without it.
+**Tests.** `no_page_is_served_while_homes_copy_from_a_restored_store…` and `no_page_is_short_after_all_crash_while_homes_copy_from_a_restored_keeper`, which fail on 7 and 6 of 9 seeds without it.
 
 **Cost.** A few more beats and a save at each change of group. A keeper that returns late with a failed publish pays for it, and reads wait while that is copied. The saved state and a beat have new fields.
 
@@ -91,6 +91,6 @@ The first guess for the lost claimant was to let it go if its merge gave no mess
 
 Digests are seldom unequal, but a late probe on two of the three is enough: 3 of 40 seeds of that meeting still waited, for the 30 s and the time that had been paid for.
 Going by counts would let any other claimant end a wait that is needed. So a keeper now asks each claimant for its earlier groups, and does without it once all the others of those have been merged from.
-Two of them hold whatever it acknowledged. The test is `nor_if_that_other_holds_a_message_more`, and the cost one more question.
+Two of them hold whatever it acknowledged. The test is `nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brought_a_message_more`, and the cost one more question.
 
 **Cost.** A handover that was short of allowance can wait up to an hour longer than it must.

@@ -11,6 +11,6 @@ A store that had lost only its state began at its last message's date, which wro
 
 **Wrong at first.** A tester of that fix did the same at an upgrade from 0.1.0, where the sound store has no count either. It now tells when its newest message was stored, and a new disk begins no later.
 
-**Tests.** `stores_that_lose_their_counts_among_wrong_clocks…`, `nor_do_new_disks_outvote_a_log…`.
+**Tests.** `stores_that_lose_their_counts_among_wrong_clocks…`, `new_disks_do_not_outvote_a_log_that_has_no_count_as_at_an_upgrade`.
 
 **Cost.** In a network that is new, or upgraded from 0.1.0, nothing expires until one store has heard all its fellows.

@@ -11,6 +11,6 @@ record's header was damaged, the log listed that frame's message, with an id and
 that could lie inside the damaged record is dropped. That costs up to 65 KiB of sound messages, on a store that counts as damaged anyway and copies them again.
 
 **That lost messages,** as a tester of the fix found. Homes write in much the same order, so one flipped bit on each of three stores, in three different records, hid 203 of 400 messages. Nothing is now dropped
-after a hole that is exactly as long as its header says, unless a flipped bit in that length explains it (`a_flipped_bit_in_such_a_segment…`, `a_length_that_is_flipped…`). Damage to a header still costs the 65 KiB.
+after a hole that is exactly as long as its header says, unless a flipped bit in that length explains it (`a_flipped_bit_in_a_segment_without_secret_numbers_costs_one_message_unless_it_holds_a_frame`, `a_length_that_is_flipped…`). Damage to a header still costs the 65 KiB.
 
 **Not chosen.** Stepping over a bad frame by its length fails when the header is what was damaged. Checking a found frame's id against its record still lets a sender choose its dates.

@@ -19,7 +19,7 @@ A reader may get repeats that a keeper could have spared it by returning within 
 **A wrong guess.** Seed 315 looked like a publish that was refused in vain. It was a retry under a wrong time beside a liar, and only all keepers together can say that none has such a message.
 The trials now owe it an answer only while all are sound and honest.
 
-A relay's word that all five keepers are overloaded also ended a request after one try. While nothing bears that word out, it now counts as the relay's own busyness does (`nor_do_relays_that_call_all_keepers_overloaded_for_a_moment`).
+A relay's word that all five keepers are overloaded also ended a request after one try. While nothing bears that word out, it now counts as the relay's own busyness does (`relays_that_call_all_keepers_overloaded_for_a_moment_fail_no_publish`).
 
 That showed once in 3,000 seeds, as did [a retry under a wrong time in a changing group](a-wild-retry-in-a-changing-group.md).
 
@@ -56,4 +56,4 @@ Every such wait was short, but they added up, and each part began with a whole 8
 
 **Found by** another sweep (seed 9100283). Two keepers were still copying, and a third said "nothing, but there is more". The page left it out twice, had no majority either time, and was refused as `Invalid`.
 
-**Fix.** A partial page then drops that answer, and is made of the others' (`nor_does_it_stop_a_partial_page…`). It costs nothing.
+**Fix.** A partial page then drops that answer, and is made of the others' (`one_keepers_false_answer_stops_no_partial_page_while_two_other_keepers_are_down`). It costs nothing.

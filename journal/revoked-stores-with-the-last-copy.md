@@ -38,7 +38,7 @@ Pages lack such messages until they are copied, or revocation would not end a st
 
 **Found by** the same reasoning. Both stayed on the revoked disks.
 
-**Fix for 0.1.0.** A store brings the unsigned messages that bear its own name, as any stranger could publish them. So the three bring all that was published through them (`each_brings_the_unsigned…`).
+**Fix for 0.1.0.** A store brings the unsigned messages that bear its own name, as any stranger could publish them. So the three bring all that was published through them (`a_revoked_store_brings_the_unsigned_messages_that_bear_its_own_name`).
 
 **Fix for chapters.** Their signed messages were copied already, and only the pointer was lacking. A keeper now carries a new copy home if no pointer names its chapter (`the_messages_of_a_chapter_survive…`).
 The home had asked for a pointer before it took one over a day old. It no longer does, since any store can bring such a message as a former keeper.
@@ -55,7 +55,7 @@ For each, an honest island and a store that makes things up after its revocation
 |---|---|---|
 | a pointer | Even one that has closed makes a topic's pages depend on keepers of the store's choice, such as those that are down. Many have them refused. | `a_pointer_that_was_acknowledged_apart…`, `revoked_stores_bring_no_pointer…` |
 | a chapter's messages past the limits on carrying: they are copied, but in no page | Spending the keepers' own allowances. | `so_do_more_than_its_keepers_may_carry`, `a_member_cannot_have_keepers_carry_much` |
-| an unsigned message of another node | Writing in any node's name. | `an_unsigned_message_of_another_node…`, `none_brings_one_in_another_nodes_name` |
+| an unsigned message of another node | Writing in any node's name. | `an_unsigned_message_of_another_node…`, `no_revoked_store_brings_an_unsigned_message_in_another_nodes_name` |
 | what exceeds the allowance, until that has room again | Filling every disk. Charging each message's origin would let it spend anybody's allowance, since keepers cannot check a signature. | `so_does_what_exceeds_the_strangers_allowance`, `revoked_stores_get_the_strangers_allowance…` |
 
 Only a person can tell the two apart, by inviting the same key again. No command does that for a folder with data.

@@ -34,7 +34,7 @@ That is all that an excused store has given, so the same rule holds: one of a gr
 **Wrong at first.** Its reads may hang too. A catch-up then named nobody in its health check, and went on waiting for 20 s after a `give-up`. Such a store is now a source only for as long as nothing else will do.
 A trial then showed a store that kept such an answer for good, and waited, though the disk had been mended. Any beat now has it ask again (`a_store_that_answered_while_it_could_not_save…`).
 
-**Tests.** `four_stores_serve_after_a_power_cut…`, `they_copy_from_it_first_what_only_it_holds` and `two_stores_do_not_go_on_beside_a_third…`.
+**Tests.** `four_stores_serve_after_a_power_cut…`, `four_stores_first_copy_what_only_a_fifth_that_cannot_write_holds` and `two_stores_do_not_go_on_beside_a_third…`.
 
 **Cost.** One flag in the answer. The four wait the 10 s in which the fifth finds that its disk has failed. Two such stores in a group, or one of three, still stop it.
 

@@ -69,6 +69,6 @@ So the rest of the streams' cost can fall only with longer waits, which the deli
 
 ## Left as it was
 
-`nor_while_the_entry_that_passes_tips_on_is_dead` needs a beat about every 4 s to each entry, which is several times what a quiet node sends. `a_message_that_is_later_than_the_archive_reaches_ends_no_stream` needs memory without a bound.
+`one_keeper_cannot_withhold_a_message_while_the_entry_that_passes_tips_on_is_dead` needs a beat about every 4 s to each entry, which is several times what a quiet node sends. `a_message_that_is_later_than_the_archive_reaches_ends_no_stream` needs memory without a bound.
 
 The streams have one timer for a follower where they had six lists, one for a feed where they had two, and one table of listeners. They are about 130 lines longer all the same, mostly for the budgets.

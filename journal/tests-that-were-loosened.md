@@ -28,7 +28,7 @@ It covers d4201c9 to fdb2130, and looked again at the changes since 4ed7657. It 
 | the trials' check of a retry under a wrong time | owes it an answer only while every store is sound and honest | The old check was wrong: the promise says that such a retry needs all its keepers. Stores of other groups excuse it too, as in the other checks. |
 | `the_seeds_that_failed_keep_every_promise` | came with a change of the trials' draws | Those seeds no longer replay their failures, so it is only twenty more seeds. |
 | `no_page_is_served_though_that_copying_takes_minutes` | watches for 333 s, not 120 | Right. The island needs 200 s to give three homes a copy, and the old form always ended sooner, at a hole. |
-| `such_a_publish_reaches_them_though_its_node_has_restarted` | restarts the node a moment earlier | The old order passes too. |
+| `a_failed_publish_in_a_closed_chapter_reaches_readers_though_its_node_has_restarted` | restarts the node a moment earlier | The old order passes too. |
 | two tests of very late messages on streams | expect the ending after 1,000 s, not 400 | Stricter: see [a late retry](a-late-retry.md). |
 | `a_flood_of_pointers_gets_quick_refusals…` | its pointers have an end | Right. Endless ones are now ignored, which `one_keepers_pointers_leave_a_topic_readable` shows. |
 | `a_rare_founder_is_sought_but_only_nearby` | that founder's store is a home of eight groups, not three | Right: see [homes under two founders](homes-under-two-founders.md). |
@@ -46,7 +46,7 @@ It covers fdb2130 to cea9723, and was made by a model that wrote none of those c
 | two tests of a liar beside a lost disk | the third home returns after a minute | The same cost. Every page before then is still checked. |
 | the trials' check of refusals | after a store had lost data beside another fault, excused any store that was not ready | Wider than that cost. Only a store that has lost data may now wait. Seeds 0 to 299 pass. It still need not have lost them just then. |
 | the trials' check that no operator is needed | lets such a store wait for a destroyed one that was not excused | The same cost, and only for that reason in its health check. |
-| `a_page_does_not_wait_to_ask_dead_keepers…` | reads a page first, by which its node learns of the deaths | An easier case. The old one passes, and is restored beside it as `nor_does_the_first_page…`. |
+| `a_page_does_not_wait_to_ask_dead_keepers…` | reads a page first, by which its node learns of the deaths | An easier case. The old one passes, and is restored beside it as `a_nodes_first_page_after_keepers_die_does_not_wait_to_ask_them_about_a_late_message`. |
 | the trials' readers | only those of one topic drop their cursors | Stricter than at fdb2130. That topic's earlier holes are still forgiven. |
 | the trials' check of early expiry | counts from the first hand-over among the copies that were synced | Right: a disk that hangs syncs last what it was given first. |
 | the turnover trial | leaves its address to an emptied store that never met the network | Right: nobody could have dialled it. |
@@ -91,7 +91,7 @@ The check of early expiry was wrong about a write that survived a power cut unre
 
 The check for reservations that are left behind was wrong about a delivery in a trial's last 40 s (seed 4007088). Its subscriber had the message already, and such a reservation lapses only after 40 s. If nothing else is outstanding, the trial now waits that long. One that is never released still fails it.
 
-A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 showed the miss of `so_does_one_that_spreads_while_two_keepers_are_down`. That has since been mended, and the check is now made in every trial.
+A new check holds readers to the failed publishes that history has. It is left out once two stores have been out at once, since about one such trial in 800 showed the miss of `readers_get_a_failed_publish_that_spreads_while_two_keepers_are_down`. That has since been mended, and the check is now made in every trial.
 
 Beside a dead store among four and a liar, the trial gave the dead one up without asking whether the liar was the cause. In half of those seeds the liar now starts again as an honest store instead, and all must then be served with no operator.
 
@@ -99,10 +99,10 @@ Beside a dead store among four and a liar, the trial gave the dead one up withou
 
 | test | change | verdict |
 |---|---|---|
-| `it_does_so_though_one_part…`, which was then expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test took that path then. |
+| `naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind`, which was then expected to fail | At round trips of 600 ms it passes over a page that is refused for time, and looks on for a skip. | Looser, but no passing test took that path then. |
 | `a_clients_publish_that_was_refused_for_the_clock…` | Like its neighbours, it now returns if libfaketime is missing. | CI installs that. |
 | `a_node_expects_no_more…` | The expected value is divided by the weight that the node reports. | Looser: it takes that weight on trust. |
-| `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix. `they_do_while_all_keepers_are_up_too` covers a group that is all up. |
+| `keepers_that_have_no_room_to_catch_up_take_pointers…` | It kills a store first, since otherwise no keeper is stuck any more. | It still fails without its fix. `a_keeper_with_no_room_to_catch_up_takes_pointers_to_chapters_while_all_keepers_are_up` covers a group that is all up. |
 
 ## A fourth review
 
@@ -111,9 +111,9 @@ Most tests that were expected to fail lost only that mark, or gained cases. Thes
 
 | test | what had happened | outcome |
 |---|---|---|
-| `streams_that_have_long_been_idle…` | clears the streams itself | It no longer shows the bug or the fix. The fix is real, and is tested in halves: the gateway's by `a_resumed_stream_that_has_long_been_quiet…`, the core's by `nor_does_one_whose_stream_was_open…` and `idle_streams_keep_only…`. On real processes, beside 176 idle streams, another resume worked after 21 minutes, and all their memory was back by 42. |
-| `nobody_waits_for_a_former_keeper_that_is_switched_off…` | failed in 3 of 40 seeds, and moved from the simulator to the replica's tests | Looser. The wait that failed it is `nor_if_that_other_holds_a_message_more`. But it asks only that keepers are ready, where it had asked for a whole page. |
-| the five tests of failing seeds | deleted | The trials' draws changed, so they replay nothing. Each has a scripted test. One case stayed open for a while as `so_is_one_over_chapters`, and one was answered by changing the check, in the next row. |
+| `streams_that_have_long_been_idle…` | clears the streams itself | It no longer shows the bug or the fix. The fix is real, and is tested in halves: the gateway's by `a_resumed_stream_that_has_long_been_quiet…`, the core's by `a_listener_whose_stream_was_open_and_quiet_for_a_retention_never_hears_expired` and `idle_streams_keep_only…`. On real processes, beside 176 idle streams, another resume worked after 21 minutes, and all their memory was back by 42. |
+| `nobody_waits_for_a_former_keeper_that_is_switched_off…` | failed in 3 of 40 seeds, and moved from the simulator to the replica's tests | Looser. The wait that failed it is `nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brought_a_message_more`. But it asks only that keepers are ready, where it had asked for a whole page. |
+| the five tests of failing seeds | deleted | The trials' draws changed, so they replay nothing. Each has a scripted test. One case stayed open for a while as `a_partial_page_over_chapters_is_whole_though_keepers_fall_silent_as_their_group_changes`, and one was answered by changing the check, in the next row. |
 | the trials' check that no operator is needed | allows a wait after a second death, and where stores take places | Looser, for true reasons, and wider than those: it does not ask whether the two dead shared a group, or whether the places changed this one. |
 | the trials' check of reservations | waits 42 s more | Right: a delivery's reservation lasts 40 s, and nothing else gets that time. Seed 8199, with only some kinds of fault, left one behind and was not traced. |
 | the trials' check of early expiry | counts from the first write with a copy's date | Right: some disk must still have synced that date. |
@@ -151,9 +151,9 @@ It covers all since 251dc86, with the two tables above, and was made by a model 
 
 | test | what had happened | outcome |
 |---|---|---|
-| `so_is_one_over_chapters` | no longer counts a page that ends early and says `more` | Right: such a page has no hole, and must have exactly the newest messages. It does not read on from there. |
-| `it_does_so_though_one_part…` | unchanged, but it now passes by the path that skips refused pages | It would have passed if all were refused. About 4% are, and it now allows a tenth. |
-| `many_unmet_partners_are_called…` | after a day its partners answer knocks | Right: the promise is about partners that can be reached. It no longer times the calls to silent ones, which `so_they_do_if_the_heal_comes_days…` does by their effect. |
+| `a_partial_page_over_chapters_is_whole_though_keepers_fall_silent_as_their_group_changes` | no longer counts a page that ends early and says `more` | Right: such a page has no hole, and must have exactly the newest messages. It does not read on from there. |
+| `naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind` | unchanged, but it now passes by the path that skips refused pages | It would have passed if all were refused. About 4% are, and it now allows a tenth. |
+| `many_unmet_partners_are_called…` | after a day its partners answer knocks | Right: the promise is about partners that can be reached. It no longer times the calls to silent ones, which `an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal_that_comes_days_after_the_start` does by their effect. |
 | `sybils_that_serve_under_ever_new_keys…` | they have 1 or 32 addresses | Right: the rest is still expected to fail, as `so_do_sybils_with_ever_new_addresses`. |
 | `a_guest_expects_no_more…` | is handed the keeper's word, and must be within 30% in three cases | Stricter. `a_guest_learns_what…` shows that the word arrives. |
 | `the_meeting_does_not_bring…` | allowed no old message on a stream, failed, and now allows two | **Bent.** The first form was right. [The cause](a-stream-at-a-meeting.md#one-old-message-now-and-then) has since been mended, and it allows none again. |
@@ -175,10 +175,10 @@ Testers of the fixes, who wrote none of them, checked the first three rows. **No
 |---|---|---|
 | `latest_looks_for_late_messages_anew…` | expects no named read, where it expected one | **Looser, and not restored.** The gateway's fake core has no laps, so no test fails if the gateway stops beginning them anew. |
 | the trials | always check failed publishes. Beside a dead store of four, half the liars turn honest in place of a `give-up`. | Stricter. |
-| `it_does_so_however_long…`, and the tests that lost their mark with the heirs | no longer expected to fail | As strict, or stricter. |
-| `former_keepers_that_bring_next_to_nothing…` | replaced by `posers_that_bring_next_to_nothing…`, with the same limits | The old test demanded pages with holes. The new one's first form failed, and is kept as `so_do_those_that_meet_keepers…`. |
-| `revoked_stores_bring_no_pointer…`, `they_bring_no_more…` | a store's unsigned message in its own name is now taken | They followed [the fix](revoked-stores-with-the-last-copy.md). |
-| `it_brings_them_not_even_one_old_message` | runs the three seeds of 100 that failed | It passes, and the bound beside it is back at none. |
+| `naming_a_message_gives_what_a_cut_off_chapter_took_however_long_the_stream_was_held_up`, and the tests that lost their mark with the heirs | no longer expected to fail | As strict, or stricter. |
+| `former_keepers_that_bring_next_to_nothing…` | replaced by `posers_that_bring_next_to_nothing…`, with the same limits | The old test demanded pages with holes. The new one's first form failed, and is kept as `posers_that_meet_keepers_which_catch_up_stop_reads_only_briefly`. |
+| `revoked_stores_bring_no_pointer…`, `stores_that_were_replaced_and_revoked_while_apart_bring_no_pointer` | a store's unsigned message in its own name is now taken | They followed [the fix](revoked-stores-with-the-last-copy.md). |
+| `meeting_an_island_brings_the_rests_streams_not_one_old_message` | runs the three seeds of 100 that failed | It passes, and the bound beside it is back at none. |
 | `two_new_disks_of_three…`, `mix_retentions`, the fuzz test's first seed | followed their fixes | Their authors hold them as strict. |
 
 ## A sixth review
@@ -191,7 +191,7 @@ The other tests that lost their mark changed at most their set-up, but for the f
 
 | test | what had happened | outcome |
 |---|---|---|
-| `so_is_what_a_home_has_missed_in_a_long_one`, and four more in `undated.rs` and `named.rs` | A message that the channel had shown no longer counted as skipped. Run with the old demand, all five failed: the live stream was passing them. | Each now also names an echo on a channel that has shown nothing, and must be given the message. |
+| `what_a_home_has_missed_in_a_long_cut_before_the_named_message_is_not_skipped`, and four more in `undated.rs` and `named.rs` | A message that the channel had shown no longer counted as skipped. Run with the old demand, all five failed: the live stream was passing them. | Each now also names an echo on a channel that has shown nothing, and must be given the message. |
 | `nor_on_a_topic_with_chapters` | became `an_old_message_is_not_repeated…`, which could find no skip | It has that demand too. |
 | `an_answer_that_begins_afresh…` | expected the same with and without `afresh` | `only_a_cursor_that_begins_afresh…` tells them apart again. |
 | `history_is_read_from_any_point_through_any_node` | Its reader joined before the messages. | A newcomer asks `AFTER` and `LATEST` too. |
@@ -218,7 +218,7 @@ The other tests that lost their mark changed at most their set-up, but for the f
 | the replays of seeds 9504761, 9506203 and 9501341 | They are the scripts `a_newcomer_dates_no_copy_by_one_fellows_wild_count`, `a_failed_publish_is_carried_home_though_a_liar…` and `a_cursor_gets_a_failed_publish_that_spreads_while…`. |
 | `a_message_that_only_a_cut_off_keeper_has_shown_can_be_named` | Deleted. `nothing_is_skipped_for_a_message_that_only_a_cut_off_keeper_had` has that case. |
 | `a_reader_that_names_a_message_asks_about_a_copy…` | Deleted with wary cursors. `what_came_late_is_given_though_only_copies…` tests the effect. |
-| `nor_can_one_of_three…`, `a_step_of_the_arrival_clock…` | They publish a message, since they had demanded `expired` of an empty topic. |
+| `one_keeper_of_three_cannot_make_a_fresh_cursor_say_expired_though_only_two_are_read`, `a_step_of_the_arrival_clock…` | They publish a message, since they had demanded `expired` of an empty topic. |
 | `a_cursor_gets_one_whose_keeper_was_never_cut_off…` | Repair is held back, or the message would spread before the disks are lost. |
 | the gateway's tests of memory and turns, and its fake core | Their set-up defeats the sharing of streams and reads. The limits are the same. |
 | `work_that_meets_queues_earns_no_retries` | It allows 38 retries, not 48. |
@@ -247,9 +247,9 @@ It covers e1a0f598 to 82edb626, and was made by a model that wrote none of those
 
 | still looser | what had happened | verdict |
 |---|---|---|
-| `at_600_ms_it_refuses_only_publishes…` | It allows `Unsettled` where the first publish is served after 6 s. | Right: that [is then the cause](a-new-member-on-a-long-link.md#probation-cost-more-than-it-lasted). It has 40 seeds for 10, and allows no refusal before the deadline. |
+| `a_new_member_at_600_ms_refuses_only_publishes_whose_time_runs_out_during_its_probation` | It allows `Unsettled` where the first publish is served after 6 s. | Right: that [is then the cause](a-new-member-on-a-long-link.md#probation-cost-more-than-it-lasted). It has 40 seeds for 10, and allows no refusal before the deadline. |
 | `a_taker_gets_under_five_percent…` | The cut-off need no longer come within 120 s. | Right: [an allowance is in bytes](a-taker-that-was-cut-off-later.md). Other nodes may now send 2%, not 5%. |
-| `nor_while_the_entry_that_passes_tips_on_is_dead` | It is expected to fail. Its one seed began to pass, and it now runs four. | One failing seed is enough. Why that seed passes was not traced. |
+| `one_keeper_cannot_withhold_a_message_while_the_entry_that_passes_tips_on_is_dead` | It is expected to fail. Its one seed began to pass, and it now runs four. | One failing seed is enough. Why that seed passes was not traced. |
 | `waiting_for_the_cpu_ends_ease…` | A node that waits for its CPU may send 32 copies a second, where it sent none. | It follows the design. |
 | `a_message_is_one_publish…` | 117 bytes, not 116 | It follows the format. |
 | `an_irc_client_is_put_in_its_rooms…` | It waits for the first message before it sends the second. | Right: a node now shows a room in the order of arrival. |

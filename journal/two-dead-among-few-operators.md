@@ -22,9 +22,9 @@
 A page no longer depends on the vote. Each answer names the keepers that are given up, by the rule of a catch-up: on its own operator's word or two others', and one more on anybody's. A read is sure once a majority has answered,
 and each of them names all the rest. One keeper that is given up does not excuse a second that is only away, since that one may hold the last honest copy.
 A full keeper that is still catching up from an earlier group names none that it had heard there: it may have left a message to that one which a former keeper still has.
-At first it named none at all, and a tester showed that a join then stopped pages again (`pages_go_on_when_a_store_joins_after_that`).
+At first it named none at all, and a tester showed that a join then stopped pages again (`full_stores_serve_pages_when_a_store_joins_after_two_were_given_up`).
 
-**Tests.** `three_full_stores_serve_pages_once…` and `four_do_once_the_fifth_is_given_up…`. **Cost.** One byte in each answer.
+**Tests.** `three_full_stores_serve_pages_once…` and `four_full_stores_serve_pages_once_the_fifth_is_given_up_though_some_cannot_catch_up`. **Cost.** One byte in each answer.
 
 ## A replacement waited for a vote that waited for it
 
@@ -36,7 +36,7 @@ At first it named none at all, and a tester showed that a join then stopped page
 | The survivors were full, and the room that they needed was the replacement's. | The same. | `replacements_take_the_serials_of_dead_stores_among_full_ones` |
 
 **Wrong at first,** as a tester of the fix showed. All voted at once beside a retiring survivor, which left full stores unready. That is undone (`full_stores_stay_ready_after_give_up…`).
-And the one voter could be a store that was down (`they_do_so_whichever_other_store_is_down`).
+And the one voter could be a store that was down (`a_replacement_takes_a_dead_stores_serial_among_full_ones_whichever_other_is_down`).
 
 **Cost.** A replacement that brings too little room leaves full keepers unready, as any such newcomer does. A second store that was given a used serial by mistake displaces the first after one vote, where it took three. The first then hands over as any former keeper does.
 Voting out a store that is given up takes two votes that wait for safety, not three.

@@ -14,7 +14,7 @@ Any new frame changes a seed, so each of these, and [a third](a-failed-publish-a
 | seed | cause | script |
 |---|---|---|
 | 9504761 | A new store's count of time begins at the lowest that it hears, and one fellow's was wild. With another unheard, the middle count stayed wild too. The floor under a copy's date went by that count alone, though two fellows had told the right one. | `a_newcomer_dates_no_copy_by_one_fellows_wild_count` |
-| 9506203 | The chapter closed at about 182.8 s. One keeper had the publish at 180.0, and two at 184.1. The liar said 180.1, so two seemed to have had it in time, and nobody carried it home. | `a_failed_publish_is_carried_home_though_a_liar_says_that_it_had_it_in_time_too` |
+| 9506203 | The chapter closed at about 182.8 s. One keeper had the publish at 180.0, and two at 184.1. The liar said 180.1, so two seemed to have had it in time, and nobody carried it home. | `a_failed_publish_is_carried_home_though_a_liar_also_says_that_it_had_it_in_time` |
 | 9501341 | The fetch waited 9 s in the holder's queue, so the copy was 15.7 s old and was dated back. That it was not new means that no jury sat, and that no home was sure to have held everything. | `a_cursor_gets_a_failed_publish_that_spreads_while_two_keepers_are_starved` |
 
 **Wrong guess: that killing two keepers would stand for starving them.** Readers must then ask the lone holder, and get the message. The two must answer readers, and not their fellows.

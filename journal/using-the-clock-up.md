@@ -20,7 +20,7 @@ One live liar can still step the clock again and again, and each step holds writ
 It now saves sixteen readings in a retention, and goes by the first that follows what has expired (`a_keeper_that_steps_the_clock_makes_no_cursor_expire`). That costs 6 bytes in a forward page's answers, as a chapter's lease can no longer be told from the clock.
 A cursor still says it up to two days early.
 
-Keepers that came after the step had no such readings, and said it at once (`nor_does_it_once_its_fellows_have_new_disks`, `in_an_old_network_such_a_cursor_expires_after_a_retention`). Fellows now tell each other theirs, some 300 bytes
+Keepers that came after the step had no such readings, and said it at once (`a_keeper_that_steps_the_clock_makes_no_cursor_expire_once_its_fellows_have_new_disks`, `in_an_old_network_with_new_disks_a_cursor_from_before_a_step_expires_after_a_retention`). Fellows now tell each other theirs, some 300 bytes
 every five minutes. A store fills what it has missed with the second lowest, since one that is falsely low would give silence where messages had expired.
 
 A tester of operations met the same after an upgrade under a retention of four minutes: a group that starts steps its clock by five, and the earlier release had saved no readings. The clock at its stop now serves as the first

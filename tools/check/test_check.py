@@ -122,23 +122,23 @@ class Checks(unittest.TestCase):
                     journal.add(event)
             self.assertEqual([parse(line) for line in Path(folder, "record").read_text().splitlines()], self.events())
 
-    def test_one_store_named_twice(self) -> None:
+    def test_catches_one_store_named_twice(self) -> None:
         self.publishes[0].copies = [LOW, LOW, HIGH]
         self.expect("three_stores_acknowledge")
 
-    def test_a_copy_on_a_node_that_is_no_store(self) -> None:
+    def test_catches_a_copy_on_a_node_that_is_no_store(self) -> None:
         self.nodes[2].roles = ["relay"]
         self.expect("three_stores_acknowledge")
 
-    def test_a_lost_copy(self) -> None:
+    def test_catches_a_lost_copy(self) -> None:
         self.disks["c"].remove("id2")
         self.expect("three_disks_hold")
 
-    def test_an_altered_message(self) -> None:
+    def test_catches_an_altered_message(self) -> None:
         self.more.append(Delivery(0, 5, FIRST._replace(fingerprint="other")))
         self.expect("messages_are_unaltered")
 
-    def test_a_stamp_that_is_not_kept(self) -> None:
+    def test_catches_a_stamp_that_is_not_kept(self) -> None:
         self.publishes[1].stamp = 7
         self.expect("messages_are_unaltered")
 
@@ -148,14 +148,14 @@ class Checks(unittest.TestCase):
         self.more.append(Note(3, "upgrade", "a"))
         self.expect()
 
-    def test_a_page_or_stream_that_claims_expiry(self) -> None:
+    def test_catches_a_page_or_stream_that_claims_expiry(self) -> None:
         self.forwards[1].expired = True
         self.expect("nothing_is_said_to_have_expired")
         self.forwards[1].expired = False
         self.more.append(Notice(0, 4, "expired"))
         self.expect("nothing_is_said_to_have_expired")
 
-    def test_a_taker_that_gets_too_much_or_is_never_told(self) -> None:
+    def test_catches_a_taker_that_gets_too_much_or_is_never_told(self) -> None:
         refusal = self.adversary("taker")
         refusal.size = 200_000_000
         self.expect()
@@ -164,14 +164,14 @@ class Checks(unittest.TestCase):
         refusal.error, refusal.copies = "over_quota", [LOW]
         self.expect("takers_are_stopped")
 
-    def test_a_freeloaders_stream_that_is_never_told(self) -> None:
+    def test_catches_a_freeloaders_stream_that_is_never_told(self) -> None:
         self.adversary("freeloader")
         self.more.append(Subscribe("f", 0, 0.1, 200, topic="t", reader=7))
         self.expect("a_freeloaders_stream_ends_over_quota")
         self.more.append(Notice(7, 5, "ended", "over_quota"))
         self.expect()
 
-    def test_a_stream_that_goes_quiet(self) -> None:
+    def test_catches_a_stream_that_goes_quiet(self) -> None:
         def silent(count: int, *said: Event) -> bool:
             publishes = [publish("a", 1 + n / 100, Message(n, f"id{n}", f"mark{n}")) for n in range(count)]
             events: list[Event] = [self.stream, *publishes, *said, Notice(0, 8, "ended")]
@@ -182,7 +182,7 @@ class Checks(unittest.TestCase):
         self.assertTrue(silent(600, Notice(0, 1.2, "interrupted"), Notice(0, 1.5, "live")))
         self.assertFalse(silent(600, Delivery(0, 4, FIRST)))
 
-    def test_a_creditor_that_is_refused_or_a_store_that_has_room(self) -> None:
+    def test_catches_a_creditor_that_is_refused_or_a_store_that_has_room(self) -> None:
         def fails(creditor: int, other: int, count: int = 2 * overload.CREDITOR_ASKS) -> bool:
             poll = Peers("a", 0, 0.1, 200, peers=[{**account(HIGH), "standing": "in_credit"}])
             calls = [replace(publish("b", 2, FIRST), status=creditor), replace(publish("c", 2, SECOND), status=other)]
@@ -208,7 +208,7 @@ class Checks(unittest.TestCase):
         self.assertLess(max(map(sent.count, sent)), overload.CAPACITY / 5)
         self.assertGreater(len(sent), overload.LEAST_OFFERED * 3 * overload.CREDITOR_ASKS)
 
-    def test_a_twin_that_stops_the_others(self) -> None:
+    def test_catches_a_twin_that_stops_the_others(self) -> None:
         refused = Publish("c", 4, 5, 503, "unavailable", "why", True, topic="t", writer=9, fingerprint="f")
         self.more += [Note(0.5, "twin", "c"), refused, Note(6, "single", "c")]
         self.expect()
@@ -227,7 +227,7 @@ class Checks(unittest.TestCase):
         self.more += [Note(3, "wild", "c"), Note(6, "tame", "c")]
         self.expect("refusals_are_explicit")
 
-    def test_a_retry_with_another_id(self) -> None:
+    def test_catches_a_retry_with_another_id(self) -> None:
         self.more += [replace(self.publishes[0], start=4, end=4.1), Delivery(0, 5, FIRST._replace(id="other"))]
         self.expect("a_retry_is_the_same_message")
         self.more.append(Note(3, "disk", "a"))
@@ -235,7 +235,7 @@ class Checks(unittest.TestCase):
         self.publishes[0].stamp = FIRST.sent_at
         self.expect("a_retry_is_the_same_message")
 
-    def test_a_writer_out_of_order(self) -> None:
+    def test_catches_a_writer_out_of_order(self) -> None:
         self.more.append(publish("b", 4, FIRST))
         self.expect("writers_keep_their_order")
         self.more.append(Note(3, "clock", "b"))
@@ -243,23 +243,23 @@ class Checks(unittest.TestCase):
         self.more += [publish("b", 5, SECOND), publish("b", 6, FIRST)]
         self.expect("writers_keep_their_order")
 
-    def test_a_page_out_of_order(self) -> None:
+    def test_catches_a_page_out_of_order(self) -> None:
         self.backwards[0].messages.reverse()
         self.expect("pages_are_well_formed")
 
-    def test_a_forward_page_out_of_order(self) -> None:
+    def test_catches_a_forward_page_out_of_order(self) -> None:
         self.forwards[1].messages.reverse()
         self.expect("pages_are_well_formed")
 
-    def test_pages_that_overlap(self) -> None:
+    def test_catches_pages_that_overlap(self) -> None:
         self.backwards[1].messages.append(SECOND)
         self.expect("pages_are_well_formed")
 
-    def test_a_partial_page_that_nobody_asked_for(self) -> None:
+    def test_catches_a_partial_page_that_nobody_asked_for(self) -> None:
         self.forwards[1].complete = False
         self.expect("pages_are_well_formed")
 
-    def test_a_hole_anywhere_in_history(self) -> None:
+    def test_catches_a_hole_anywhere_in_history(self) -> None:
         for index, message in ((0, THIRD), (0, SECOND), (1, FIRST)):
             self.setUp()
             self.backwards[index].messages.remove(message)
@@ -277,19 +277,19 @@ class Checks(unittest.TestCase):
         self.backwards[0].start = 3.15
         self.expect("history_has_no_hole")
 
-    def test_history_that_stays_unavailable(self) -> None:
+    def test_catches_history_that_stays_unavailable(self) -> None:
         self.backwards.pop()
         self.expect("everything_is_readable_at_the_end")
 
-    def test_a_cursor_that_skips_a_message_for_a_while(self) -> None:
+    def test_catches_a_cursor_that_skips_a_message_for_a_while(self) -> None:
         self.forwards[2].messages.insert(0, self.forwards[1].messages.pop())
         self.expect("cursors_miss_nothing")
 
-    def test_a_cursor_that_never_catches_up(self) -> None:
+    def test_catches_a_cursor_that_never_catches_up(self) -> None:
         self.forwards.pop()
         self.expect("cursors_miss_nothing")
 
-    def test_a_gap_at_a_resume(self) -> None:
+    def test_catches_a_gap_at_a_resume(self) -> None:
         del self.deliveries[1:]
         self.more += [replace(self.stream, start=1.5, end=5), Delivery(0, 6, THIRD)]
         self.expect("streams_miss_nothing")
@@ -300,20 +300,20 @@ class Checks(unittest.TestCase):
         self.more.insert(0, replace(self.stream, start=4, end=5))
         self.expect()
 
-    def test_a_forged_signature(self) -> None:
+    def test_catches_a_forged_signature(self) -> None:
         self.a[3].peers[0]["checkpoint"]["signatures"][HIGH] = SIGNATURES[LOW]
         self.expect("balances_are_countersigned")
 
-    def test_totals_that_were_not_signed(self) -> None:
+    def test_catches_totals_that_were_not_signed(self) -> None:
         self.a[-1].peers[0]["checkpoint"]["forgiven"][LOW] = 1
         self.a[-1].peers[0]["balance"] -= 1
         self.expect("balances_are_countersigned")
 
-    def test_a_balance_that_was_not_signed(self) -> None:
+    def test_catches_a_balance_that_was_not_signed(self) -> None:
         self.a[3].peers[0]["balance"] += 1
         self.expect("balances_are_countersigned")
 
-    def test_a_rollback(self) -> None:
+    def test_catches_a_rollback(self) -> None:
         self.b_lacks_the_checkpoint(5, 8)
         self.expect("checkpoints_never_roll_back")
 
@@ -333,22 +333,22 @@ class Checks(unittest.TestCase):
         self.more.append(Note(4.5, "disk", "b"))
         self.expect()
 
-    def test_agreement_within_ten_seconds_of_a_heal(self) -> None:
+    def test_catches_disagreement_ten_seconds_after_a_heal(self) -> None:
         self.more += [Note(0, "cut"), Note(15, "heal")]
         self.b_lacks_the_checkpoint(0, 25)
         self.expect()
         self.b_lacks_the_checkpoint(0, 26)
         self.expect("neighbours_agree")
 
-    def test_service_past_the_hard_limit(self) -> None:
+    def test_catches_service_past_the_hard_limit(self) -> None:
         self.b[3].peers[0]["unsigned"] = 2400
         self.expect("debts_stop_at_the_limit")
 
-    def test_a_throttle_between_honest_nodes(self) -> None:
+    def test_catches_a_throttle_between_honest_nodes(self) -> None:
         self.b[3].peers[0]["throttled_total"] = 1
         self.expect("honest_nodes_are_not_throttled")
 
-    def test_an_honest_node_that_is_blamed(self) -> None:
+    def test_catches_an_honest_node_that_is_blamed(self) -> None:
         self.b[3].peers[0]["blamed"] = True
         self.expect("honest_nodes_are_not_throttled")
 
@@ -388,7 +388,7 @@ class Checks(unittest.TestCase):
         self.down("b", -2, -1)
         self.expect("calm_times_are_fast")
 
-    def test_refusals(self) -> None:
+    def test_catches_a_refusal_that_is_not_explicit_or_throttles_an_honest_user(self) -> None:
         refusal = replace(self.publishes[0], status=503, error="unavailable", reason="why", message=None)
         self.more = [refusal, Note(0, "leave", "c")]
         self.expect("refusals_are_explicit")
@@ -408,7 +408,7 @@ class Checks(unittest.TestCase):
         self.more.append(Note(0.5, "clock", "a"))
         self.expect()
 
-    def test_a_mistake_that_is_taken(self) -> None:
+    def test_catches_a_mistake_that_is_taken(self) -> None:
         self.more.append(mistake := Mistake("a", 1, 2, 200, what="a bad cursor", expected=400))
         self.expect("mistakes_are_named")
         mistake.status, mistake.error, mistake.reason = 400, "invalid", "why"
@@ -428,7 +428,7 @@ class Checks(unittest.TestCase):
         self.more.append(Note(4, "down", "b"))
         self.expect("service_recovers")
 
-    def test_a_store_that_never_catches_up(self) -> None:
+    def test_catches_a_store_that_never_catches_up(self) -> None:
         self.more += [Note(0, "leave", "c"), poll := Health("a", 30, 31, 503, "unavailable", "why", True)]
         self.expect("nodes_become_ready")
         poll.start, poll.end = 19, 20
@@ -444,7 +444,7 @@ class Checks(unittest.TestCase):
             self.more.append(Note(0, "leave", "c"))
             self.expect()
 
-    def test_a_cheat_that_is_never_refused(self) -> None:
+    def test_catches_a_cheat_that_is_never_refused(self) -> None:
         for kind in ("freeloader", "liar", "non_signer", "sybil"):
             self.setUp()
             refusal = self.adversary(kind)
@@ -452,7 +452,7 @@ class Checks(unittest.TestCase):
             refusal.status, refusal.error = 503, "overloaded"
             self.expect("cheats_are_refused")
 
-    def test_a_cheat_that_mostly_hears_another_reason(self) -> None:
+    def test_catches_a_cheat_that_mostly_hears_another_reason(self) -> None:
         refusal = replace(self.adversary("non_signer"), status=503, error="unavailable")
         self.more += [refusal] * 500
         self.expect()
@@ -461,7 +461,7 @@ class Checks(unittest.TestCase):
         self.more.append(Note(0, "leave", "c"))
         self.expect()
 
-    def test_a_refusal_that_blames_a_clock_while_all_are_right(self) -> None:
+    def test_catches_a_refusal_that_blames_a_clock_while_all_are_right(self) -> None:
         self.more.append(Subscribe("a", 3, 4, 503, "unavailable", "set this node's clock", True, topic="t", reader=7))
         self.expect("refusals_name_a_true_cause")
         self.more += [Note(1, "wild", "b"), Note(2, "tame", "b")]
@@ -479,11 +479,11 @@ class Checks(unittest.TestCase):
         ended.at = 100
         self.expect("streams_miss_nothing")
 
-    def test_a_line_of_irc_that_is_dropped_in_silence(self) -> None:
+    def test_catches_a_line_of_irc_that_is_dropped_in_silence(self) -> None:
         self.more.append(Publish("a", 1, 1.1, 201, via="irc", topic="t", writer=9, fingerprint="line"))
         self.expect("three_stores_acknowledge")
 
-    def test_a_refusal_that_only_the_cheat_reports(self) -> None:
+    def test_catches_a_refusal_that_only_the_cheat_reports(self) -> None:
         self.adversary("non_signer")
         self.a[1].peers[-1]["refused_total"] = 0
         self.expect("cheats_are_refused")
@@ -510,7 +510,7 @@ class Checks(unittest.TestCase):
         self.assertTrue(fails(["c", "d", "e"], refusal))
         self.assertTrue(fails(["c", "d", "e"]))
 
-    def test_a_cheat_whose_limit_grows(self) -> None:
+    def test_catches_a_cheat_whose_limit_grows(self) -> None:
         self.adversary("non_signer")
         debt = {"checkpoint": None, "balance": 0, "hard_limit": 100_000}
         self.a[3].peers.append({**account("ff" * 32), **debt, "unsigned": 64_000})
@@ -520,11 +520,11 @@ class Checks(unittest.TestCase):
         self.a[4].peers[-1].update(id="ff" * 32, unsigned=65_000)
         self.expect("cheats_get_one_allowance")
 
-    def test_a_liar_that_is_paid(self) -> None:
+    def test_catches_a_liar_that_is_paid(self) -> None:
         self.nodes[1].roles = ["liar", "store"]
         self.assertTrue(violations(Record(self.nodes, self.events()))["lies_earn_nothing"])
 
-    def test_a_cheat_that_is_still_served_at_the_end(self) -> None:
+    def test_catches_a_cheat_that_is_still_served_at_the_end(self) -> None:
         self.adversary("freeloader")
         self.more.append(taken := replace(self.publishes[2], node="f", writer=9, start=1.5))
         self.expect()
@@ -536,7 +536,7 @@ class Checks(unittest.TestCase):
         self.nodes[0].id = "aa" * 32
         self.assertFalse(violations(Record(self.nodes, self.events()))["checkpoints_never_roll_back"])
 
-    def test_a_node_that_serves_nothing(self) -> None:
+    def test_catches_a_node_that_serves_nothing(self) -> None:
         self.nodes.append(Node("d", "dd" * 32, ["relay"], "", ""))
         self.expect("every_node_serves")
 

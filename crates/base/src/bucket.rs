@@ -93,7 +93,7 @@ mod tests {
     }
 
     #[test]
-    fn allows_its_burst_and_then_its_rate() {
+    fn a_bucket_allows_its_burst_and_then_its_rate() {
         let mut bucket = Bucket::default();
         let taken = [0, 124, 375, 60_000]
             .map(|ms| (0..).take_while(|_| bucket.take(at(ms), RATE, 1.0)).count());

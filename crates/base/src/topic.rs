@@ -378,7 +378,7 @@ mod tests {
     }
 
     #[test]
-    fn limits_are_exact() {
+    fn the_largest_record_is_sealed_and_one_byte_more_is_refused() {
         let topic = Topic::new(&"x".repeat(MAX_TOPIC)).unwrap();
         let largest = Draft { sender: &"x".repeat(MAX_SENDER), ..draft(&[0; MAX_PAYLOAD]) };
         let largest = full_batch(&topic, largest)[0].in_chapter(topic.id().chapter(b""));

@@ -83,7 +83,7 @@ impl Clock {
     }
 
     /// A greeting is old when it arrives, so without this a reply could precede what it answers.
-    pub fn witness(&self, sent_at: u64) {
+    pub fn observe(&self, sent_at: u64) {
         let (mut state, steady) = self.state();
         if Micros::from(sent_at) <= steady + state.latest + LEAD {
             state.last_stamp = state.last_stamp.max(sent_at.into());
@@ -232,8 +232,8 @@ mod tests {
     fn stamps_follow_what_was_read_but_not_a_wrong_clock() {
         let clock = clock();
         clock.set(HOUR, Some(clock.steady()));
-        clock.witness(HOUR + 900_000);
-        clock.witness(2 * HOUR);
+        clock.observe(HOUR + 900_000);
+        clock.observe(2 * HOUR);
         assert!((HOUR + 900_001..2 * HOUR).contains(&clock.stamp().sent_at));
 
         clock.set(2 * HOUR, None);

@@ -237,7 +237,7 @@ impl Shared {
             Answer::Notice(notice) => Ok(Reply::Notice(notice)),
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
             Answer::Page(page) => {
-                page.messages.iter().for_each(|message| self.clock.witness(message.sent_at));
+                page.messages.iter().for_each(|message| self.clock.observe(message.sent_at));
                 let mut page = Page::from(page);
                 for (message, verified) in page.messages.iter_mut().zip(verified.drain(..)) {
                     message.verified = verified;
@@ -246,7 +246,7 @@ impl Shared {
             }
             Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),
             Answer::Event { message, cursor } => {
-                self.clock.witness(message.sent_at);
+                self.clock.observe(message.sent_at);
                 Ok(Reply::Event(
                     Message { verified: verified.pop().unwrap_or(false), ..message.into() },
                     cursor.to_owned(),

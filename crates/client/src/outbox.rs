@@ -57,7 +57,7 @@ pub enum Turn {
 }
 
 /// One publish's place in its queue, which it leaves when dropped.
-pub struct Place<'a> {
+pub struct QueueEntry<'a> {
     outbox: &'a Outbox,
     topic: &'a str,
     number: u64,
@@ -71,7 +71,7 @@ impl Outbox {
         Self { queues: Mutex::default(), clock }
     }
 
-    pub fn join<'a>(&'a self, topic: &'a str) -> Place<'a> {
+    pub fn join<'a>(&'a self, topic: &'a str) -> QueueEntry<'a> {
         let mut queues = self.queues();
         let queue = queues.entry(topic.to_owned()).or_insert_with(|| Queue::new(&self.clock));
         queue.joined += 1;
@@ -83,7 +83,7 @@ impl Outbox {
         let has_room = queue.in_flight < queue.window;
         queue.in_flight += usize::from(has_room);
         let turn = (!has_room).then(|| queue.wait(number));
-        Place { outbox: self, topic, number, fixed_stamp: None, turn }
+        QueueEntry { outbox: self, topic, number, fixed_stamp: None, turn }
     }
 
     fn queues(&self) -> MutexGuard<'_, HashMap<String, Queue>> {
@@ -146,7 +146,7 @@ pub fn clock_jumped() -> Error {
     Error::connection("the node's clock has jumped")
 }
 
-impl Place<'_> {
+impl QueueEntry<'_> {
     /// The stamp to send it with, unless it must first wait for a new one.
     pub fn stamp(&self) -> Result<Stamp, Error> {
         self.with_queue(|queue| {
@@ -222,7 +222,7 @@ impl Place<'_> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
         let mut queues = self.outbox.queues();
         let Some(queue) = queues.get_mut(self.topic) else { return };
@@ -241,7 +241,7 @@ impl Drop for Place<'_> {
 mod tests {
     use super::*;
 
-    fn turns(places: &mut [Place<'_>]) -> Vec<Option<Turn>> {
+    fn turns(places: &mut [QueueEntry<'_>]) -> Vec<Option<Turn>> {
         places.iter_mut().map(|it| it.turn.as_mut()?.try_recv().ok()).collect()
     }
 

@@ -119,7 +119,7 @@ impl Victim {
 }
 
 #[tokio::test]
-async fn large_pages_that_are_never_read() {
+async fn large_pages_that_are_never_read_leave_the_node_unharmed() {
     let victim = Victim::start().await;
     victim.fill("big", 50).await;
     let mut held = Vec::new();
@@ -138,7 +138,7 @@ async fn large_pages_that_are_never_read() {
 }
 
 #[tokio::test]
-async fn full_messages_of_tiny_requests_and_messages_that_never_end() {
+async fn full_messages_of_tiny_requests_and_endless_messages_leave_the_node_unharmed() {
     let victim = Victim::start().await;
     let mut message = Vec::new();
     while message.len() < wire::MAX_FRAME - 8 {
@@ -155,7 +155,7 @@ async fn full_messages_of_tiny_requests_and_messages_that_never_end() {
 }
 
 #[tokio::test]
-async fn subscribers_that_stall() {
+async fn subscribers_that_stall_leave_the_node_unharmed() {
     let victim = Victim::start().await;
     let topics: Vec<_> = (0..40).map(|number| format!("t{number}")).collect();
     let mut held = Vec::new();
@@ -176,7 +176,7 @@ async fn subscribers_that_stall() {
 }
 
 #[tokio::test]
-async fn subscribers_that_stall_in_a_backlog() {
+async fn subscribers_that_stall_in_a_backlog_leave_the_node_unharmed() {
     let victim = Victim::start().await;
     let start = victim.ada.history("big", Start::Latest, 1).await.unwrap().newer;
     victim.fill("big", 200).await;
@@ -190,7 +190,7 @@ async fn subscribers_that_stall_in_a_backlog() {
 }
 
 #[tokio::test]
-async fn more_idle_sockets_than_files() {
+async fn more_idle_sockets_than_files_leave_the_node_unharmed() {
     let victim = Victim::start().await;
     let mut held = Vec::new();
     for number in 0..1100 {

@@ -4,7 +4,7 @@
 //! margin, and holds for a voter that has since departed. A strict test of fellowship would bring
 //! a dead store back whenever a join or a leave pushed one of its voters out of its groups.
 //!
-//! Voters come and go too, so each store that sees an eviction near it bears witness, which counts
+//! Voters come and go too, so each store that sees an eviction near it endorses it, which counts
 //! as a vote and is never withdrawn. A store that joins does so before it lists itself.
 
 use std::collections::BTreeMap;
@@ -52,7 +52,7 @@ pub fn apply<'a>(places: &mut [Store], ballots: impl Iterator<Item = &'a Ballot>
     }
 }
 
-/// The evictions to witness from `positions`, the nearest first. Those lie well within reach.
+/// The evictions to endorse from `positions`, the nearest first. Those lie well within reach.
 pub fn near(places: &[Store], positions: &[u64]) -> Vec<(NodeId, u32)> {
     let mut found = Vec::new();
     for &position in positions {

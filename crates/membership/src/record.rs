@@ -18,7 +18,7 @@ use crate::{Credential, Error, Revocation, revoked};
 pub(crate) const MAX_VOTES: usize = 32;
 
 /// The most ballots in which one store names the evictions that it has seen.
-pub(crate) const WITNESS_PAGES: u8 = 8;
+pub(crate) const ENDORSEMENT_PAGES: u8 = 8;
 
 /// The most places that one store has on the ring.
 pub(crate) const MAX_PLACES: usize = 32;
@@ -147,7 +147,8 @@ pub(crate) enum Body {
     /// Of the invitations that begin at one serial. See [`revoked::union`].
     Revocations(Seat, Vec<Revocation>),
     /// One page of the stores that the voter has seen voted out.
-    Witness(u8, Ballot, Signature),
+    #[serde(rename = "Witness")]
+    Endorsement(u8, Ballot, Signature),
     Exhibit(Box<Exhibit>, Signature),
     Farewell(Farewell, Signature),
     Attribute(Attribute, Signature),
@@ -165,7 +166,7 @@ pub(crate) enum Key {
     Founding(Seat),
     /// Of an operator's seat too.
     Revocations(Seat),
-    Witness(Seat, u8),
+    Endorsement(Seat, u8),
     Exhibit(Seat, u8),
     Farewell(Seat),
     Attribute(Seat, u8),
@@ -205,7 +206,7 @@ impl Record {
             Body::Attribute(it, _) => Key::Attribute(it.credential.seat(), it.kind),
             Body::SerialsRevoked(revocation) => Key::SerialsRevoked(revocation.seat()),
             Body::Revocations(seat, _) => Key::Revocations(*seat),
-            Body::Witness(page, ballot, _) => Key::Witness(ballot.credential.seat(), *page),
+            Body::Endorsement(page, ballot, _) => Key::Endorsement(ballot.credential.seat(), *page),
             Body::Exhibit(exhibit, _) => Key::Exhibit(exhibit.credential.seat(), exhibit.number),
         };
         let mut id: RecordId = digest(&codec::encode(&body));
@@ -238,9 +239,14 @@ impl Record {
         Self::new(Body::Founding(founding, signature))
     }
 
-    pub(crate) fn witness(network: &NetworkId, key: &Identity, page: u8, ballot: Ballot) -> Self {
-        let signature = sign(key, network, Purpose::Witness, &(page, &ballot));
-        Self::new(Body::Witness(page, ballot, signature))
+    pub(crate) fn endorsement(
+        network: &NetworkId,
+        key: &Identity,
+        page: u8,
+        ballot: Ballot,
+    ) -> Self {
+        let signature = sign(key, network, Purpose::Endorsement, &(page, &ballot));
+        Self::new(Body::Endorsement(page, ballot, signature))
     }
 
     pub(crate) fn exhibit(network: &NetworkId, key: &Identity, exhibit: Exhibit) -> Self {
@@ -276,7 +282,7 @@ impl Record {
 
     pub(crate) fn as_ballot(&self) -> Option<&Ballot> {
         match self.body() {
-            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => Some(ballot),
+            Body::Ballot(ballot, _) | Body::Endorsement(_, ballot, _) => Some(ballot),
             _ => None,
         }
     }
@@ -301,7 +307,7 @@ impl Record {
     pub(crate) fn credential(&self) -> Option<&Credential> {
         Some(match self.body() {
             Body::Listing(listing, _) => &listing.credential,
-            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => &ballot.credential,
+            Body::Ballot(ballot, _) | Body::Endorsement(_, ballot, _) => &ballot.credential,
             Body::Offer(offer, _) => &offer.credential,
             Body::Complaint(complaint, _) => &complaint.credential,
             Body::Founding(founding, _) => &founding.credential,
@@ -328,7 +334,7 @@ impl Record {
     fn rank(&self) -> (u32, bool, RecordId) {
         match self.body() {
             Body::Listing(listing, _) => (listing.incarnation, !listing.live, self.id()),
-            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _) => {
+            Body::Ballot(ballot, _) | Body::Endorsement(_, ballot, _) => {
                 (ballot.sequence, false, self.id())
             }
             Body::Offer(offer, _) => (offer.sequence, false, self.id()),
@@ -359,7 +365,7 @@ impl Record {
     fn check_signatures(&self, verifier: &Verifier) -> Result<(), Error> {
         match self.body() {
             Body::Listing(listing, signature) => listing.check(verifier, signature),
-            Body::Ballot(ballot, _) | Body::Witness(_, ballot, _)
+            Body::Ballot(ballot, _) | Body::Endorsement(_, ballot, _)
                 if ballot.against.len() > MAX_VOTES =>
             {
                 Err(Error::Malformed)
@@ -382,10 +388,10 @@ impl Record {
                 founding.credential.check(verifier, &founding.id)?;
                 verifier.check(founding.id.0, Purpose::Found, founding, signature)
             }
-            Body::Witness(page, ..) if *page >= WITNESS_PAGES => Err(Error::Malformed),
-            Body::Witness(page, ballot, signature) => {
+            Body::Endorsement(page, ..) if *page >= ENDORSEMENT_PAGES => Err(Error::Malformed),
+            Body::Endorsement(page, ballot, signature) => {
                 ballot.credential.check(verifier, &ballot.voter)?;
-                verifier.check(ballot.voter.0, Purpose::Witness, &(page, ballot), signature)
+                verifier.check(ballot.voter.0, Purpose::Endorsement, &(page, ballot), signature)
             }
             Body::Exhibit(it, _) if usize::from(it.number) >= MAX_VOTES => Err(Error::Malformed),
             Body::Exhibit(exhibit, signature) => {

@@ -27,7 +27,7 @@ pub enum Purpose {
     Complain,
     Found,
     Revoke,
-    Witness,
+    Endorsement,
     Exhibit,
     Farewell,
     Attribute,

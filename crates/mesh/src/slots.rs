@@ -69,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn behaves_like_an_ordered_map() {
+    fn slots_behave_like_an_ordered_map() {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut slots, mut model, mut next) = (Slots::default(), BTreeMap::new(), 0);
         for value in 0..5000 {

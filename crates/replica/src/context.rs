@@ -202,13 +202,13 @@ impl Context {
 
     /// Whether fellows confirm that our disk, which started at `mark`, has come as far as they saw.
     fn is_attested(&self, memory: &Memory, mark: Stamp) -> bool {
-        let witnesses = self.fellows.table.iter().filter_map(|(id, fellow)| {
+        let vouching = self.fellows.table.iter().filter_map(|(id, fellow)| {
             let beat = fellow.beat.as_ref()?;
-            (beat.news.witness && memory.members().any(|member| member == id)).then_some(beat)
+            (beat.news.can_vouch && memory.members().any(|member| member == id)).then_some(beat)
         });
-        // Of two witnesses, one may have lost its disk together with us.
+        // Of two that vouch, one may have lost its disk together with us.
         let needed = if memory.keepers.len() > COPIES { 2 } else { 1 };
-        let confirming = witnesses.filter(|beat| mark == Stamp(0) || beat.earlier.is_some());
+        let confirming = vouching.filter(|beat| mark == Stamp(0) || beat.earlier.is_some());
         // A mark from before an earlier start is also refuted by what we copied after it.
         confirming.count() >= needed && !self.refutes(mark)
     }

@@ -96,7 +96,8 @@ impl Saved {
             _ => return None,
         };
         let (memories, rest) = codec::decode_prefix::<Vec<Unnumbered>>(body).ok()?;
-        let (seen, witness, mended, anchor, roll) = codec::decode(&[rest, &roll].concat()).ok()?;
+        let (seen, can_vouch, mended, anchor, roll) =
+            codec::decode(&[rest, &roll].concat()).ok()?;
         // The first release kept revoked stores in their groups, and nobody can make them upgrade.
         // Under both, a store could not hand over once a successor had its serial.
         let gone = |id: &NodeId| {
@@ -109,16 +110,16 @@ impl Saved {
         // Neither noted whom a store had handed over to.
         let heirs = vec![Heirs::forgotten(generation.previous().into())];
         let rest = Self { generation, heirs, ..Self::upgraded() };
-        Some(Self { memories, seen, witness, mended, anchor, roll, ..rest })
+        Some(Self { memories, seen, can_vouch, mended, anchor, roll, ..rest })
     }
 
     fn decode_third(body: &[u8]) -> Option<Self> {
         let (memories, rest) = codec::decode_prefix::<Vec<(Memory, Cut)>>(body).ok()?;
         let memories = memories.into_iter().map(|it| it.0).collect();
-        let (seen, witness, mended, anchor, roll, generation, seals, heirs, here) =
+        let (seen, can_vouch, mended, anchor, roll, generation, seals, heirs, here) =
             codec::decode(rest).ok()?;
         let rest = Self { generation, seals, heirs, ..Self::upgraded() };
-        let mut saved = Self { memories, seen, witness, mended, anchor, roll, ..rest };
+        let mut saved = Self { memories, seen, can_vouch, mended, anchor, roll, ..rest };
         saved.roll.absent.here = here;
         Some(saved)
     }
@@ -141,7 +142,7 @@ mod tests {
         let saved = Saved::decode(&saved.encode(), &Directory::default()).unwrap();
         assert_eq!(Vec::from_iter(saved.memories.iter().map(|it| it.stage)), [Stage::Settled; 3]);
         assert_eq!([saved.seen.len(), saved.roll.others.len()], [2; 2]);
-        assert!(saved.witness && saved.anchor.is_some());
+        assert!(saved.can_vouch && saved.anchor.is_some());
         assert_eq!(codec::encode(&saved.watermark), codec::encode(&Watermark::ALL));
     }
 
@@ -160,7 +161,7 @@ mod tests {
             assert_eq!(codec::encode(&memory.epoch), codec::encode(&epoch));
             assert_eq!((&memory.keepers, &memory.history[0].keepers), (&keepers, &history[0].1));
             assert_eq!(codec::encode(&saved.mended), codec::encode(&body.3));
-            assert!(saved.witness && saved.anchor.is_some() && saved.roll.sure_round == round);
+            assert!(saved.can_vouch && saved.anchor.is_some() && saved.roll.sure_round == round);
             assert_eq!(codec::encode(&saved.watermark), codec::encode(&Watermark::ALL));
         }
     }

@@ -46,7 +46,7 @@ impl Heart {
         cx: &mut Context,
         (shares, plans): (&[Share], &Plans),
         clock: &Clock,
-        witness: bool,
+        can_vouch: bool,
     ) {
         // Our word would help to excuse a keeper that may hold the last honest copy of what we lost.
         let is_needed = |id: &NodeId| {
@@ -58,7 +58,7 @@ impl Heart {
         let has_left = cx.health == Health::Retiring && !shares.iter().any(Share::is_kept);
         let rehearsals: Vec<_> = plans.words(cx.now.instant).collect();
         let news = News {
-            witness,
+            can_vouch,
             health: if self.failed && !has_left { Health::Failed } else { cx.health },
             statuses: shares.iter().filter_map(|it| it.status(cx)).take(MAX_STATUSES).collect(),
             silent: silent.map(|id| (id, cx.lives.of(&id))).take(MAX_ABSENT).collect(),
@@ -114,8 +114,11 @@ impl Heart {
             wants: fellow.wanted,
             asks: fellow.owes_since.is_some(),
             lost,
-            // We cannot bear witness to a store before we know which life it is in.
-            news: News { witness: self.news.witness && fellow.beat.is_some(), ..self.news.clone() },
+            // We cannot vouch for a store before we know which life it is in.
+            news: News {
+                can_vouch: self.news.can_vouch && fellow.beat.is_some(),
+                ..self.news.clone()
+            },
         };
         cx.port.send(peer, Body::Beat(Box::new(beat)));
     }

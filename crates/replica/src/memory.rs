@@ -272,7 +272,7 @@ pub(crate) struct Saved {
     pub memories: Vec<Memory>,
     pub seen: Vec<(NodeId, Seen)>,
     /// We have caught up on this disk, so what we remember of others is worth having.
-    pub witness: bool,
+    pub can_vouch: bool,
     /// The log's damage when we last caught up.
     pub mended: Damage,
     pub anchor: Option<Anchor>,

@@ -142,7 +142,7 @@ impl Beat {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct News {
     /// The sender has caught up since its disk was last empty, so its memory of others is worth having.
-    pub witness: bool,
+    pub can_vouch: bool,
     pub health: Health,
     pub statuses: Vec<Status>,
     pub silent: Vec<(NodeId, Known)>,

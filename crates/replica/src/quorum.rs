@@ -53,9 +53,9 @@ impl<'a> Quorum<'a> {
         // A store that has been ready has merged from all groups of a lower generation. Even an old
         // disk that says so still has those copies.
         let is_live = |it: &Account| self.cx.directory.live_store(&it.id).is_some();
-        let witnesses =
+        let intact =
             || self.accounts().filter(|it| self.integrity(&it.id) != Some(Integrity::Lossy));
-        let keeping = witnesses().filter(|it| self.memory.keepers.contains(&it.id));
+        let keeping = intact().filter(|it| self.memory.keepers.contains(&it.id));
         let (span, settled) = (self.memory.epoch.span, keeping.map(|it| it.settled).max());
         if settled.is_some_and(|settled| self.has_lasted_since(settled)) {
             return Vec::new();
@@ -65,9 +65,9 @@ impl<'a> Quorum<'a> {
             let mut known = self.accounts().filter(is_live).flat_map(|it| it.history);
             known.any(|it| it.keepers == past.keepers && it.generation >= past.settled)
         };
-        let earlier = witnesses().flat_map(|witness| {
-            let kept = witness.history.iter().filter(|past| past.settled > Generation::default());
-            let is_live = is_live(&witness);
+        let earlier = intact().flat_map(|account| {
+            let kept = account.history.iter().filter(|past| past.settled > Generation::default());
+            let is_live = is_live(&account);
             kept.filter(move |past| is_live || is_shared(past)).map(|it| (it.span, it.settled))
         });
         let mut settled: Vec<_> = earlier.chain(settled.map(|it| (span, it))).collect();

@@ -10,7 +10,7 @@ use crate::memory::{Damage, Disk, Fork, Outset, Saved};
 pub(crate) struct Recovery {
     pub outset: Outset,
     /// See [`Saved`] for these three.
-    pub witness: bool,
+    pub can_vouch: bool,
     pub mended: Damage,
     pub fork: Fork,
 }
@@ -30,7 +30,7 @@ impl Recovery {
         outset.lossy |= condition.damage > 0 && Damage::of(condition) != mended;
         Self {
             outset,
-            witness: saved.is_some_and(|saved| saved.witness),
+            can_vouch: saved.is_some_and(|saved| saved.can_vouch),
             mended,
             fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
         }
@@ -61,7 +61,7 @@ impl Recovery {
 
     /// Every span that we keep is ready.
     pub fn complete(&mut self, condition: &Condition) {
-        (self.outset.lossy, self.witness, self.fork.open) = (false, true, false);
+        (self.outset.lossy, self.can_vouch, self.fork.open) = (false, true, false);
         self.mended = Damage::of(condition);
     }
 }

@@ -19,13 +19,13 @@ const MAX_TOPICS: usize = 500;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Question {
-    topics: Vec<Place>,
+    topics: Vec<TopicCursor>,
     limit: Option<u32>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Place {
+struct TopicCursor {
     topic: String,
     after: Option<String>,
 }
@@ -45,7 +45,7 @@ pub async fn updates(mut session: Session, body: Body) -> Result<Response> {
     if topics.len() > MAX_TOPICS {
         return Err(invalid(format!("ask for at most {MAX_TOPICS} topics at once")).into());
     }
-    let reads = (1..).zip(&topics).map(|(tag, Place { topic, after })| {
+    let reads = (1..).zip(&topics).map(|(tag, TopicCursor { topic, after })| {
         (tag, &**topic, after.as_deref().map_or(Start::Latest, Start::After))
     });
     session.read_many(reads.collect(), limit.unwrap_or(USUAL_LIMIT))?;
@@ -57,7 +57,7 @@ pub async fn updates(mut session: Session, body: Body) -> Result<Response> {
 
     let text = |text: String| -> Pieces { Box::new([text.into_bytes()].into_iter()) };
     let mut parts = vec![text(r#"{"topics":["#.into())];
-    for ((tag, outcome), Place { topic, .. }) in outcomes.into_iter().zip(topics) {
+    for ((tag, outcome), TopicCursor { topic, .. }) in outcomes.into_iter().zip(topics) {
         let comma = if tag > 1 { "," } else { "" };
         parts.push(match outcome {
             Outcome::Page(opened, page, held) => {

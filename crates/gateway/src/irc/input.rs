@@ -135,7 +135,7 @@ mod tests {
     }
 
     #[test]
-    fn limits_are_exact() {
+    fn a_line_at_the_length_limits_parses_and_a_longer_or_malformed_one_does_not() {
         let line = |tags, text| format!("@{} PING {}", "t".repeat(tags), "x".repeat(text));
         assert_eq!(flaw(line(4094, 505)), None);
         assert_eq!(flaw(line(4095, 1)), Some(Flaw::TooLong));

@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::mark::names_after;
-use super::witness::open_to_append;
+use super::revoked_tokens::open_to_append;
 
 const PREFIX: &str = "admin.mark-";
 /// Of a token's hash.

@@ -56,7 +56,7 @@ mod tests {
     }
 
     #[test]
-    fn it_holds_a_flood_to_what_the_core_keeps_and_opens_as_that_is_served() {
+    fn the_brake_holds_a_flood_to_what_the_core_keeps_and_opens_as_that_is_served() {
         let mut now = Instant::now();
         let mut brake = braked(now);
         for most in 10..30 {
@@ -68,7 +68,7 @@ mod tests {
     }
 
     #[test]
-    fn it_hides_no_other_cause_and_heeds_no_hot_topic() {
+    fn a_refusal_for_quota_or_a_hot_topic_does_not_hold_the_brake() {
         let now = Instant::now();
         let mut brake = braked(now);
         brake.on_refused(now, Refusal::OverQuota, 10);

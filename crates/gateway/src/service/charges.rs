@@ -6,14 +6,14 @@
 use base::Key;
 
 use super::clock;
-use super::focus::Place;
+use super::focus::RingPosition;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Session, Wait};
 use super::usage::Kind;
 
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
-    place: Place,
+    place: RingPosition,
     bytes: usize,
     /// An earlier try counts in its place.
     is_repeat: bool,
@@ -21,7 +21,7 @@ pub(super) struct Charge {
 }
 
 impl Charge {
-    pub fn at(place: Place) -> Self {
+    pub fn at(place: RingPosition) -> Self {
         Self { place, bytes: 0, is_repeat: false, may_be_kept: false }
     }
 }

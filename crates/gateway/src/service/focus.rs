@@ -23,15 +23,15 @@ const WATCHED: u64 = 16;
 
 /// A topic's position on the ring.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place(u32);
+pub struct RingPosition(u32);
 
-impl From<TopicId> for Place {
+impl From<TopicId> for RingPosition {
     fn from(topic: TopicId) -> Self {
         Self((topic.prefix() >> 32) as u32)
     }
 }
 
-impl Place {
+impl RingPosition {
     pub fn position(self) -> u64 {
         u64::from(self.0) << 32
     }
@@ -89,17 +89,17 @@ impl Rule {
     }
 
     /// The stretches of the ring that a store which keeps `place` may keep, by their starts.
-    pub fn stretches(&self, place: Place) -> [Place; 3] {
+    pub fn stretches(&self, place: RingPosition) -> [RingPosition; 3] {
         let grain = self.cell(place).0;
-        [0, self.width / 2, self.width].map(|back| Place(grain.wrapping_sub(back)))
+        [0, self.width / 2, self.width].map(|back| RingPosition(grain.wrapping_sub(back)))
     }
 
     fn since(&self, hour: u64) -> u64 {
         (hour - hour % self.step).saturating_sub(self.hours)
     }
 
-    fn cell(&self, place: Place) -> Place {
-        Place(place.0 >> self.grain_bits() << self.grain_bits())
+    fn cell(&self, place: RingPosition) -> RingPosition {
+        RingPosition(place.0 >> self.grain_bits() << self.grain_bits())
     }
 
     fn grain_bits(&self) -> u32 {
@@ -112,7 +112,7 @@ impl Rule {
 #[serde(from = "Vec<(Key, u64)>", into = "Vec<(Key, u64)>")]
 pub struct Focus(BTreeMap<Key, u64>);
 
-type Key = (Count, Place, u64);
+type Key = (Count, RingPosition, u64);
 
 impl Focus {
     pub fn is_empty(&self) -> bool {
@@ -120,7 +120,7 @@ impl Focus {
     }
 
     /// Enters `bytes` here, and in the use of `all` users. Fewer than none take back what has just been added.
-    pub fn add(&mut self, all: &mut Self, rule: &Rule, place: Place, hour: u64, bytes: i64) {
+    pub fn add(&mut self, all: &mut Self, rule: &Rule, place: RingPosition, hour: u64, bytes: i64) {
         if bytes > 0 && all.has_moved(rule, place, hour) {
             return;
         }
@@ -138,17 +138,17 @@ impl Focus {
     }
 
     /// Whether the topic at `place` has taken so much that it goes on at other keepers.
-    pub fn has_moved(&self, rule: &Rule, place: Place, hour: u64) -> bool {
+    pub fn has_moved(&self, rule: &Rule, place: RingPosition, hour: u64) -> bool {
         rule.moves && self.of_topic(rule, place, hour) > rule.allowance / OUTGROWN
     }
 
     /// What the topic at `place` has taken on its way to moving.
-    pub fn of_topic(&self, rule: &Rule, place: Place, hour: u64) -> u64 {
+    pub fn of_topic(&self, rule: &Rule, place: RingPosition, hour: u64) -> u64 {
         if rule.moves { self.sum(Count::Topic, place.0..=place.0, rule.since(hour)) } else { 0 }
     }
 
     /// What counts at `hour` in the stretch that begins at `start`.
-    pub fn used(&self, rule: &Rule, start: Place, hour: u64) -> u64 {
+    pub fn used(&self, rule: &Rule, start: RingPosition, hour: u64) -> u64 {
         let sum = |places| self.sum(rule.count, places, rule.since(hour));
         match start.0.overflowing_add(rule.width) {
             (end, false) => sum(start.0..=end),
@@ -157,7 +157,7 @@ impl Focus {
     }
 
     fn sum(&self, count: Count, places: RangeInclusive<u32>, since: u64) -> u64 {
-        let (first, last) = (Place(*places.start()), Place(*places.end()));
+        let (first, last) = (RingPosition(*places.start()), RingPosition(*places.end()));
         let entries = self.0.range((count, first, 0)..=(count, last, u64::MAX));
         entries.filter(|(key, _)| key.2 >= since).map(|(_, bytes)| bytes).sum()
     }

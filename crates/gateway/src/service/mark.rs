@@ -16,7 +16,7 @@ const PREFIX: &str = "users.mark-";
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reached {
     pub revocations: u64,
-    /// The length of the witness's list, in this era.
+    /// The length of the list of revoked tokens, in this era.
     pub listed_bytes: u64,
     pub era: String,
 }

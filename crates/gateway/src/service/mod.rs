@@ -22,6 +22,7 @@ mod publishing;
 mod reads;
 mod remembered;
 mod revocations;
+mod revoked_tokens;
 mod screening;
 mod session;
 mod shared_pages;
@@ -35,7 +36,6 @@ mod usage;
 mod user;
 mod user_file;
 mod users;
-mod witness;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -17,7 +17,7 @@ use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Call, Command, Page};
 
-use super::focus::Place;
+use super::focus::RingPosition;
 use super::limits::{Lease, Share};
 use super::mailbox::{MESSAGE_OVERHEAD, size, weight};
 use super::usage::Kind;
@@ -41,7 +41,7 @@ const MAX_WAITING_BACKLOGS: usize = 1 << 16;
 const POLL: Duration = Duration::from_millis(50);
 
 pub struct Read {
-    pub topic: Place,
+    pub topic: RingPosition,
     /// A [`Command::History`] or a [`Command::More`].
     pub command: Command,
     /// The [`Command::Resume`] before a backlog's first page. It waits with that, or those of a crowd
@@ -69,7 +69,7 @@ struct Turn {
     deadline: Instant,
     memory: Lease,
     place: Arc<()>,
-    topic: Place,
+    topic: RingPosition,
     is_backlog: bool,
 }
 
@@ -236,7 +236,7 @@ fn window(user: &User) -> usize {
 }
 
 /// Whether a user may read `topic` now.
-fn check(user: &User, topic: Place) -> Result<(), Refusal> {
+fn check(user: &User, topic: RingPosition) -> Result<(), Refusal> {
     user.check()?;
     user.usage.check(Kind::Read)?;
     user.usage.check_at(clock::wall_clock(), Kind::Read, topic)?;

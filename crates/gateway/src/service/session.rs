@@ -20,7 +20,7 @@ use tokio::time::Sleep;
 
 use super::brake::{self, Brake};
 use super::charges::Charge;
-use super::focus::Place;
+use super::focus::RingPosition;
 use super::key_table::KeyId;
 use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
@@ -206,7 +206,7 @@ impl Session {
                 Command::History { topic, .. } => Some(topic),
                 _ => self.subscriptions.topic_of(call.number),
             };
-            let topic = topic.map_or(Place::default(), |topic| topic.id().into());
+            let topic = topic.map_or(RingPosition::default(), |topic| topic.id().into());
             self.service.switch.read(&self.user, call, Read { topic, command, opening: None });
         }
     }

@@ -342,7 +342,7 @@ mod tests {
 
     /// Sent at 19 and stamped 21, it was seen elsewhere. No node can tell it from one sent at 21.
     #[test]
-    fn a_fast_message_that_comes_only_after_its_time_is_in_doubt_too() {
+    fn a_fast_message_that_comes_only_after_its_time_is_in_doubt() {
         let mut trail = with_a_newcomer();
         show(&mut trail, [21]);
         assert_eq!(trail.on_named("ada", key(21)), Some(key(20)), "taken as sent after the join");
@@ -357,7 +357,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_for_one_who_has_gone_on_from_their_own_echo() {
+    fn nothing_is_in_doubt_for_one_who_has_gone_on_from_their_own_echo() {
         let mut trail = with_a_newcomer();
         trail.on_echo("ada", key(21));
         assert_eq!([21, 30].map(|it| trail.on_named("ada", key(it))), [None; 2]);

@@ -14,7 +14,7 @@ use client::{Code, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::focus::{Focus, Place, Rule, hour_of};
+use super::focus::{Focus, RingPosition, Rule, hour_of};
 
 pub const MONTH: u64 = 30;
 /// The network spreads a month's reads out, so that a fifth is all there is for this many days.
@@ -202,7 +202,7 @@ impl Usage {
     }
 
     /// Notes that `bytes` of what was added fell on the keepers of `place`, or if negative did not.
-    pub fn add_at(&self, now: Stamp, kind: Kind, place: Place, bytes: i64) {
+    pub fn add_at(&self, now: Stamp, kind: Kind, place: RingPosition, bytes: i64) {
         let Some(commons) = &self.commons else { return };
         let bytes = match kind {
             Kind::Publish => {
@@ -217,7 +217,7 @@ impl Usage {
     }
 
     /// Whether the user may go on at the keepers of `place`.
-    pub fn check_at(&self, now: Stamp, kind: Kind, place: Place) -> Result<(), Refusal> {
+    pub fn check_at(&self, now: Stamp, kind: Kind, place: RingPosition) -> Result<(), Refusal> {
         let has_no_quota = self.meters[kind as usize].quota.load(Relaxed) == NONE;
         let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
         let (rules, all) = &*commons.places.lock();

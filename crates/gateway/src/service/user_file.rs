@@ -4,7 +4,7 @@
 //! written anew when the node starts or stops, and when the changes outnumber the users.
 //!
 //! The file that this node wrote last has no revoked token, if it reaches as far as the [`Mark`] beside
-//! it. Any other may, and is safe only if the data folder's [`Witness`] knows of every revocation since.
+//! it. Any other may, and is safe only if the data folder's [`RevokedTokens`] knows of every revocation since.
 //! If not, no user's token works until the operator confirms the users.
 
 use std::collections::{BTreeMap, HashSet};
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::KEYS_FOLDER;
 use super::mark::{Mark, Reached};
+use super::revoked_tokens::{self, Admin, RevokedTokens};
 use super::users::{Device, Profile};
-use super::witness::{self, Admin, Witness};
 use crate::{Token, json};
 
 pub const FILE: &str = "users.json";
@@ -77,12 +77,12 @@ enum Change {
 
 pub struct UserFile {
     path: PathBuf,
-    witness: Witness,
+    revoked_tokens: RevokedTokens,
     mark: Mark,
     revocations: u64,
     /// The file is an earlier release's own, and could not be written anew yet. A seal would disown it.
     is_inherited: bool,
-    /// A new one begins whenever the witness may have missed a revocation.
+    /// A new one begins whenever the list may have missed a revocation.
     era: String,
     /// By name, in lower case.
     accounts: BTreeMap<String, Account>,
@@ -97,12 +97,12 @@ pub struct UserFile {
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
         let mark = Mark::find(home);
-        let witness =
-            Witness::open(data, &mark).context("cannot read the list of revoked tokens")?;
-        let era = witness.era().map_or_else(|| Token::generate().0, str::to_owned);
+        let revoked_tokens =
+            RevokedTokens::open(data, &mark).context("cannot read the list of revoked tokens")?;
+        let era = revoked_tokens.era().map_or_else(|| Token::generate().0, str::to_owned);
         let mut file = Self {
             path: home.join(FILE),
-            witness,
+            revoked_tokens,
             revocations: mark.reached().map(|it| it.revocations).max().unwrap_or(0),
             mark,
             is_inherited: false,
@@ -118,7 +118,7 @@ impl UserFile {
         let snapshot = file.load()?;
         file.judge(&snapshot, &file.path.metadata()?, data);
         let count = file.accounts.len();
-        file.accounts.retain(|_, account| !file.witness.is_revoked(&account.token_hash));
+        file.accounts.retain(|_, account| !file.revoked_tokens.is_revoked(&account.token_hash));
         let revived = count - file.accounts.len();
         if revived > 0 {
             tracing::warn!(revived, "{FILE} has tokens that were revoked since; they stay revoked");
@@ -135,25 +135,25 @@ impl UserFile {
         let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         // A copy is born after the contents, whose time it may keep, and after the last note.
         let modified = file.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        let limit = modified.into_iter().chain(self.witness.noted_at()).min();
+        let limit = modified.into_iter().chain(self.revoked_tokens.noted_at()).min();
         let is_born_by = |at| {
             born.is_none_or(|born| {
                 born.as_secs() as i64 - at <= SLACK && limit.is_none_or(|it| born <= it)
             })
         };
-        let is_untouched = match self.witness.has_note() {
-            true => self.witness.has_seen(file),
+        let is_untouched = match self.revoked_tokens.has_note() {
+            true => self.revoked_tokens.has_seen(file),
             // Most ways to copy a file keep the time of its contents.
             false => file.ctime() - file.mtime() <= SLACK,
         };
         let is_original = match (snapshot.birth, snapshot.written) {
             (Some(birth), _) => birth == Birth::of(file),
             // The start that sealed the data folder replaced the file of format 1.
-            _ if self.witness.is_sealed() => false,
-            (None, Some(written)) => self.witness.has_seen(file) || is_born_by(written),
+            _ if self.revoked_tokens.is_sealed() => false,
+            (None, Some(written)) => self.revoked_tokens.has_seen(file) || is_born_by(written),
             // An upgrade from the first release finds that release's data folder.
             (None, None) => {
-                !self.witness.has_note()
+                !self.revoked_tokens.has_note()
                     && data.join(KEYS_FOLDER).is_dir()
                     && is_born_by(file.mtime())
             }
@@ -163,11 +163,12 @@ impl UserFile {
             && snapshot.mark.is_none_or(|birth| self.mark.has(birth));
         self.revocations = self.revocations.max(snapshot.revocations);
         self.is_inherited = is_own && snapshot.birth.is_none();
-        let is_witnessed = self.witness.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
-        if !is_witnessed {
+        let is_covered =
+            self.revoked_tokens.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
+        if !is_covered {
             self.era = Token::generate().0;
         }
-        self.suspended = snapshot.suspended || !(is_own || is_witnessed);
+        self.suspended = snapshot.suspended || !(is_own || is_covered);
         self.restored = snapshot.restored || !(is_own && is_untouched);
     }
 
@@ -202,7 +203,7 @@ impl UserFile {
     pub fn compact(&mut self) -> io::Result<()> {
         // Somebody may have put another file there, which the next start must see.
         let has_changes = self.changes.is_some_and(|changes| changes > 0);
-        if has_changes && self.witness.has_seen(&self.path.metadata()?) {
+        if has_changes && self.revoked_tokens.has_seen(&self.path.metadata()?) {
             self.rewrite()
         } else {
             Ok(())
@@ -210,22 +211,22 @@ impl UserFile {
     }
 
     pub fn is_revoked(&self, token_hash: &str) -> bool {
-        self.witness.is_revoked(token_hash)
+        self.revoked_tokens.is_revoked(token_hash)
     }
 
     pub fn revoked(&self) -> &HashSet<String> {
-        self.witness.revoked()
+        self.revoked_tokens.revoked()
     }
 
     /// Lists these as revoked, in memory even if that fails on the disk. It removes no user.
     pub fn list_revoked(&mut self, token_hashes: &[String]) -> io::Result<()> {
-        self.witness.revoke(token_hashes)
+        self.revoked_tokens.revoke(token_hashes)
     }
 
     /// Revokes the admin token that this one replaces.
     pub fn set_admin(&mut self, admin: Admin) {
         if !self.is_inherited
-            && let Err(error) = self.witness.set_admin(admin, &self.era)
+            && let Err(error) = self.revoked_tokens.set_admin(admin, &self.era)
         {
             tracing::warn!(%error, "cannot record the admin token; a backup could revive the last");
         }
@@ -242,7 +243,7 @@ impl UserFile {
 
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
-        self.witness.revoke(std::slice::from_ref(&account.token_hash))?;
+        self.revoked_tokens.revoke(std::slice::from_ref(&account.token_hash))?;
         if let Err(error) = self.tidy()
             && !fs::read(&self.path)?.ends_with(b"\n")
         {
@@ -263,14 +264,14 @@ impl UserFile {
     }
 
     fn set_mark(&mut self) -> io::Result<Birth> {
-        let (listed_bytes, era) = (self.witness.listed_bytes(), self.era.clone());
+        let (listed_bytes, era) = (self.revoked_tokens.listed_bytes(), self.era.clone());
         self.mark.set(Reached { revocations: self.revocations, listed_bytes, era })
     }
 
     /// The file has no revoked token, so the next start will trust it even if this fails.
     fn seal(&mut self) {
         if !self.is_inherited
-            && let Err(error) = self.witness.seal(&self.era)
+            && let Err(error) = self.revoked_tokens.seal(&self.era)
         {
             tracing::warn!(%error, "cannot note in the data folder that {FILE} has changed");
         }
@@ -278,11 +279,11 @@ impl UserFile {
 
     fn append(&mut self, change: &Change) -> io::Result<()> {
         let (line, changes) = (json::encode(change) + "\n", self.changes.take());
-        self.witness.watch(&self.path, || {
+        self.revoked_tokens.watch(&self.path, || {
             if matches!(change, Change::Put(_)) {
-                witness::reserve(&witness::open_to_append(&self.path)?, line.len())?;
+                revoked_tokens::reserve(&revoked_tokens::open_to_append(&self.path)?, line.len())?;
             }
-            witness::append(&self.path, &line)
+            revoked_tokens::append(&self.path, &line)
         })?;
         self.changes = changes.map(|changes| changes + 1);
         Ok(())
@@ -339,10 +340,10 @@ impl UserFile {
             let mut writer = io::BufWriter::new(&*file);
             serde_json::to_writer(&mut writer, &snapshot)?;
             writer.write_all(b"\n").and_then(|()| writer.flush())?;
-            witness::reserve(file, 0)
+            revoked_tokens::reserve(file, 0)
         };
         self.changes = None;
-        self.witness.watch(&self.path, || durable::replace(&self.path, fill))?;
+        self.revoked_tokens.watch(&self.path, || durable::replace(&self.path, fill))?;
         (self.changes, self.is_inherited) = (Some(0), false);
         self.seal();
         Ok(())
@@ -380,8 +381,8 @@ mod tests {
             }
             rewrites += usize::from(file.changes.unwrap() <= 1);
             if round % 100 == 0 {
-                let tear = || witness::append(&file.path, r#"{"put":{"prof"#);
-                file.witness.watch(&file.path, tear).unwrap();
+                let tear = || revoked_tokens::append(&file.path, r#"{"put":{"prof"#);
+                file.revoked_tokens.watch(&file.path, tear).unwrap();
                 let reopened = open();
                 assert_eq!((names(&reopened), reopened.restored), (names(&file), false));
                 file = reopened;
@@ -414,10 +415,13 @@ mod tests {
         file.put(account("ada")).unwrap();
         let (note, mut at_the_kill) = (home.path().join("users-written"), Vec::new());
         let change = || {
-            witness::append(&file.path, &(json::encode(&Change::Put(account("bob"))) + "\n"))?;
+            revoked_tokens::append(
+                &file.path,
+                &(json::encode(&Change::Put(account("bob"))) + "\n"),
+            )?;
             fs::read(&note).map(|bytes| at_the_kill = bytes)
         };
-        file.witness.watch(&file.path, change).unwrap();
+        file.revoked_tokens.watch(&file.path, change).unwrap();
         fs::write(&note, at_the_kill).unwrap();
         let file = open();
         assert_eq!((file.accounts().len(), file.restored, file.suspended), (2, false, false));

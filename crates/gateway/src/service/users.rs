@@ -23,9 +23,9 @@ use super::admin_marks::AdminMarks;
 use super::continuity::Continuity;
 use super::limits::Pools;
 use super::metrics_token::MetricsToken;
+use super::revoked_tokens::Admin;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
-use super::witness::Admin;
 use super::{User, clock, invalid};
 use crate::{Config, Token, json};
 

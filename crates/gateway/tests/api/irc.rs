@@ -94,7 +94,7 @@ async fn what_a_channel_may_have_had_yet_to_show_comes_once_to_a_client_that_pag
 
 /// The answer's last message may have come seconds after one that it lacks, which only its cursor shows.
 #[tokio::test]
-async fn a_client_goes_on_from_the_cursor_of_a_short_answer_too() {
+async fn a_client_that_goes_on_from_a_short_answer_gets_a_late_message() {
     for verb in ["AFTER", "LATEST"] {
         let (node, mut irc, named) = overtaking(5).await;
         irc.ask("PART #a").await;
@@ -125,7 +125,7 @@ async fn latest_has_what_came_late_just_before_its_newest_message() {
 }
 
 #[tokio::test]
-async fn too_much_of_that_gives_way_to_a_warning() {
+async fn more_late_messages_than_history_can_add_give_way_to_a_warning() {
     let (_node, mut irc, named) = overtaking(900).await;
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
     assert_eq!(texts(&said[..2]), ["898", "899"]);

@@ -176,7 +176,7 @@ async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_tha
 }
 
 #[tokio::test]
-async fn a_burst_through_a_client_that_has_not_read_keeps_its_order_after_a_restart_too() {
+async fn a_burst_through_a_client_that_has_not_read_keeps_its_order_after_a_restart() {
     let (mut node, replied) = replied_ahead().await;
     node.restart();
     let client = node.client().await;

@@ -165,7 +165,7 @@ async fn publishes_that_fail_in_an_outage_count_in_their_users_part() {
 }
 
 #[tokio::test]
-async fn those_that_no_keeper_holds_count_in_the_nodes_traffic_if_they_were_sent() {
+async fn failed_publishes_that_no_keeper_holds_count_in_the_nodes_traffic_if_they_were_sent() {
     let set = |node: &Node| node.core().traffic = Some(60_000);
     assert!((10..=20).contains(&failures_until_stopped(Some(false), set).await));
     assert_eq!(failures_until_stopped(None, set).await, 40);

@@ -180,7 +180,7 @@ async fn a_crowd_whose_shared_read_is_incomplete_does_not_try_it_again_one_by_on
 
 /// Each read may take most of the time in which a request is answered.
 #[tokio::test]
-async fn one_whose_shared_read_is_incomplete_is_answered_before_its_own_read_ends() {
+async fn a_resume_whose_shared_read_is_incomplete_is_answered_before_its_own_read_ends() {
     let node = Node::start();
     let after = newest(&node, "a").await;
     publish(&node, 0..1).await;

@@ -239,7 +239,7 @@ async fn a_message_that_may_be_stored_is_not_called_refused() {
 }
 
 #[tokio::test]
-async fn nor_is_it_called_unsent_because_its_last_try_was() {
+async fn a_message_that_may_be_stored_is_not_called_unsent_because_its_last_try_was() {
     let node = Node::start();
     let client = node.client().await.retry_for(Duration::from_secs(4));
     let may_have_stored = |error| match error {

@@ -41,7 +41,7 @@ async fn one_call_tells_what_is_new_in_200_topics_and_leaves_its_user_unthrottle
 }
 
 #[tokio::test]
-async fn it_has_limits_and_is_no_way_round_a_rate() {
+async fn a_call_for_updates_has_limits_and_is_no_way_round_a_rate() {
     let node = Node::start();
     let token = node.user("ada", 1).await;
     let request = |count, limit| {

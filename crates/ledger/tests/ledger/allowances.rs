@@ -216,7 +216,7 @@ fn traffic_is_neither_overrun_nor_spent_in_the_first_days() {
 }
 
 #[test]
-fn the_traffic_of_a_nodes_own_users_counts_too() {
+fn the_traffic_of_a_nodes_own_users_counts_towards_its_budget() {
     let mut store = Store::among(3);
     store.ask(operator(0), LINKS).unwrap();
     store.allowances.spend(store.now, BUDGET / 5 - CHUNK - 1);

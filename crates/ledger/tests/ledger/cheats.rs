@@ -127,7 +127,7 @@ fn a_tourist_that_will_not_sign_or_will_not_serve_gets_a_few_requests() {
 }
 
 #[test]
-fn a_non_signer_that_calls_now_and_then_is_cut_off_too() {
+fn a_non_signer_that_calls_only_now_and_then_is_cut_off() {
     let mut net = Net::new(11, 2, Config::default());
     net.run(ms(60_000));
     net.nodes[1].signs = false;

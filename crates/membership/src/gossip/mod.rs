@@ -5,12 +5,12 @@
 //! once, however many links it has. `own` holds what a node signs itself.
 
 mod attributes;
+mod endorsement;
 mod farewell;
 mod note;
 mod own;
 mod pull;
 mod unrest;
-mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -85,7 +85,7 @@ pub struct Gossip {
     partial: bool,
     /// One of those records began at this node.
     originated: bool,
-    /// The last version that was searched for evictions to witness.
+    /// The last version that was searched for evictions to endorse.
     reviewed: u64,
     /// Until when this store stays for its farewell to be fetched.
     spreading_until: Instant,

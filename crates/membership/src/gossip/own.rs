@@ -31,7 +31,7 @@ impl Gossip {
         self.planned = None;
         match change.0 {
             Kind::Join(listing) => {
-                self.witness(&listing);
+                self.endorse(&listing);
                 self.list(now, *listing);
             }
             Kind::Leave => self.leave(now),

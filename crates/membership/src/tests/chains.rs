@@ -91,7 +91,7 @@ fn a_chain_that_overdraws_or_is_forged_fails() {
 }
 
 #[test]
-fn depth_is_bounded() {
+fn a_chain_of_invitations_that_is_too_deep_is_refused() {
     let mut last = founder();
     for depth in 1..=MAX_DEPTH {
         last = last.invite(key(depth), allow(100 - depth as u32, 5), vec![]).unwrap();

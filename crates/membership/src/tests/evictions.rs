@@ -90,7 +90,7 @@ fn a_voters_successor_on_its_serial_brings_no_dead_store_back() {
 }
 
 #[test]
-fn nor_does_a_successor_that_votes_in_its_turn() {
+fn a_voters_successor_that_votes_in_its_turn_brings_no_dead_store_back() {
     let mut network = running(with_pair(6, [(1, 0), (5, 0)]), 5);
     network.evict(3, 0..3);
     network.act(1, Gossip::leave);

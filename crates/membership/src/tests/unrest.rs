@@ -25,7 +25,7 @@ fn stores(count: usize) -> Network {
 }
 
 #[test]
-fn one_that_keeps_relisting_is_barred_and_may_return_after_an_hour_of_calm() {
+fn a_store_that_keeps_relisting_is_barred_and_may_return_after_an_hour_of_calm() {
     let mut network = stores(12);
     let credential = network.world.credentials[0].clone();
     let slot = network.directory(1).ever_listed(&network.world.id(0)).unwrap().slot;

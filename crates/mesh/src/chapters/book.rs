@@ -6,7 +6,7 @@ use base::{COPIES, Instant, Key, Map, NodeId, Now, Set, Stamp, TopicId, codec};
 use store::Expired;
 
 use super::contents::Reading;
-use super::place::unread;
+use super::read_position::unread;
 use crate::api::Page;
 use crate::wire::arrival::{Came, DATE_SPREAD};
 use crate::wire::chapter::{

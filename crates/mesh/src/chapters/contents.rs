@@ -3,7 +3,7 @@
 use base::{Instant, Topic};
 
 use super::book::Book;
-use super::place::unread;
+use super::read_position::unread;
 use crate::api::{Command, DEADLINE, MAX_PAGE, Page, Start};
 use crate::wire::cursor::Cursor;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use base::{Instant, Key, Map, Message, Refusal, Set, Stamp, Topic, TopicId};
 
 use super::book::{Book, Chapter};
-use super::place::{Place, edge, unread};
+use super::read_position::{ReadPosition, edge, unread};
 use crate::api::{Command, DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Page, Start};
 use crate::wire::chapter::{MAX_NAMED, Signs};
 use crate::wire::cursor::{self, Cursor, Marks};
@@ -46,7 +46,7 @@ pub struct Request {
 pub struct Spanning {
     pub request: Request,
     /// Where a page that is read forwards starts. Backwards, only its key counts.
-    from: Place,
+    from: ReadPosition,
     parts: Map<TopicId, Page>,
     /// Those that are being read, and whether only for a sample.
     pending: Map<TopicId, bool>,
@@ -84,7 +84,7 @@ type Entry = (Key, usize, usize);
 
 impl Spanning {
     pub fn new(request: Request, delay: Refusal) -> Self {
-        let from = Place::of(match &request.start {
+        let from = ReadPosition::of(match &request.start {
             Start::Latest => Cursor::at(request.topic.id(), Key::MAX),
             Start::Before(cursor) | Start::After(cursor) => cursor.clone(),
         });
@@ -487,7 +487,7 @@ impl Spanning {
     }
 
     /// The page's `newer` cursor.
-    fn ending(&self, book: &Book, place: Place, at_end: bool) -> Cursor {
+    fn ending(&self, book: &Book, place: ReadPosition, at_end: bool) -> Cursor {
         let read = self.parts.values().map(clock_of).fold(book.read_at(), Stamp::min);
         place.ending(at_end).caught_up(if at_end { read } else { Stamp(0) }).cursor()
     }
@@ -505,17 +505,23 @@ impl Spanning {
 
     /// The place of one who has had all that lay up to `through` when the parts were read. If the
     /// page `is_newest` there, so are their own cursors.
-    fn boundary(&self, book: &Book, (through, past): (Key, Stamp), is_newest: bool) -> Place {
+    fn boundary(
+        &self,
+        book: &Book,
+        (through, past): (Key, Stamp),
+        is_newest: bool,
+    ) -> ReadPosition {
         let at = |page: &Page| match is_newest {
             true => page.newer.clone(),
             false => Cursor::new(page.newer.topic, through, page.newer.front().1.clone()),
         };
-        Place::new(book, at(&self.parts[&book.topic]), (through, past), |chapter| {
-            match self.parts.get(&chapter.id) {
-                Some(page) if !is_final(chapter, page) => at(page),
-                None if !book.is_closed(chapter) => unread(chapter.id),
-                _ => Cursor::at(chapter.id, through),
-            }
+        ReadPosition::new(book, at(&self.parts[&book.topic]), (through, past), |chapter| match self
+            .parts
+            .get(&chapter.id)
+        {
+            Some(page) if !is_final(chapter, page) => at(page),
+            None if !book.is_closed(chapter) => unread(chapter.id),
+            _ => Cursor::at(chapter.id, through),
         })
     }
 }

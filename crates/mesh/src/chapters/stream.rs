@@ -12,7 +12,7 @@ use super::book::{Book, MAX_OPEN};
 use super::calls::{Calls, Purpose};
 use super::order::Order;
 use super::page::{Request, is_final};
-use super::place::{Place, edge};
+use super::read_position::{ReadPosition, edge};
 use crate::api::{
     Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
@@ -28,7 +28,7 @@ pub struct Stream {
     call: Call,
     pub topic: Topic,
     /// `None` until one without a cursor has read the latest page.
-    place: Option<Place>,
+    place: Option<ReadPosition>,
     stage: Stage,
     given: Given,
     order: Order,
@@ -89,7 +89,8 @@ impl Stream {
     pub fn new(now: Instant, calls: &mut Calls, handover: Handover) -> Self {
         let Handover { call, topic, cursor, given, may_repeat, is_answered, told, .. } = handover;
         let stage = if handover.is_paced { Stage::Asked } else { Stage::Due(now) };
-        let (place, (legs, finished, told_of_expiry)) = (cursor.map(Place::of), Default::default());
+        let (place, (legs, finished, told_of_expiry)) =
+            (cursor.map(ReadPosition::of), Default::default());
         let mut stream = Self {
             call,
             topic,
@@ -182,7 +183,7 @@ impl Stream {
             }
         };
         if self.place.is_none() {
-            let place = Place::of(page.newer);
+            let place = ReadPosition::of(page.newer);
             self.order.begin(place.through());
             (self.place, self.stage) = (Some(place), Stage::Live);
             self.answer(calls);
@@ -194,7 +195,7 @@ impl Stream {
             self.place().catch_up(page.newer.unread_since);
         }
         self.answer(calls);
-        self.place = Some(Place::of(page.newer.clone()));
+        self.place = Some(ReadPosition::of(page.newer.clone()));
         let (front, has_news) = (self.place().through(), self.has_news(&page));
         let is_stuck = page.more && self.headway.is_stuck(front, has_news);
         // A slow page ends before the part that it has waited for.
@@ -471,7 +472,7 @@ impl Stream {
         page.messages.iter().any(|message| !self.given.has(message.key))
     }
 
-    fn place(&mut self) -> &mut Place {
+    fn place(&mut self) -> &mut ReadPosition {
         self.place.as_mut().expect("it has a cursor by now")
     }
 

@@ -518,7 +518,7 @@ mod tests {
     }
 
     #[test]
-    fn or_with_all_that_are_not_given_up() {
+    fn a_read_is_sure_with_all_keepers_that_are_not_given_up() {
         let group = [0, 1, 2, 3, 4].map(|it| NodeId([it; 32]));
         let sure = |words: &[u8]| {
             let empty = || Finding::of(Found::Fetched(Vec::new()));

@@ -20,8 +20,8 @@ const WITHIN: [Duration; 5] = [
 ];
 /// In place of the first, for a home that has failed and is not yet convicted.
 const RECHECK_WITHIN: Duration = Duration::from_secs(4);
-/// Time for a witness's copy to expire too, if the home's has just expired.
-const WITNESS_PAUSE: Duration = Duration::from_secs(2);
+/// Time for a control's copy to expire too, if the home's has just expired.
+const CONTROL_PAUSE: Duration = Duration::from_secs(2);
 /// Failures in a row that convict. An honest home may fail one while it repairs a lost disk. One
 /// message convicts too, if it stays missing for a whole [`GRACE`].
 const STRIKES: u8 = 3;
@@ -54,11 +54,11 @@ const FAILED: usize = WITHIN.len();
 pub struct Audit {
     pub home: NodeId,
     /// Another home that acknowledged the message.
-    witness: NodeId,
+    control: NodeId,
     pub topic: TopicId,
     pub key: Key,
     sampled: Instant,
-    /// The home lacked the message, so it is the witness's turn.
+    /// The home lacked the message, so it is the control's turn.
     confirming: bool,
     /// Its place among those that are planned.
     place: usize,
@@ -67,7 +67,7 @@ pub struct Audit {
 impl Audit {
     /// The keeper to fetch the message from.
     pub fn asked(&self) -> NodeId {
-        if self.confirming { self.witness } else { self.home }
+        if self.confirming { self.control } else { self.home }
     }
 }
 
@@ -81,7 +81,7 @@ impl Audits {
         &mut self,
         now: Instant,
         rng: &mut fastrand::Rng,
-        [home, witness]: [NodeId; 2],
+        [home, control]: [NodeId; 2],
         (topic, key): (TopicId, Key),
     ) {
         if self.watched.len() >= MAX_WATCHED && !self.watched.contains_key(&home) {
@@ -93,7 +93,7 @@ impl Audits {
         let within = if place == 0 { watch.soon() } else { WITHIN[place] };
         let at = now + within.mul_f64(rng.f64());
         watch.planned[place] =
-            Some((at, Audit { home, witness, topic, key, sampled: now, confirming: false, place }));
+            Some((at, Audit { home, control, topic, key, sampled: now, confirming: false, place }));
         self.next = self.next.min(at);
     }
 
@@ -128,7 +128,7 @@ impl Audits {
         let held = finding.filter(|it| !it.incomplete).map(|finding| {
             matches!(&finding.found, Found::Fetched(it) if it.iter().any(|it| it.0.key() == audit.key))
         });
-        // A witness that is behind with its expiry, or keeps messages longer for another fellow's
+        // A control that is behind with its expiry, or keeps messages longer for another fellow's
         // sake, must not count against a home that is on time.
         let end = finding.and_then(|it| it.reach.map(|reach| reach.sent).max(it.owed));
         let doomed = end.is_some_and(|end| audit.key.sent_at - end < (now - audit.sampled) / 8);
@@ -139,7 +139,7 @@ impl Audits {
             self.next = self.next.min(now + pause);
         };
         match (held, audit.confirming) {
-            (Some(false), false) => plan(watch, WITNESS_PAUSE, Audit { confirming: true, ..audit }),
+            (Some(false), false) => plan(watch, CONTROL_PAUSE, Audit { confirming: true, ..audit }),
             (Some(true), true) if !doomed => {
                 watch.strikes = watch.strikes.saturating_add(u8::from(!again));
                 if again || watch.lacking.is_none() {
@@ -197,12 +197,12 @@ mod tests {
     use super::*;
 
     const HOME: NodeId = NodeId([1; 32]);
-    const WITNESS: NodeId = NodeId([2; 32]);
+    const CONTROL: NodeId = NodeId([2; 32]);
     const HOUR: Duration = Duration::from_secs(3600);
 
-    /// Publishes every ten seconds for 40 days, to a home and a witness that keep messages for these
+    /// Publishes every ten seconds for 40 days, to a home and a control that keep messages for these
     /// times. Returns when the home was first convicted, and the number of fetches.
-    fn run(home: Duration, witness: Duration) -> (Option<Duration>, usize) {
+    fn run(home: Duration, control: Duration) -> (Option<Duration>, usize) {
         let (mut audits, mut rng, mut fetches) =
             (Audits::default(), fastrand::Rng::with_seed(1), 0);
         let record = |at| Record::decoy(TopicId([1; 16]), HOME, at, 0, &[0; 20]);
@@ -210,7 +210,7 @@ mod tests {
             let now = Instant(0) + time;
             for (ticket, _) in audits.tick(now) {
                 let audit = audits.take(ticket).unwrap();
-                let keeps = if audit.asked() == HOME { home } else { witness };
+                let keeps = if audit.asked() == HOME { home } else { control };
                 let held = (Stamp(0) + time - audit.key.sent_at < keeps)
                     .then(|| (record(audit.key.sent_at), Stamp(0)));
                 let finding = Finding::of(Found::Fetched(held.into_iter().collect()));
@@ -222,7 +222,7 @@ mod tests {
             }
             if audits.wants_sample() {
                 let record = record(Stamp(0) + time);
-                audits.sample(now, &mut rng, [HOME, WITNESS], (record.topic(), record.key()));
+                audits.sample(now, &mut rng, [HOME, CONTROL], (record.topic(), record.key()));
             }
         }
         (None, fetches)
@@ -242,7 +242,7 @@ mod tests {
     }
 
     #[test]
-    fn a_home_that_keeps_as_long_as_its_witness_is_not_and_old_messages_add_few_fetches() {
+    fn a_home_that_keeps_as_long_as_its_control_is_not_and_old_messages_add_few_fetches() {
         assert_eq!(run(HOUR, HOUR).0, None);
         let (convicted, fetches) = run(RETENTION, RETENTION);
         assert!(convicted.is_none() && fetches < 2 * 40 * 24 * 60, "{fetches}");

@@ -65,9 +65,9 @@ impl Auditor {
         let record = &bundle[self.rng.usize(..bundle.len())];
         let homes = || homes.iter().copied();
         for home in homes().filter(|home| cx.links.ready_to(home).is_some()) {
-            let Some(witness) = homes().find(|&other| other != home) else { continue };
+            let Some(control) = homes().find(|&other| other != home) else { continue };
             let message = (record.topic(), record.key());
-            self.audits.sample(cx.now, &mut self.rng, [home, witness], message);
+            self.audits.sample(cx.now, &mut self.rng, [home, control], message);
         }
     }
 

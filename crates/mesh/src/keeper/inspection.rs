@@ -379,7 +379,7 @@ mod tests {
     }
 
     #[test]
-    fn another_keepers_answer_does_not_do() {
+    fn an_inspected_home_is_not_cleared_by_another_keepers_answer() {
         assert!(Rig::new(DAY, true).run(2 * MAX_GRACE, Holding::All, Some(SPARE)));
     }
 

@@ -54,7 +54,7 @@ pub struct Retention {
     /// Most may have counted further than that, but only one fellow says so.
     is_disputed: bool,
     /// When most of the group's wall clocks last went into that.
-    witnessed_at: Option<Instant>,
+    majority_at: Option<Instant>,
     /// The furthest ahead that the middle wall clock has been within a retention, and when.
     peak: (Stamp, Instant),
     /// The latest count that two fellows have told of, and when that was worked out.
@@ -143,7 +143,7 @@ impl Retention {
             ran: (Duration::ZERO, now.instant),
             group: None,
             is_disputed: false,
-            witnessed_at: None,
+            majority_at: None,
             former: None,
             peak: (Stamp(0), now.instant),
             vouched: None,
@@ -215,7 +215,7 @@ impl Retention {
             date = date.max(clock.min(now.wall + MAX_AHEAD));
         }
         // After an outage of all, the counts that they tell are about to catch up with their clocks.
-        if self.witnessed_at.is_none_or(|at| now.instant - at > MAX_STEP) {
+        if self.majority_at.is_none_or(|at| now.instant - at > MAX_STEP) {
             date = self.seconded(now).map_or(date, |it| it.clamp(date, date + RETENTION));
         }
         let room = self.count.map(|count| date - (count + self.step(now.instant)));
@@ -455,7 +455,7 @@ impl Retention {
         let lately = heard().filter(|it| now.instant - it.at < 2 * (self.period() + PATIENCE));
         let walls = lately.map(|it| it.wall + (now.instant - it.at)).chain([now.wall]);
         let walls: Vec<_> = walls.collect();
-        let (wall, witnessed) = (*middle(&walls), 2 * walls.len() > self.fellows.len() + 1);
+        let (wall, has_majority) = (*middle(&walls), 2 * walls.len() > self.fellows.len() + 1);
         let counts = || heard().filter_map(|it| Some(it.count? + (self.ran.0 - it.ran)));
         let (before, headroom) = (self.count.unwrap_or(now.wall), self.headroom.get());
         let mut count = before;
@@ -495,7 +495,7 @@ impl Retention {
                 Lead { least, lasted: Duration::ZERO },
                 |lead| Lead {
                     least: lead.least.min(least),
-                    lasted: lead.lasted + step * u32::from(witnessed),
+                    lasted: lead.lasted + step * u32::from(has_majority),
                 },
             )
         });
@@ -515,7 +515,7 @@ impl Retention {
         };
         (self.count, self.group) = (Some(count), Some((believed, wall)));
         self.is_disputed = believed < most;
-        self.witnessed_at = witnessed.then_some(now.instant).or(self.witnessed_at);
+        self.majority_at = has_majority.then_some(now.instant).or(self.majority_at);
         self.expiry = Expiry { now: count.min(least) - retention / MARGIN, retention };
         self.gone = self.gone.max(self.expiry.horizon()).max(self.gone_elsewhere(count.min(least)));
         self.learn_past(now.instant, count);
@@ -559,14 +559,14 @@ impl Retention {
     fn learn_past(&mut self, now: Instant, count: Stamp) {
         let heard = || self.fellows.values().filter_map(|it| it.heard.as_ref());
         let told = |it: &Heard| Some(it.gone - (it.count? - (count - (self.ran.0 - it.ran))));
-        let witnesses = || heard().filter(|it| !it.is_new).filter_map(told);
+        let seniors = || heard().filter(|it| !it.is_new).filter_map(told);
         let (mut gone, are_all_heard) =
             (second(heard().filter_map(told)), heard().count() == self.fellows.len());
-        if self.born.is_none() && (are_all_heard || witnesses().count() > 1) {
+        if self.born.is_none() && (are_all_heard || seniors().count() > 1) {
             // Its disk then holds all that is left, so it could as well hide the messages themselves.
-            let trusts_one = witnesses().count() == 1 && self.logged.is_none();
+            let trusts_one = seniors().count() == 1 && self.logged.is_none();
             // One must do if all the others are new, since silence is worse than a vain notice.
-            gone = gone.max(second(witnesses()).or(witnesses().next()));
+            gone = gone.max(second(seniors()).or(seniors().next()));
             let vouched = self.vouched.map_or(Stamp(0), |it| it.0);
             (self.born, self.next_save) = (Some(count.max(vouched) - self.ran.0), now);
             self.learn_readings(count, trusts_one);

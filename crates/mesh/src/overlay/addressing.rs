@@ -78,7 +78,7 @@ impl Overlay {
         }
     }
 
-    /// One witness's word is worth one dial, which only the holder of the store's key can answer.
+    /// One observer's word is worth one dial, which only the holder of the store's key can answer.
     pub(super) fn on_sighted(&mut self, cx: &Context, id: LinkId, store: NodeId, ip: IpAddr) {
         if self.whereabouts.take_question(id, store)
             && cx.links.direct_to(&store).is_none()

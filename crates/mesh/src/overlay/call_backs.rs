@@ -1,4 +1,4 @@
-//! A witness's part in a neighbour's [test](super::whereabouts) of its addresses.
+//! An observer's part in a neighbour's [test](super::whereabouts) of its addresses.
 
 use std::net::SocketAddr;
 

@@ -4,7 +4,7 @@
 //! Each sends a token from a port that this node has never sent to, so it gets past a router or a
 //! firewall only where a stranger's dial would. A store that is given no address takes one that passes.
 //!
-//! Stores that move together lose each other, and so their witnesses. One that is short of witnesses
+//! Stores that move together lose each other, and so their observers. One that is short of observers
 //! asks those that it has where they see the others.
 
 use std::net::{IpAddr, SocketAddr};
@@ -21,7 +21,7 @@ use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
 use crate::wire::meeting::{CallBacks, Note};
 
-const WITNESSES: usize = 4;
+const OBSERVERS: usize = 4;
 /// The operators whose word it takes, if the network has so many.
 const AGREEING: usize = 2;
 const TRIES: u8 = 3;
@@ -31,10 +31,10 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// The longest: for a store that has not passed or a node that has lately moved, and for any other.
 const WARY_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-/// Only use finds a link dead. So a store pings a witness when it has heard none for this long.
+/// Only use finds a link dead. So a store pings an observer when it has heard none for this long.
 const SILENCE: Duration = Duration::from_secs(15);
 
-struct Witness {
+struct Observer {
     link: LinkId,
     store: Store,
     /// Where it has been asked to call, and whether that call has come.
@@ -45,10 +45,10 @@ struct Witness {
 
 #[derive(Default)]
 struct Test {
-    witnesses: Vec<Witness>,
-    /// The calls that are awaited, with their witnesses.
+    observers: Vec<Observer>,
+    /// The calls that are awaited, with their observers.
     tokens: Map<u64, (usize, SocketAddr)>,
-    /// The lost stores that each witness has been asked about, and has not answered for.
+    /// The lost stores that each observer has been asked about, and has not answered for.
     questions: Set<(LinkId, NodeId)>,
     tries: u8,
 }
@@ -56,7 +56,7 @@ struct Test {
 pub struct Whereabouts {
     id: NodeId,
     stores: bool,
-    /// No witness may guess another's tokens.
+    /// No observer may guess another's tokens.
     secret: [u8; 32],
     given: Vec<SocketAddr>,
     /// Where the socket is, on this machine's own network.
@@ -69,13 +69,13 @@ pub struct Whereabouts {
     seen: Option<IpAddr>,
     /// Whether each address was open, if the last test could tell.
     verdicts: Map<SocketAddr, bool>,
-    /// An address that this store would have taken, but for the want of a second witness.
+    /// An address that this store would have taken, but for the want of a second observer.
     unconfirmed: Option<SocketAddr>,
     test: Option<Box<Test>>,
     /// Of the next test, or the next step of this one.
     due: Instant,
     /// Those of the last test. A change of address ends their links.
-    witnesses: Vec<LinkId>,
+    observers: Vec<LinkId>,
     next_ping: Instant,
     /// An old address may work for a while after a change.
     wary_until: Instant,
@@ -105,7 +105,7 @@ impl Whereabouts {
             unconfirmed: None,
             test: None,
             due: now + PAUSE,
-            witnesses: Vec::new(),
+            observers: Vec::new(),
             next_ping: now,
             wary_until: now,
             failures: 0,
@@ -127,7 +127,7 @@ impl Whereabouts {
         &self.listing
     }
 
-    /// The IP address that this node's packets come from, as most of the last witnesses saw it.
+    /// The IP address that this node's packets come from, as most of the last observers saw it.
     pub fn seen(&self) -> Option<IpAddr> {
         self.seen
     }
@@ -177,22 +177,22 @@ impl Whereabouts {
     }
 
     pub fn on_seen(&mut self, link: LinkId, address: SocketAddr) {
-        let witnesses = self.test.iter_mut().flat_map(|it| &mut it.witnesses);
-        for witness in witnesses.filter(|it| it.link == link) {
-            witness.unanswered = witness.unanswered.saturating_sub(1);
-            witness.sees = Some(address).filter(|it| is_same_family(*it, witness.store.address));
+        let observers = self.test.iter_mut().flat_map(|it| &mut it.observers);
+        for observer in observers.filter(|it| it.link == link) {
+            observer.unanswered = observer.unanswered.saturating_sub(1);
+            observer.sees = Some(address).filter(|it| is_same_family(*it, observer.store.address));
         }
     }
 
     pub fn on_called_back(&mut self, token: u64) {
         if let Some(test) = &mut self.test
-            && let Some((witness, address)) = test.tokens.swap_remove(&token)
+            && let Some((observer, address)) = test.tokens.swap_remove(&token)
         {
-            test.witnesses[witness].calls.insert(address, true);
+            test.observers[observer].calls.insert(address, true);
         }
     }
 
-    /// Whether the witness on `link` was asked where `store` is. Each question takes one answer.
+    /// Whether the observer on `link` was asked where `store` is. Each question takes one answer.
     pub fn take_question(&mut self, link: LinkId, store: NodeId) -> bool {
         self.test.as_mut().is_some_and(|it| it.questions.swap_remove(&(link, store)))
     }
@@ -204,15 +204,15 @@ impl Whereabouts {
         (links, plan, directory): (&Links, &Plan, &Directory),
         out: &mut Vec<Output>,
     ) -> bool {
-        if self.witnesses.iter().any(|it| links.get(*it).is_none()) {
-            self.witnesses.clear();
+        if self.observers.iter().any(|it| links.get(*it).is_none()) {
+            self.observers.clear();
             self.test_by(now + PAUSE);
         }
         let is_silent = |link: &LinkId| now - links[*link].last_heard >= SILENCE;
-        if self.stores && self.next_ping <= now && self.witnesses.iter().all(is_silent) {
+        if self.stores && self.next_ping <= now && self.observers.iter().all(is_silent) {
             self.next_ping = now + SILENCE;
             let ping = |&link| Output::Send { link, frame: Frame::Overlay(Box::new(Note::Ping)) };
-            out.extend(self.witnesses.first().map(ping));
+            out.extend(self.observers.first().map(ping));
         }
         if now < self.due {
             return false;
@@ -241,7 +241,7 @@ impl Whereabouts {
             return true;
         }
         test.recruit(&outside, links);
-        if test.witnesses.is_empty() {
+        if test.observers.is_empty() {
             self.verdicts.clear();
             self.unconfirmed = None;
         } else {
@@ -249,7 +249,7 @@ impl Whereabouts {
                 self.ask_for_lost(&mut test, &outside, links, out);
             }
             self.ask(&mut test, directory, out);
-            self.witnesses.clear();
+            self.observers.clear();
             (self.test, self.due) = (Some(test), now + TRY_TIME);
         }
         false
@@ -267,7 +267,7 @@ impl Whereabouts {
     /// Those, and then the ones that a store could take in their place. A router may forward the port
     /// that we listen on, and yet send our own packets from another.
     fn candidates(&self, test: &Test) -> Vec<SocketAddr> {
-        let seen = test.witnesses.iter().filter(|_| self.is_seeking()).filter_map(|it| it.sees);
+        let seen = test.observers.iter().filter(|_| self.is_seeking()).filter_map(|it| it.sees);
         let forwarded = seen.clone().filter_map(|it| Some((it.ip(), self.local?.port()).into()));
         let all: Set<_> = self.claimed().chain(forwarded).chain(seen).collect();
         all.into_iter().take(CallBacks::new().capacity()).collect()
@@ -279,22 +279,22 @@ impl Whereabouts {
 
     fn ask(&self, test: &mut Test, directory: &Directory, out: &mut Vec<Output>) {
         let (candidates, mut frames) = (self.candidates(test), Vec::new());
-        for (index, witness) in test.witnesses.iter_mut().enumerate() {
-            let (own, mut calls) = (directory.addresses(&witness.store), CallBacks::new());
+        for (index, observer) in test.observers.iter_mut().enumerate() {
+            let (own, mut calls) = (directory.addresses(&observer.store), CallBacks::new());
             for &address in &candidates {
                 let is_able = own.iter().any(|it| is_same_family(*it, address));
-                if is_able && !*witness.calls.entry(address).or_default() {
-                    let named = codec::encode(&(self.tests, witness.store.id, address));
+                if is_able && !*observer.calls.entry(address).or_default() {
+                    let named = codec::encode(&(self.tests, observer.store.id, address));
                     let hash = blake3::keyed_hash(&self.secret, &named);
                     let token = hash.as_bytes().first_chunk().expect("a hash is longer");
                     test.tokens.insert(u64::from_le_bytes(*token), (index, address));
                     calls.push((address, u64::from_le_bytes(*token)));
                 }
             }
-            if !calls.is_empty() || witness.sees.is_none() {
-                witness.unanswered += 1;
+            if !calls.is_empty() || observer.sees.is_none() {
+                observer.unanswered += 1;
                 let frame = Frame::Overlay(Box::new(Note::Look(Box::new(calls))));
-                frames.push(Output::Send { link: witness.link, frame });
+                frames.push(Output::Send { link: observer.link, frame });
             }
         }
         test.tries += 1;
@@ -313,8 +313,8 @@ impl Whereabouts {
         let Some(link) = test.answering().next() else { return };
         let lost: Set<_> =
             stores.iter().map(|it| it.id).filter(|it| links.direct_to(it).is_none()).collect();
-        let first = self.tests as usize * WITNESSES % lost.len().max(1);
-        for &store in lost.iter().cycle().skip(first).take(WITNESSES.min(lost.len())) {
+        let first = self.tests as usize * OBSERVERS % lost.len().max(1);
+        for &store in lost.iter().cycle().skip(first).take(OBSERVERS.min(lost.len())) {
             test.questions.insert((link, store));
             out.push(Output::Send { link, frame: Frame::Overlay(Box::new(Note::Where(store))) });
         }
@@ -331,7 +331,7 @@ impl Whereabouts {
         }
         let before = std::mem::take(&mut self.verdicts);
         for address in candidates {
-            // A lone witness may say that an address is closed, since that only brings a warning.
+            // A lone observer may say that an address is closed, since that only brings a warning.
             let verdict =
                 test.verdict(address, needed).or(test.verdict(address, 1).filter(|it| !it));
             self.verdicts.extend(verdict.map(|it| (address, it)));
@@ -345,7 +345,7 @@ impl Whereabouts {
         let pause = PAUSE.saturating_mul(2_u32.saturating_pow(self.failures) / 2).min(longest);
         let calm = if now < self.wary_until { WARY_PAUSE } else { LONGEST_PAUSE };
         self.due = now + if has_passed { calm } else { pause };
-        self.witnesses = test.witnesses.iter().map(|it| it.link).collect();
+        self.observers = test.observers.iter().map(|it| it.link).collect();
         self.tests += 1;
         if let Some(trouble) = self.trouble().filter(|_| self.verdicts != before) {
             tracing::warn!("{trouble}");
@@ -395,38 +395,38 @@ impl Test {
     fn recruit(&mut self, stores: &[&Store], links: &Links) {
         for &store in stores {
             let operator = store.operator_seat();
-            if self.witnesses.len() < WITNESSES
-                && self.witnesses.iter().all(|it| it.store.operator_seat() != operator)
+            if self.observers.len() < OBSERVERS
+                && self.observers.iter().all(|it| it.store.operator_seat() != operator)
                 && let Some((link, _)) =
                     links.direct_to(&store.id).filter(|it| it.1.welcomed.is_some())
             {
                 let (store, calls) = (store.clone(), Map::default());
-                self.witnesses.push(Witness { link, store, calls, unanswered: 0, sees: None });
+                self.observers.push(Observer { link, store, calls, unanswered: 0, sees: None });
             }
         }
     }
 
-    /// The links of the witnesses that have answered.
+    /// The links of the observers that have answered.
     fn answering(&self) -> impl Iterator<Item = LinkId> {
-        self.witnesses.iter().filter(|it| it.sees.is_some()).map(|it| it.link)
+        self.observers.iter().filter(|it| it.sees.is_some()).map(|it| it.link)
     }
 
     fn has_tried(&self, address: SocketAddr) -> bool {
-        self.witnesses.iter().any(|it| it.calls.contains_key(&address))
+        self.observers.iter().any(|it| it.calls.contains_key(&address))
     }
 
-    /// Whether `address` is open, if most witnesses and at least those `needed` agree. One that is
+    /// Whether `address` is open, if most observers and at least those `needed` agree. One that is
     /// silent may be down, and does not count.
     fn verdict(&self, address: SocketAddr, needed: usize) -> Option<bool> {
-        let word = |it: &Witness| {
+        let word = |it: &Observer| {
             it.calls.get(&address).copied().filter(|&came| came || it.unanswered == 0)
         };
-        let count = |came| self.witnesses.iter().filter(|it| word(it) == Some(came)).count();
+        let count = |came| self.observers.iter().filter(|it| word(it) == Some(came)).count();
         [true, false].into_iter().find(|&it| count(it) >= needed && count(it) > count(!it))
     }
 
     fn seen(&self) -> Option<IpAddr> {
-        let all = || self.witnesses.iter().filter_map(|it| Some(it.sees?.ip()));
+        let all = || self.observers.iter().filter_map(|it| Some(it.sees?.ip()));
         all().find(|ip| 2 * all().filter(|it| it == ip).count() > all().count())
     }
 }

@@ -18,7 +18,7 @@ use crate::machine::LinkId;
 use crate::wire::frame::ShortId;
 
 const LATELY: Duration = Duration::from_secs(30);
-const WITNESSES: usize = 8;
+const RESPONDENTS: usize = 8;
 /// A neighbour that throttles us also serves us in between.
 const THROTTLING: Duration = Duration::from_secs(2);
 
@@ -26,14 +26,14 @@ const THROTTLING: Duration = Duration::from_secs(2);
 pub struct Repute {
     /// The members that answered us last, newest last. They stay when their links go, so a
     /// partition does not leave the word to whoever is left.
-    witnesses: ArrayVec<(ShortId, Option<Charge>), WITNESSES>,
+    respondents: ArrayVec<(ShortId, Option<Charge>), RESPONDENTS>,
     /// The keepers of our cell that have let a dial go unanswered, and have not greeted us since.
     down: Set<ShortId>,
     /// When most of them last agreed. Others still serve in between, which must not make that flicker.
     agreed: Option<Instant>,
 }
 
-/// A refusal for debt that a witness has not taken back.
+/// A refusal for debt that a respondent has not taken back.
 #[derive(Clone, Copy)]
 struct Charge {
     reason: Refusal,
@@ -46,7 +46,7 @@ impl Repute {
     /// `peer` has taken work from us, whatever came of it.
     pub fn on_admitted(&mut self, now: Instant, peer: ShortId) {
         let charge = self.withdraw(peer).filter(|it| now - it.at < THROTTLING);
-        self.witnesses.push((peer, charge));
+        self.respondents.push((peer, charge));
     }
 
     pub fn on_greeted(&mut self, peer: &NodeId) {
@@ -55,34 +55,34 @@ impl Repute {
 
     fn on_refused(&mut self, now: Instant, peer: ShortId, reason: Refusal) {
         self.withdraw(peer);
-        self.witnesses.push((peer, Some(Charge { reason, at: now, felt: now })));
+        self.respondents.push((peer, Some(Charge { reason, at: now, felt: now })));
     }
 
     /// Makes room for a new word from `peer`, and returns its last.
     fn withdraw(&mut self, peer: ShortId) -> Option<Charge> {
-        match self.witnesses.iter().rposition(|it| it.0 == peer) {
-            Some(at) => self.witnesses.remove(at).1,
-            None if self.witnesses.is_full() => self.witnesses.remove(0).1.and(None),
+        match self.respondents.iter().rposition(|it| it.0 == peer) {
+            Some(at) => self.respondents.remove(at).1,
+            None if self.respondents.is_full() => self.respondents.remove(0).1.and(None),
             None => None,
         }
     }
 
-    /// Whether most witnesses refuse us, counting at least `expected` of them.
+    /// Whether most respondents refuse us, counting at least `expected` of them.
     fn is_agreed(&self, expected: usize) -> bool {
-        let charges = self.witnesses.iter().filter(|it| it.1.is_some());
-        2 * charges.count() > self.witnesses.len().max(expected)
+        let charges = self.respondents.iter().filter(|it| it.1.is_some());
+        2 * charges.count() > self.respondents.len().max(expected)
     }
 
     /// The gravest recent charge, if they agree.
     fn verdict(&self, now: Instant, expected: usize) -> Option<Refusal> {
-        let charges = self.witnesses.iter().filter_map(|it| it.1);
+        let charges = self.respondents.iter().filter_map(|it| it.1);
         let recent = charges.filter(|it| now - it.felt < LATELY).map(|it| it.reason);
         let most = self.is_agreed(expected) || self.agreed.is_some_and(|at| now - at < THROTTLING);
         recent.max_by_key(|it| it.is_over_quota()).filter(|_| most)
     }
 }
 
-/// The witnesses that a verdict counts on, though fewer have answered.
+/// The respondents that a verdict counts on, though fewer have answered.
 fn expected(net: &Net) -> usize {
     net.links.keepers().len().min(GROUP)
 }
@@ -129,9 +129,9 @@ impl Transfer {
 
     /// If this node is refused for debt, that debt, and those of `legs` whose silence it explains.
     pub(super) fn explain_silence(&mut self, net: &Net, legs: &[Leg]) -> Option<(Refusal, u8)> {
-        let (debt, Repute { witnesses, down, .. }) = (self.debt(net)?, &mut self.repute);
+        let (debt, Repute { respondents, down, .. }) = (self.debt(net)?, &mut self.repute);
         // A queue can be so long that no refusal comes in time to be heard.
-        let charges = witnesses.iter_mut().filter_map(|it| it.1.as_mut());
+        let charges = respondents.iter_mut().filter_map(|it| it.1.as_mut());
         charges.filter(|_| down.is_empty()).for_each(|it| it.felt = net.now);
         let up = legs.iter().filter(|leg| !down.contains(&leg.keeper));
         Some((debt, up.fold(0, |slots, leg| slots | 1 << leg.slot)))

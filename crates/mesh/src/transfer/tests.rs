@@ -310,7 +310,7 @@ impl Relay {
 
 /// The first relay is our creditor, and only we have a queue.
 #[test]
-fn nor_does_it_at_a_second_relay() {
+fn a_newcomers_flood_does_not_use_up_a_creditors_way_to_the_keepers_at_a_second_relay() {
     let mut first = Relay::new();
     first.request();
     let yields = first.path.unwrap().yields();

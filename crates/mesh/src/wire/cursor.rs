@@ -1,6 +1,6 @@
 //! Cursors: a boundary in history's order, and how far each keeper's arrivals had been read.
 //!
-//! A message lies behind a [`Place`] if its key is at most `through` and it arrived at some keeper
+//! A message lies behind a [`Frontier`] if its key is at most `through` and it arrived at some keeper
 //! by that keeper's mark. One with such a key that arrives afterwards is *late*, and still to be read.
 //!
 //! One keeper's word that the reader has had a message is not enough. It takes two, or the cursor's
@@ -52,7 +52,7 @@ pub struct Cursor {
     pub(crate) through: Key,
     pub(crate) marks: Marks,
     /// A lap that has yet to reach `through`. Without it, the reader only gets repeats.
-    pub(crate) lap: Option<Box<Place>>,
+    pub(crate) lap: Option<Box<Frontier>>,
     /// Nothing lay beyond `through` when the marks were taken, so all that is unread came later.
     pub(crate) at_end: bool,
     /// The messages behind it that only one of its keepers had by its mark.
@@ -86,7 +86,7 @@ pub struct Reach {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct Frontier {
     pub(crate) through: Key,
     pub(crate) marks: Marks,
 }
@@ -169,7 +169,8 @@ impl Cursor {
                 ..Self::new(self.topic, through, marks.clone())
             };
         }
-        let lap = (through > Key::MIN).then(|| Box::new(Place { through, marks: marks.clone() }));
+        let lap =
+            (through > Key::MIN).then(|| Box::new(Frontier { through, marks: marks.clone() }));
         Self {
             lap,
             marks: self.marks.clone(),

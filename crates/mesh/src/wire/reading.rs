@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use store::{Direction, Expired};
 
 use crate::wire::chapter::{Load, Pace};
-use crate::wire::cursor::{Marks, Place, Reach};
+use crate::wire::cursor::{Frontier, Marks, Reach};
 use crate::wire::frame::{MAX_ANSWER, Print, ShortId};
 use crate::wire::proof::digest;
 
@@ -60,7 +60,7 @@ pub enum Question {
         /// No keeper sends records, so the limit may be higher.
         bare: bool,
         /// Up to this place's key, only what arrived after its marks.
-        late: Option<Place>,
+        late: Option<Frontier>,
         /// Nothing that arrived after these.
         as_of: Option<Marks>,
         /// It asks for [`Finding::expired`] too.

@@ -163,7 +163,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn loses_the_stated_share_singly_or_in_bursts() {
+    fn an_impairment_loses_the_stated_share_singly_or_in_bursts() {
         let (start, to) = (Instant(0), SocketAddr::from(([127, 0, 0, 1], 1)));
         for (burst, runs) in [(0, 3600..4400), (10, 300..500)] {
             let burst = Duration::from_millis(burst);

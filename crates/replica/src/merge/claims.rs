@@ -14,7 +14,7 @@ pub(super) struct Claims {
     pub by: Sources,
     /// If only what claimants hold is wanted: how many fellows must lack a message with us, to show
     /// that fewer than three keepers have it.
-    witnesses: Option<u32>,
+    must_lack: Option<u32>,
     /// Fellows that are not ready. They may show that three hold a message, and do nothing else.
     pub bystanders: Sources,
     /// The claimants that hold such a message.
@@ -42,7 +42,7 @@ impl Claims {
 
     /// Whether the merge is after what these hold.
     pub fn wants(self, holders: Sources) -> bool {
-        self.witnesses.is_none() || self.include(holders)
+        self.must_lack.is_none() || self.include(holders)
     }
 
     pub fn to_ask(self, holders: Sources) -> Sources {
@@ -78,7 +78,7 @@ impl Merge {
 
     /// For a ready one of so many `keepers`, which wants only what the claimants hold.
     pub fn for_relief(mut self, keepers: usize, is_claimant: impl Fn(&NodeId) -> bool) -> Self {
-        self.claims.witnesses = Some(keepers.saturating_sub(COPIES) as u32);
+        self.claims.must_lack = Some(keepers.saturating_sub(COPIES) as u32);
         self.trusting(|id| !is_claimant(id))
     }
 
@@ -98,9 +98,9 @@ impl Merge {
 
     /// We lack a message that of the sources which are alive only `holders` have.
     pub(super) fn on_lacking(&mut self, holders: Sources) {
-        let Claims { by, witnesses, bystanders, revoked, ahead, .. } = &mut self.claims;
+        let Claims { by, must_lack, bystanders, revoked, ahead, .. } = &mut self.claims;
         let others = self.alive.but(by.or(*bystanders)).but(holders).len();
-        if revoked.is_none() && witnesses.is_some_and(|needed| others >= needed) {
+        if revoked.is_none() && must_lack.is_some_and(|needed| others >= needed) {
             *ahead = ahead.or(by.and(holders));
             self.lacking.insert(by.and(holders));
         }

@@ -58,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_gives_back_any_list_with_the_same_entries_and_no_other() {
+    fn a_brief_gives_back_any_list_with_the_same_entries_and_no_other() {
         let times = [(5, 9), (0, u64::MAX), (u64::MAX, 0), (7, 7)];
         let list = times.map(|(sent_at, arrived)| {
             let entry = Entry { topic: TopicId([1; 16]), key: Key::first_at(Stamp(sent_at)) };

@@ -38,7 +38,7 @@ impl Hold {
 
     /// We are about to ask these claimants, or to ask them again, for messages that they all hold.
     pub fn on_lacking(&mut self, cx: &Context, memory: &Memory, holders: &[NodeId]) {
-        if witnesses(cx, memory, holders.iter()) >= COPIES {
+        if independent_holders(cx, memory, holders.iter()) >= COPIES {
             self.attested.extend(holders);
         }
         self.on_owing(cx, memory, holders.iter());
@@ -51,7 +51,9 @@ impl Hold {
         memory: &Memory,
         claimants: impl Iterator<Item = &'a NodeId>,
     ) {
-        if witnesses(cx, memory, claimants.filter(|id| self.attested.contains(*id))) >= COPIES - 1 {
+        if independent_holders(cx, memory, claimants.filter(|id| self.attested.contains(*id)))
+            >= COPIES - 1
+        {
             self.believed_until = cx.now.instant + FREE_HOLD;
         }
     }
@@ -82,7 +84,7 @@ impl Hold {
     }
 }
 
-/// What `id` adds to the [`witnesses`] of a message, at most.
+/// What `id` adds to the [`independent_holders`] of a message, at most.
 pub(super) fn party(cx: &Context, memory: &Memory, id: &NodeId) -> Option<Party> {
     let has_served = memory.forebears.together([id].into_iter()) > 0;
     family(cx, id).map(|(family, own)| (family, own.or(has_served.then_some(*id))))
@@ -96,7 +98,11 @@ fn family(cx: &Context, id: &NodeId) -> Option<Party> {
 }
 
 /// The most of `stores` that are of different families, or of one earlier group.
-fn witnesses<'a>(cx: &Context, memory: &Memory, stores: impl Iterator<Item = &'a NodeId>) -> usize {
+fn independent_holders<'a>(
+    cx: &Context,
+    memory: &Memory,
+    stores: impl Iterator<Item = &'a NodeId>,
+) -> usize {
     let families: Map<_, _> = stores.filter_map(|id| Some((*id, family(cx, id)?))).collect();
     families.values().collect::<Set<_>>().len().max(memory.forebears.together(families.keys()))
 }

@@ -60,7 +60,7 @@ impl Replica {
     /// until we have first been ready somewhere, since the log may be older than our memory.
     pub fn spans(&self) -> Option<Vec<Span>> {
         let is_saved = !self.cx.saves.due && self.cx.saves.has_finished(self.cx.saves.started);
-        let is_known = |it: &Share| it.is_ready() || (it.is_kept() && self.recovery.witness);
+        let is_known = |it: &Share| it.is_ready() || (it.is_kept() && self.recovery.can_vouch);
         (is_saved && self.shares.iter().any(is_known)).then(|| {
             self.shares
                 .iter()

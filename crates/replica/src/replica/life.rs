@@ -146,7 +146,7 @@ impl Replica {
         let saved = Saved {
             memories: self.shares.iter().map(|share| share.memory.clone()).collect(),
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
-            witness: self.recovery.witness,
+            can_vouch: self.recovery.can_vouch,
             mended: self.recovery.mended,
             generation: *generation,
             seals: lives.seals(),

@@ -391,7 +391,7 @@ impl Replica {
         if self.shares.iter_mut().any(|share| share.is_ready() || share.merges().next().is_some()) {
             self.clock.start_using();
         }
-        self.heart.advance(cx, (&self.shares, &self.plans), &self.clock, self.recovery.witness);
+        self.heart.advance(cx, (&self.shares, &self.plans), &self.clock, self.recovery.can_vouch);
         if cx.saves.due || self.clock.needs_saving(cx.now) {
             self.save();
         }

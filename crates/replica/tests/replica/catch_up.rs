@@ -174,7 +174,7 @@ fn a_keeper_that_is_given_up_does_not_hold_up_unproven_disks() {
 
 /// One of two emptied stores is ready in a first span when the last copies go out of reach again.
 #[test]
-fn a_store_that_is_half_refilled_is_no_witness() {
+fn a_store_that_is_half_refilled_vouches_for_no_other() {
     for seed in 0..10 {
         let mut world = World::stopped(seed, 3);
         (world.config.repair_rate, world.payload) = (100_000, 1000);

@@ -276,6 +276,6 @@ fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brough
 
 /// Digests cannot show that the first held nothing besides. But all others of its group have been heard.
 #[test]
-fn nor_if_that_other_holds_a_message_more() {
+fn nobody_waits_for_a_former_keeper_that_is_switched_off_once_another_has_brought_a_message_more() {
     assert_ready_without_a_lost_former(true);
 }

@@ -16,12 +16,12 @@ const WORTHWHILE: f64 = 256.0;
 
 /// The keepers of a home or of a chapter.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct ReplicaSet {
     pub keepers: [usize; GROUP],
     pub cell: usize,
 }
 
-impl Place {
+impl ReplicaSet {
     fn at(network: &Network, position: u64) -> Self {
         let keepers = &network.directory.group(position).keepers;
         let keepers = std::array::from_fn(|rank| network.index[&keepers[rank]]);
@@ -50,7 +50,7 @@ impl Place {
 
 pub struct Topic {
     pub id: TopicId,
-    pub home: Place,
+    pub home: ReplicaSet,
     /// What its home has taken.
     bytes: f64,
     /// The limit of its last chapter.
@@ -63,7 +63,7 @@ pub struct Topic {
 impl Topic {
     pub fn new(network: &Network, name: &str) -> Self {
         let id = TopicId(base::short_hash(name.as_bytes()));
-        let home = Place::at(network, id.prefix());
+        let home = ReplicaSet::at(network, id.prefix());
         Self { id, home, bytes: 0.0, lately: f64::MAX, narrowed: f64::MAX, chapters: 0 }
     }
 
@@ -80,7 +80,7 @@ impl Topic {
         rng: &mut Rng,
         bytes: f64,
         unaware: impl Fn(f64) -> f64,
-    ) -> Vec<(Place, f64)> {
+    ) -> Vec<(ReplicaSet, f64)> {
         let limit = self.home.limit(servers).min(self.narrowed);
         let moving = (bytes - (limit - self.bytes).max(0.0)).max(0.0);
         // A home that is full sends its writers to look for the chapter.
@@ -89,13 +89,13 @@ impl Topic {
         let mut left = if bytes < limit / WORTHWHILE { 0.0 } else { moving * (1.0 - unaware) };
         let mut parts = vec![(self.home, bytes - left)];
         self.bytes += bytes - left;
-        let expect = |servers: &mut [Server], (place, bytes): (Place, f64)| {
+        let expect = |servers: &mut [Server], (place, bytes): (ReplicaSet, f64)| {
             let holders = place.holders(servers).into_iter().flatten();
             holders.for_each(|it| servers[it].expected += bytes as u64);
         };
         expect(servers, parts[0]);
         while left > 0.0 {
-            let places = (0..CANDIDATES).map(|_| Place::at(network, rng.u64(..)));
+            let places = (0..CANDIDATES).map(|_| ReplicaSet::at(network, rng.u64(..)));
             let best = places.min_by(|a, b| a.fill(servers).total_cmp(&b.fill(servers)));
             let place = best.expect("there are candidates");
             self.lately = place.limit(servers).min(self.narrowed);

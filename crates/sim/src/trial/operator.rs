@@ -72,7 +72,7 @@ impl Trial {
 
     /// Starts the `liar` again as an honest store. Returns whether it was still lying.
     fn mend(&mut self, liar: Node) -> bool {
-        let was_lying = self.witnesses.liar.take().is_some();
+        let was_lying = self.monitors.liar.take().is_some();
         if was_lying {
             self.tell(format!("{liar} stops lying"));
             self.stop(liar, Crash::Kill);

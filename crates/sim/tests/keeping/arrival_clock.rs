@@ -272,7 +272,7 @@ fn a_keeper_that_steps_the_clock_makes_no_cursor_expire() {
 }
 
 #[test]
-fn nor_does_it_once_its_fellows_have_new_disks() {
+fn a_keeper_that_steps_the_clock_makes_no_cursor_expire_once_its_fellows_have_new_disks() {
     let (mut world, start) = stepped();
     renew_disks(&mut world);
     let page = world.page(Node(5), &topic(0), start, 10).unwrap();
@@ -315,7 +315,7 @@ fn renew_disks(world: &mut World) {
 
 /// Messages have expired there, so the new disks must learn what the clock showed before.
 #[test]
-fn in_an_old_network_such_a_cursor_expires_after_a_retention() {
+fn in_an_old_network_with_new_disks_a_cursor_from_before_a_step_expires_after_a_retention() {
     let retention = 600 * SECOND;
     let mut world = World::running(Settings { relays: 1, retention, ..Settings::default() });
     world.run_for(2 * retention);

@@ -230,7 +230,7 @@ fn five_full_stores_are_ready_beside_one_new_one() {
 /// After a power cut, what was refused looks like what an old disk has lost.
 #[test]
 #[should_panic(expected = "cannot catch up: the store is full")]
-fn they_are_ready_after_a_power_cut_too() {
+fn five_full_stores_are_ready_beside_one_new_one_after_a_power_cut() {
     for seed in 0..6 {
         let mut settings = Settings { seed, stores: 5, relays: 0, ..Settings::default() };
         settings.log.max_bytes = 5_000_000;
@@ -303,7 +303,7 @@ fn keepers_that_have_no_room_to_catch_up_take_pointers_to_chapters() {
 }
 
 #[test]
-fn they_do_while_all_keepers_are_up_too() {
+fn a_keeper_with_no_room_to_catch_up_takes_pointers_to_chapters_while_all_keepers_are_up() {
     assert_pointers_are_taken(|world| {
         world.power_cut(Node(4));
         world.start(Node(4));

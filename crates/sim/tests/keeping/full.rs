@@ -46,7 +46,7 @@ fn full_stores_serve_whole_pages_after_one_is_revoked() {
 
 /// Some messages are then only on the revoked store, which no reader asks.
 #[test]
-fn they_serve_no_hole_though_two_of_them_have_lost_their_disks() {
+fn full_stores_serve_no_hole_after_one_is_revoked_and_two_have_lost_their_disks() {
     for seed in 0..4 {
         let (mut world, sent) = revoked_when_full(seed, 5);
         for store in [Node(1), Node(2)] {
@@ -63,7 +63,7 @@ fn they_serve_no_hole_though_two_of_them_have_lost_their_disks() {
 
 /// Nothing shows that their disks are not old ones, so they must look at what the revoked store holds.
 #[test]
-fn they_serve_pages_after_a_power_cut_too() {
+fn full_stores_serve_pages_after_a_revocation_and_a_power_cut() {
     let (mut world, sent) = revoked_when_full(0, 5);
     for store in (0..4).map(Node) {
         world.power_cut(store);
@@ -87,7 +87,7 @@ fn four_stores_serve_after_a_power_cut_though_the_fifth_cannot_write() {
 
 /// The fifth is a home, and the other two go back to before the messages.
 #[test]
-fn they_copy_from_it_first_what_only_it_holds() {
+fn four_stores_first_copy_what_only_a_fifth_that_cannot_write_holds() {
     for seed in 0..6 {
         let mut world = World::running(Settings { seed, relays: 0, ..Settings::default() });
         let old = [1, 2].map(|store| (Node(store), world.disk(Node(store)).snapshot()));
@@ -161,7 +161,7 @@ fn three_full_stores_serve_pages_once_the_other_two_are_given_up() {
 }
 
 #[test]
-fn four_do_once_the_fifth_is_given_up_though_some_have_no_room_to_catch_up() {
+fn four_full_stores_serve_pages_once_the_fifth_is_given_up_though_some_cannot_catch_up() {
     for seed in 0..4 {
         let (mut world, sent) = filled_to(seed, 95);
         world.kill(Node(4));
@@ -177,7 +177,7 @@ fn four_do_once_the_fifth_is_given_up_though_some_have_no_room_to_catch_up() {
 
 /// The full ones cannot catch up in the new groups, but have left nothing to the dead.
 #[test]
-fn pages_go_on_when_a_store_joins_after_that() {
+fn full_stores_serve_pages_when_a_store_joins_after_two_were_given_up() {
     for seed in 0..4 {
         let (mut world, sent) = filled_to(seed, 75);
         let dead = [Node(3), Node(4)];
@@ -201,7 +201,7 @@ fn pages_go_on_when_a_store_joins_after_that() {
 
 /// The full ones have left messages to the dead, and must look at the former keepers again.
 #[test]
-fn so_they_do_if_it_joined_after_a_power_cut_and_before_the_deaths() {
+fn full_stores_serve_pages_if_one_joined_after_a_power_cut_and_before_two_were_given_up() {
     for seed in 0..4 {
         let (mut world, sent) = filled_to(seed, 110);
         world.stores().into_iter().for_each(|store| world.power_cut(store));
@@ -267,7 +267,7 @@ fn replace_with(world: &mut World, seed: u64, store: Node, max_bytes: u64) {
 }
 
 #[test]
-fn they_do_so_whichever_other_store_is_down() {
+fn a_replacement_takes_a_dead_stores_serial_among_full_ones_whichever_other_is_down() {
     for down in (0..4).map(Node) {
         let (mut world, _) = filled_to(0, 110);
         [down, Node(4)].into_iter().for_each(|store| world.kill(store));
@@ -306,7 +306,7 @@ fn full_stores_stay_ready_beside_a_replacement_that_is_no_larger() {
 }
 
 #[test]
-fn they_are_ready_again_once_three_larger_stores_have_joined() {
+fn full_stores_beside_two_dead_ones_are_ready_once_three_larger_ones_have_joined() {
     let (mut world, sent, dead) = with_dead_among_full(0, 2);
     let max_bytes = world.log_mut(Node(0)).max_bytes;
     replace_with(&mut world, 0, dead[0], max_bytes);

@@ -68,7 +68,7 @@ fn pages_have_no_hole_while_unknown_successors_of_three_restored_stores_hand_ove
 /// three are dead or running, so counting them would let two operators take the network over.
 ///
 /// What holds: `two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left` and
-/// `a_store_of_a_third_operator_ends_that_as_the_health_check_says`.
+/// `a_third_operators_store_lets_given_up_stores_be_voted_out_as_the_health_check_says`.
 #[test]
 #[should_panic(expected = "they are still listed")]
 fn three_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left() {

@@ -142,7 +142,7 @@ fn cursors_and_streams_give_what_stores_acknowledged_while_they_were_voted_out()
 }
 
 #[test]
-fn streams_do_so_however_the_meeting_falls() {
+fn streams_give_what_was_acknowledged_apart_however_the_meeting_falls() {
     let early = [201, 357, 395, 506, 514, 529, 579, 619].map(|seed| (seed, VOTED_OUT));
     for (seed, times) in early.into_iter().chain((0..6).map(|seed| (seed, LONG_VOTED_OUT))) {
         let missed = readers_miss_what_was_apart(seed, times, World::heal);
@@ -152,7 +152,7 @@ fn streams_do_so_however_the_meeting_falls() {
 
 /// For a while the other stores hear only the relay and those that return.
 #[test]
-fn they_do_so_though_a_returning_store_is_ready_before_its_fellows() {
+fn readers_get_what_was_acknowledged_apart_though_a_returning_store_is_ready_before_its_fellows() {
     let meet = |world: &mut World, cut| {
         let rest = joined(world);
         let cuts: Vec<_> =
@@ -197,7 +197,7 @@ fn the_meeting_does_not_bring_the_rests_streams_their_own_history_again() {
 }
 
 #[test]
-fn it_brings_them_not_even_one_old_message() {
+fn meeting_an_island_brings_the_rests_streams_not_one_old_message() {
     for seed in [21, 24, 63] {
         assert_eq!(given_at_the_meeting(seed, false).0, 0, "seed {seed}: it gives an old message");
     }
@@ -206,7 +206,7 @@ fn it_brings_them_not_even_one_old_message() {
 /// All five hold the message, so the newcomer passes it over. The four that stay cannot hear each other,
 /// and the fifth reaches the newcomer only once that is ready.
 #[test]
-fn nor_does_a_newcomer_that_is_ready_first_and_then_meets_a_former_keeper() {
+fn a_newcomer_that_is_ready_before_it_meets_a_former_keeper_brings_readers_no_old_message() {
     assert_none(8, |seed| {
         let mut world = World::running(lossy(seed, 12));
         let (old, relay, newcomer) = (world.stores(), world.relays()[0], world.add(Role::Store));
@@ -432,13 +432,13 @@ fn no_page_is_served_while_homes_copy_from_a_restored_store_that_is_still_a_keep
 }
 
 #[test]
-fn nor_after_all_have_crashed_in_the_midst_of_that() {
+fn no_page_is_short_after_all_crash_while_homes_copy_from_a_restored_keeper() {
     assert_none(10, |seed| page_is_short_beside_a_restored_keeper(seed, true));
 }
 
 /// It hands over as a former keeper first, and lists itself again in the midst of that.
 #[test]
-fn nor_if_that_restored_keeper_had_been_voted_out() {
+fn no_page_is_short_while_homes_copy_from_a_restored_keeper_that_had_been_voted_out() {
     assert_none(4, |seed| {
         let mut settings = lossy(seed, 3);
         settings.replica.vote_out_after = VOTED_OUT.0;
@@ -480,7 +480,7 @@ fn no_page_is_served_though_the_former_keepers_are_far_slower_than_the_rest() {
 }
 
 #[test]
-fn nor_if_one_of_those_is_switched_off_meanwhile() {
+fn no_page_is_short_if_a_slow_former_keeper_is_switched_off_while_it_hands_over() {
     assert_none(4, |seed| {
         let mut met = meeting(seed, [10_000, 16 << 20])?;
         run_until_keepers_copy(&mut met.0);
@@ -491,7 +491,7 @@ fn nor_if_one_of_those_is_switched_off_meanwhile() {
 }
 
 #[test]
-fn nor_if_they_are_a_founders_own() {
+fn no_page_is_short_while_a_founders_own_slow_former_keepers_hand_over() {
     assert_none(4, |seed| {
         let world = run_by(lossy(seed, 3), |founder, _, id| founder.admit(id).unwrap());
         page_is_short_within(meeting_in(world, 10_000)?, 333)
@@ -499,7 +499,7 @@ fn nor_if_they_are_a_founders_own() {
 }
 
 #[test]
-fn nor_if_they_hold_more_than_their_allowances() {
+fn no_page_is_short_while_former_keepers_hand_over_more_than_their_allowances() {
     assert_none(4, |seed| {
         let (mut world, cut) = with_an_island(lossy(seed, 3));
         let (directory, joined) = (provision(&world, &world.stores()), joined(&world));
@@ -559,7 +559,7 @@ fn revoked_for_trickling(seed: u64) -> Option<(World, Topic)> {
 }
 
 #[test]
-fn those_of_three_families_hold_them_up_until_they_are_revoked() {
+fn slow_former_keepers_of_three_families_hold_pages_up_until_they_are_revoked() {
     assert_none(3, |seed| {
         let (mut world, _) = revoked_for_trickling(seed)?;
         let reasons = world.statuses(&joined(&world)).into_iter().filter_map(|it| it.not_ready);

@@ -76,7 +76,7 @@ fn newcomers_wait_for_the_successors_of_successors() {
 
 /// The first keepers are up, and have long forgotten most of their spans.
 #[test]
-fn they_wait_for_stores_that_took_over_though_nobody_left() {
+fn newcomers_wait_for_stores_that_took_over_though_nobody_left() {
     assert_none(3, |seed| {
         misses_the_heirs(seed, [3, 0, 32], |world, old| {
             let successors = join(world, 12);
@@ -89,13 +89,13 @@ fn they_wait_for_stores_that_took_over_though_nobody_left() {
 }
 
 #[test]
-fn so_they_do_if_the_relay_has_known_only_the_first_one_or_two() {
+fn newcomers_wait_for_stores_that_took_over_if_the_relay_has_known_only_the_first_one_or_two() {
     assert_none(3, |seed| {
         misses_the_heirs(seed, [2 - seed as usize % 2, 0, 32], |world, _| join(world, 12))
     });
 }
 
 #[test]
-fn they_wait_though_one_of_the_first_keepers_was_cut_off_too() {
+fn newcomers_wait_for_successors_though_one_of_the_first_keepers_was_cut_off_with_them() {
     assert_none(3, |seed| misses_the_heirs(seed, [5, 1, 16], replace));
 }

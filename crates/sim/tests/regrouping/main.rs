@@ -167,7 +167,7 @@ fn a_group_that_comes_back_keeps_what_was_acknowledged_in_between() {
 }
 
 #[test]
-fn control_a_group_that_comes_back_to_keepers_that_all_saw_it_go() {
+fn a_group_that_comes_back_to_keepers_that_all_saw_it_go_keeps_what_was_acknowledged() {
     assert_none(16, |seed| partner_comes_and_goes(seed, true));
 }
 
@@ -245,7 +245,7 @@ fn two_stores_that_race_for_one_serial_stop_no_topic() {
 }
 
 #[test]
-fn control_two_stores_that_join_at_once_on_two_serials() {
+fn two_stores_that_join_at_once_on_two_serials_stop_no_topic() {
     assert_none(10, |seed| two_join_at_once(seed, [0, 1]));
 }
 
@@ -284,7 +284,7 @@ fn a_successor_on_the_same_serial_stops_no_topic_of_a_busy_group() {
 }
 
 #[test]
-fn control_a_successor_on_another_serial() {
+fn a_successor_on_another_serial_stops_no_topic_of_a_busy_group() {
     assert_none(10, |seed| Some(succession(seed, 1, SECOND / 100) != (true, 0)));
 }
 
@@ -326,7 +326,7 @@ fn a_store_that_returns_beside_one_dead_keeper_stops_no_topic() {
 }
 
 #[test]
-fn control_a_store_that_returns_with_an_empty_disk_beside_one_dead_keeper() {
+fn a_store_that_returns_with_an_empty_disk_beside_one_dead_keeper_stops_no_topic() {
     assert_none(10, |seed| long_absence(seed, 1, true, one_dies));
 }
 
@@ -554,7 +554,7 @@ fn two_of_five_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machin
 /// This is why the guarantees count them as two keys that run twice.
 #[test]
 #[should_panic(expected = "of 4 seeds")]
-fn nor_do_two_of_four_that_moved_beside_a_hung_disk() {
+fn two_of_four_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machines() {
     assert_none(4, |seed| has_hole_after_moves_beside_a_hung_disk(seed, 4));
 }
 
@@ -698,7 +698,7 @@ fn two_dead_stores_are_voted_out_though_fewer_than_three_operators_are_left() {
 }
 
 #[test]
-fn a_store_of_a_third_operator_ends_that_as_the_health_check_says() {
+fn a_third_operators_store_lets_given_up_stores_be_voted_out_as_the_health_check_says() {
     let (mut world, _) = with_given_up(0, "aabcde", 3, 3);
     let reason = world.status(Node(0)).not_ready.unwrap();
     assert!(reason.contains("stores of 3 operators must run"), "{reason}");

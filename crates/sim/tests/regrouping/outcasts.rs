@@ -54,7 +54,7 @@ fn have_handed_over(world: &mut World) -> [bool; 3] {
 }
 
 #[test]
-fn what_they_acknowledged_apart_survives() {
+fn what_stores_acknowledged_apart_survives_though_they_were_replaced_and_revoked() {
     assert_none(6, |seed| {
         let (mut world, sent, _) = replaced_and_revoked(seed, |_, _| None)?;
         assert_eq!((have_handed_over(&mut world), refused(&mut world)), ([true; 3], 0));
@@ -63,7 +63,7 @@ fn what_they_acknowledged_apart_survives() {
 }
 
 #[test]
-fn they_bring_no_more_than_other_revoked_stores() {
+fn stores_that_were_replaced_and_revoked_while_apart_bring_no_pointer() {
     let pointer = |world: &mut World, sent_at| {
         let (origin, contents) = (world.id(ISLAND[0]), Topic::contents(topic(0).id()));
         contents.seal_unsigned(Draft { origin, sent_at, salt: 0, sender: "", payload: b"m" }).ok()

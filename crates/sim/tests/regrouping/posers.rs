@@ -67,14 +67,14 @@ fn posers_that_bring_next_to_nothing_stop_reads_only_briefly() {
 /// Nothing tells them from three that joined restored stores, and served the span apart from the rest.
 #[test]
 #[should_panic(expected = "3 of 3 seeds")]
-fn so_do_those_of_three_families() {
+fn posers_of_three_families_stop_reads_only_briefly() {
     assert_none(3, |seed| Some(refused_beside_posers(seed, 3) > 10));
 }
 
 /// Their departure has the keepers catch up, which cannot know that they will never send the rest.
 #[test]
 #[should_panic(expected = "3 of 3 seeds")]
-fn so_do_those_that_meet_keepers_which_catch_up() {
+fn posers_that_meet_keepers_which_catch_up_stop_reads_only_briefly() {
     assert_none(3, |seed| {
         Some(refused_pages(&mut with_trickling_posers(seed, 1).0, &topic(0)) > 10)
     });

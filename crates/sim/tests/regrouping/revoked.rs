@@ -82,7 +82,7 @@ fn revoked_stores_bring_no_pointer_and_nothing_from_the_future() {
 }
 
 #[test]
-fn each_brings_the_unsigned_messages_that_bear_its_own_name() {
+fn a_revoked_store_brings_the_unsigned_messages_that_bear_its_own_name() {
     let (mut world, copies) =
         copies_of_a_made_up_record(1, |world, now| unsigned(world, topic(0), now));
     assert!(copies >= 3 && ISLAND.iter().all(|&store| has_handed_over(&mut world, store)));
@@ -102,7 +102,7 @@ fn copies_of_anothers_unsigned_message() -> (World, usize) {
 }
 
 #[test]
-fn none_brings_one_in_another_nodes_name() {
+fn no_revoked_store_brings_an_unsigned_message_in_another_nodes_name() {
     let (mut world, copies) = copies_of_anothers_unsigned_message();
     assert!(copies == 0 && ISLAND[1..].iter().all(|&store| !has_handed_over(&mut world, store)));
 }
@@ -269,7 +269,7 @@ fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
 
 /// They take the first half for the keepers, which has meanwhile handed over to the second.
 #[test]
-fn so_they_do_if_they_join_before_they_hear_of_the_first_revocation() {
+fn new_stores_wait_for_revoked_ones_if_they_join_before_they_hear_of_the_first_revocation() {
     assert_none(4, |seed| {
         let mut world = filled(Settings { relays: 2, ..lossy(seed, 6) });
         let (old, relays, (mint, invitations)) =
@@ -302,7 +302,7 @@ fn so_they_do_if_they_join_before_they_hear_of_the_first_revocation() {
 
 /// The same with no revocation. Three stores are replaced, and their successors are listed but switched off.
 #[test]
-fn so_they_do_for_listed_stores_that_took_over_unseen() {
+fn new_stores_wait_for_listed_stores_that_took_over_unseen() {
     for seed in 0..4 {
         let mut world = filled(Settings { relays: 2, ..lossy(seed, 3) });
         let (old, relays) = (world.stores(), world.relays());

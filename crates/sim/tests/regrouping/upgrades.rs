@@ -130,6 +130,6 @@ fn an_upgrade_waits_for_stores_that_were_replaced_on_their_serials_if_another_di
 }
 
 #[test]
-fn such_stores_hand_over_what_a_group_that_did_without_them_lacks() {
+fn stores_replaced_on_their_serials_hand_over_what_a_group_that_did_without_them_lacks() {
     assert_none(8, |seed| upgrade_beside_replaced_stores(seed, false));
 }

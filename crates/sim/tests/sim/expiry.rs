@@ -130,7 +130,7 @@ fn a_reader_is_told_once_that_unread_messages_may_have_expired() {
 }
 
 #[test]
-fn a_reader_that_keeps_up_with_a_quiet_topic_is_never_told_that() {
+fn a_reader_that_keeps_up_with_a_quiet_topic_is_never_told_of_expiry() {
     let mut world = with_retention(2, 5, 30 * SECOND);
     let (relay, topic) = (world.relays()[0], topic(0));
     publish_some(&mut world, relay);

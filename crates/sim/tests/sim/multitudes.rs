@@ -65,6 +65,6 @@ fn a_node_with_many_subscriptions_serves_old_and_new_ones_while_its_stores_resta
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_same_with_100_000() {
+fn a_node_with_100_000_subscriptions_serves_old_and_new_ones_while_its_stores_restart() {
     outlive_restarts(100_000, 5);
 }

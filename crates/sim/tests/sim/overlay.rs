@@ -80,7 +80,7 @@ fn a_network_that_grows_from_three_stores_comes_to_rest() {
 }
 
 #[test]
-fn a_lost_disk_gets_its_checkpoints_back_from_former_neighbours_too() {
+fn a_lost_disk_gets_its_checkpoints_back_even_from_former_neighbours() {
     let mut world = World::running(Settings { cells: Some(4), encode: false, ..lossy(1, 24, 12) });
     let users = world.relays();
     offer(&mut world, &users, 10, 5 * SECOND);

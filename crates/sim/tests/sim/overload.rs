@@ -146,7 +146,7 @@ fn crowd_a_small_home(allowances: bool, is_giver: bool) {
 }
 
 #[test]
-fn a_freeloader_that_is_cut_off_hears_over_quota_under_overload_too() {
+fn a_freeloader_that_is_cut_off_hears_over_quota_even_under_overload() {
     let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
     let (honest, cheat) = (world.nodes().collect::<Vec<_>>(), world.add(sim::Role::Relay));
     world.set_build(cheat, sim::adversary(lab::workload::AdversaryKind::Freeloader));

@@ -210,7 +210,7 @@ fn a_new_member_on_a_long_link_earns_its_standing_though_its_users_publish_at_on
 /// Lost handshakes can take any part of the time that its first publishes have. So this counts from
 /// the first that is served.
 #[test]
-fn at_600_ms_it_refuses_only_publishes_whose_time_runs_out_during_its_probation() {
+fn a_new_member_at_600_ms_refuses_only_publishes_whose_time_runs_out_during_its_probation() {
     for seed in 0..40 {
         let ends = timed_ends_of_a_new_member(lossy(seed, 5, 0), 600);
         let joined = ends.iter().filter(|it| it.1.is_ok()).map(|it| it.0).min().unwrap();
@@ -231,7 +231,7 @@ fn at_600_ms_it_refuses_only_publishes_whose_time_runs_out_during_its_probation(
 
 /// Its first publishes gather their proofs one by one, which grow old meanwhile.
 #[test]
-fn with_no_loss_all_its_publishes_are_served_at_round_trips_of_600_ms() {
+fn with_no_loss_all_a_new_members_publishes_are_served_at_round_trips_of_600_ms() {
     for seed in 0..40 {
         let mut settings = lossy(seed, 5, 0);
         settings.wires.loss = 0.0;
@@ -241,7 +241,7 @@ fn with_no_loss_all_its_publishes_are_served_at_round_trips_of_600_ms() {
 
 /// A lost packet delays its first signature, or its directory.
 #[test]
-fn with_loss_its_users_hear_of_no_debt_and_no_backlog() {
+fn with_loss_a_new_members_users_hear_of_no_debt_and_no_backlog() {
     for seed in 0..100 {
         let ends = ends_of_a_new_member(lossy(seed, 5, 0), 700);
         let mut refusals = ends.into_iter().filter_map(Result::err);

@@ -117,7 +117,7 @@ fn one_keepers_false_answer_shortens_no_page_and_stops_no_stream() {
 
 /// It is needed for a majority, but a page that may be incomplete can do without one.
 #[test]
-fn nor_does_it_stop_a_partial_page_while_two_other_keepers_are_down() {
+fn one_keepers_false_answer_stops_no_partial_page_while_two_other_keepers_are_down() {
     for lie in [Lie::NothingButMore, Lie::NoPage, Lie::FalseKeys] {
         let (mut world, user, sent) = spoiled(lie);
         let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();

@@ -146,7 +146,7 @@ fn an_honest_stranger_gets_a_loan_beside_busy_sybils_that_serve() {
 }
 
 #[test]
-fn so_it_does_beside_one_machine_that_serves_under_ever_new_keys() {
+fn an_honest_stranger_gets_a_loan_beside_one_machine_that_serves_under_ever_new_keys() {
     let mut world = World::running(lossy(1, 3, 0));
     let sybil = world.add(Role::Stranger);
     for key in 0..60 {

@@ -37,7 +37,7 @@ impl Rows {
         for at in self.filed..end {
             let row = &self.rows[at];
             let run = self.topics.entry(row.topic()).or_default();
-            run.places.push(Place { sent_at: row.sent_at(), row: at });
+            run.places.push(SortKey { sent_at: row.sent_at(), row: at });
             run.bytes += (row.frame_len() + size_of::<Row>()) as u64;
             if self.heaviest.is_none_or(|(most, _)| run.bytes > most) {
                 self.heaviest = Some((run.bytes, row.topic()));
@@ -50,7 +50,7 @@ impl Rows {
 /// One topic's rows.
 #[derive(Default)]
 struct Run {
-    places: Vec<Place>,
+    places: Vec<SortKey>,
     /// How many of `places`, from the start, are in the order of their keys.
     sorted: usize,
     bytes: u64,
@@ -58,12 +58,12 @@ struct Run {
 
 /// Where a row is, with enough of its key to settle nearly every comparison.
 #[derive(Clone, Copy)]
-struct Place {
+struct SortKey {
     sent_at: Stamp,
     row: usize,
 }
 
-impl Place {
+impl SortKey {
     fn compare(&self, key: &Key, rows: &[Row]) -> Ordering {
         self.sent_at.cmp(&key.sent_at).then_with(|| rows[self.row].id().cmp(&key.id))
     }
@@ -78,7 +78,7 @@ impl Run {
         let (sorted, new) = self.places.split_at(self.sorted);
         let Some(earliest) = new.iter().map(|place| place.sent_at).min() else { return };
         let start = sorted.partition_point(|place| place.sent_at < earliest);
-        let by_id = |a: &Place, b: &Place| rows[a.row].id().cmp(&rows[b.row].id());
+        let by_id = |a: &SortKey, b: &SortKey| rows[a.row].id().cmp(&rows[b.row].id());
         self.places[start..].sort_by(|a, b| a.sent_at.cmp(&b.sent_at).then_with(|| by_id(a, b)));
         self.sorted = self.places.len();
     }

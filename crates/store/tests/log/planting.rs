@@ -70,7 +70,7 @@ fn a_planted_frame_does_not_surface_in_a_segment_from_before_the_secret_numbers(
 }
 
 #[test]
-fn a_flipped_bit_in_such_a_segment_costs_one_message_unless_its_record_holds_a_frame() {
+fn a_flipped_bit_in_a_segment_without_secret_numbers_costs_one_message_unless_it_holds_a_frame() {
     let first_len = u64::from(PAYLOAD_AT) + planted().len() as u64;
     for (at, left) in [(first_len + 1000, 3), (50, 1)] {
         let (disk, mut byte) = (old_log(), [0]);

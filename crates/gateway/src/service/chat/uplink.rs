@@ -8,7 +8,7 @@ use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Network, RoomId, Ticket};
 
-use crate::service::focus::Place;
+use crate::service::focus::RingPosition;
 use crate::service::mailbox::{MESSAGE_OVERHEAD, size};
 use crate::service::switch::Line;
 use crate::service::usage::Kind;
@@ -27,7 +27,7 @@ pub struct Uplink {
     service: Arc<Service>,
     pub line: Line,
     /// By the numbers of their tickets.
-    calls: HashMap<u64, (Ticket, Place, Work)>,
+    calls: HashMap<u64, (Ticket, RingPosition, Work)>,
     /// They leave once the times of their first tries are on the disk.
     publishes: Vec<(u64, Command)>,
     /// Reads that await their turn. The latest goes first, since after a start a user may be waiting
@@ -49,13 +49,13 @@ enum Work {
 /// What a user pays for a publish that is under way.
 pub struct Charge {
     payer: Arc<User>,
-    place: Place,
+    place: RingPosition,
     bytes: usize,
     may_be_kept: bool,
 }
 
 impl Charge {
-    pub fn new(payer: Arc<User>, place: Place, payload: &[u8]) -> Result<Self, Refusal> {
+    pub fn new(payer: Arc<User>, place: RingPosition, payload: &[u8]) -> Result<Self, Refusal> {
         let (now, bytes) = (clock::wall_clock(), MESSAGE_OVERHEAD + payload.len());
         payer.usage.check(Kind::Publish)?;
         payer.usage.check_at(now, Kind::Publish, place)?;
@@ -276,7 +276,7 @@ fn as_topic(room: RoomId) -> TopicId {
 }
 
 /// A room is read for as long as any of its readers may read.
-fn may_read(readers: &[Arc<User>], place: Place) -> Result<(), Refusal> {
+fn may_read(readers: &[Arc<User>], place: RingPosition) -> Result<(), Refusal> {
     let check = |User { usage, .. }: &User| {
         usage
             .check(Kind::Read)

@@ -93,7 +93,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_keeps_the_newest_of_topics_that_are_read_within_its_weight_and_then_lapses() {
+    fn the_cache_keeps_the_newest_of_topics_that_are_read_within_its_weight_and_then_lapses() {
         let (mut cache, payload) = (Cache::default(), bytes::Bytes::from(vec![0; 4000]));
         let message = |at| Message {
             key: Key::first_at(Stamp(at)),

@@ -30,7 +30,7 @@ use crate::api::{Call, DEADLINE, Start};
 use crate::machine::Sealed;
 use crate::slots::Slots;
 use crate::transfer::blames_keeper;
-use crate::wire::cursor::{Cursor, Marks, Panel, Place};
+use crate::wire::cursor::{Cursor, Frontier, Marks, Panel};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, ShortId};
 
 /// How long a read that may be partial waits for a quorum.
@@ -160,7 +160,7 @@ impl History {
         at: &Outlook,
         reader: Reader,
         topic: Topic,
-        (from, place): (Cursor, Place),
+        (from, place): (Cursor, Frontier),
         cut: Cut,
     ) {
         let mut paging = Paging::new(

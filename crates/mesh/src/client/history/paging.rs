@@ -11,7 +11,7 @@ use super::late::Late;
 use super::merge::Merged;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
 use crate::wire::chapter::Signs;
-use crate::wire::cursor::{self, Cursor, Marks, Place};
+use crate::wire::cursor::{self, Cursor, Frontier, Marks};
 use crate::wire::digest::Digest;
 use crate::wire::frame::MAX_ANSWER;
 
@@ -39,7 +39,7 @@ pub struct Paging {
     /// The cursor's key, and how far its lap had come, when the page was asked for.
     pub(super) began: (Key, Key),
     /// The next round reads beyond `at.through`. The marks are those of the lap's first round.
-    pub(super) at: Place,
+    pub(super) at: Frontier,
     /// What it has passed in this lap, and only one keeper has found.
     pub(super) lone: Digest,
     /// This page began the lap, which has kept its keepers. So the lap's end is history's end.
@@ -135,7 +135,7 @@ impl Paging {
             Start::After(cursor) => (Direction::Newer, cursor, Key::MIN),
         };
         let began = (from.through, through.max(from.front().0));
-        let at = from.lap.take().map_or(Place { through, marks: Marks::default() }, |lap| *lap);
+        let at = from.lap.take().map_or(Frontier { through, marks: Marks::default() }, |lap| *lap);
         let (expected, partial) = match reader {
             Reader::User { partial, .. } if !wide => (limit.min(USUAL_PAGE), partial),
             Reader::Sweep { large: false, .. } => (0, false),

@@ -12,7 +12,7 @@ use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use super::{Memory, PARTIAL_PATIENCE, Reader};
 use crate::api::{Call, DEADLINE, Page};
-use crate::wire::cursor::{self, Cursor, LOOK_BACK, Marks, Place, Rewind};
+use crate::wire::cursor::{self, Cursor, Frontier, LOOK_BACK, Marks, Rewind};
 use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
 /// While rounds find mostly what the reader has had, each lists this many times as much.
@@ -121,7 +121,7 @@ impl Paging {
             direction: self.direction,
             limit: self.listing.unwrap_or(self.room()) as u16,
             bare: self.listing.is_some(),
-            late: (self.at.through < through).then(|| Place { through, marks: marks.clone() }),
+            late: (self.at.through < through).then(|| Frontier { through, marks: marks.clone() }),
             as_of: self.is_in_lap().then(|| self.at.marks.clone()),
             with_note: self.wants_notes && !self.expired,
         }
@@ -197,7 +197,7 @@ impl Paging {
             if rewind.is_to_start {
                 self.from.through = Key::MIN;
             }
-            self.at = Place { through: Key::MIN, marks: Marks::default() };
+            self.at = Frontier { through: Key::MIN, marks: Marks::default() };
             return Step::Scan;
         }
         // Where every keeper was to send records, a bare key is a lie.
@@ -399,7 +399,7 @@ impl Paging {
         }
         (self.from, self.bytes) = (self.cursor(), 0);
         (self.from.lap, self.lone) = (None, self.lone.emptied());
-        self.at = Place { through: Key::MIN, marks: Marks::default() };
+        self.at = Frontier { through: Key::MIN, marks: Marks::default() };
         self.scan_more()
     }
 

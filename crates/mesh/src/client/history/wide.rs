@@ -9,7 +9,7 @@ use base::{Instant, Key, MAX_RECORD, Refusal, Topic};
 
 use super::{History, Outlook, Reader};
 use crate::api::{MAX_PAGE, MAX_WIDE_PAGE, Page};
-use crate::wire::cursor::Place;
+use crate::wire::cursor::Frontier;
 use crate::wire::frame::{MAX_ANSWER, Read};
 
 const MAX_STRETCHES: usize = MAX_WIDE_PAGE / MAX_PAGE - 1;
@@ -83,7 +83,7 @@ impl History {
         let unanswered = starts.len();
         let wide = self.wides.push(Wide { reader, page, stretches, unanswered, current });
         for (place, through) in starts.into_iter().enumerate() {
-            let from = (had.clone(), Place { through, marks: marks.clone() });
+            let from = (had.clone(), Frontier { through, marks: marks.clone() });
             let stretch =
                 Reader::Stretch { wide, place, stream: reader.stream(), is_sure: cut.is_sure };
             self.read_stretch(outlook, stretch, topic.clone(), from, cut);

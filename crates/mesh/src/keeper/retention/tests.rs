@@ -103,7 +103,7 @@ fn a_message_expires_on_time() {
 }
 
 #[test]
-fn it_takes_all_to_shorten_the_retention_and_most_to_lengthen_it() {
+fn all_keepers_must_agree_to_shorten_the_retention_and_most_to_lengthen_it() {
     let (usual, long) = (RETENTION, 90 * DAY);
     for (settings, agreed) in [
         (&[SHORT, usual, usual][..], usual),
@@ -519,7 +519,7 @@ fn the_clocks_step_at_an_upgrade_makes_no_cursor_older() {
 }
 
 #[test]
-fn nor_do_new_disks_outvote_a_log_that_has_no_count_as_at_an_upgrade() {
+fn new_disks_do_not_outvote_a_log_that_has_no_count_as_at_an_upgrade() {
     let mut group = Group::new(&[RETENTION; 3]);
     let message = group.publish(0);
     group.stores.iter_mut().for_each(|it| (it.saved, it.skew) = (None, micros(40 * DAY)));

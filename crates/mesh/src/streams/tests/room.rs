@@ -80,7 +80,7 @@ fn two_members_whose_topics_have_the_same_keepers_leave_those_room_for_others() 
 /// A keeper cannot see for whom a relay asks, and subscribing is free.
 #[test]
 #[should_panic(expected = "the relay has no plea left")]
-fn so_do_members_that_take_little_and_all_plead_through_one_relay() {
+fn members_that_take_little_and_all_plead_through_one_relay_leave_it_a_plea() {
     let mut rig = filled(RELAY + 1);
     (2..8).for_each(|it| _ = ask(&mut rig, OUTSIDER + it, 0..4, true));
     rig.subscribe();

@@ -99,9 +99,9 @@ impl World {
         self.learn(host, &self.relist(host, self.directory(), true));
     }
 
-    /// Takes `host` out of the directory. `witness` is the first to know: itself, if it is running.
-    pub fn depart(&mut self, host: usize, witness: usize) {
+    /// Takes `host` out of the directory. `informed` is the first to know: itself, if it is running.
+    pub fn depart(&mut self, host: usize, informed: usize) {
         let directory = self.relist(host, self.directory(), false);
-        self.learn(witness, &directory);
+        self.learn(informed, &directory);
     }
 }

@@ -28,7 +28,7 @@ fn a_reader_that_keeps_up_hears_of_no_expiry_after_clocks_were_weeks_behind() {
 
 /// Such a cursor does not know when its reader last lacked nothing.
 #[test]
-fn a_reader_that_goes_on_from_an_older_page_hears_of_none_either() {
+fn a_reader_that_goes_on_from_an_older_page_hears_of_no_expiry_after_clocks_were_weeks_behind() {
     let is_told = |largest_chapter| {
         let mut busy = Busy::new(Settings { largest_chapter, ..small_chapters(1) });
         let reader = busy.world.relays()[0];
@@ -45,7 +45,7 @@ fn a_reader_that_goes_on_from_an_older_page_hears_of_none_either() {
 
 /// The home's last messages are from before the chapters, and expire long before the page's.
 #[test]
-fn nor_does_it_hear_of_old_messages_that_its_page_has_only_sampled() {
+fn a_reader_hears_of_no_expiry_of_old_messages_that_its_page_has_only_sampled() {
     let mut busy = Busy::new(Settings { retention: 120 * SECOND, ..small_chapters(25) });
     let reader = busy.world.relays()[0];
     busy.publish(100, 10, 300);
@@ -195,7 +195,7 @@ fn assert_told(busy: &mut Busy, stream: Call) {
 }
 
 #[test]
-fn a_stream_is_told_of_such_a_chapter_though_it_has_too_few_keepers_to_be_sure() {
+fn a_stream_with_too_few_keepers_to_be_sure_is_told_of_a_chapter_that_expired_before_its_home() {
     let mut busy = with_a_lasting_home(u64::MAX);
     let reader = busy.world.relays()[0];
     let cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
@@ -208,7 +208,7 @@ fn a_stream_is_told_of_such_a_chapter_though_it_has_too_few_keepers_to_be_sure()
 }
 
 #[test]
-fn a_stream_that_was_cut_off_is_told_of_such_a_chapter() {
+fn a_stream_that_was_cut_off_is_told_of_a_chapter_that_expired_before_its_home() {
     for (has_pointer, reads_backwards) in [(false, false), (false, true), (true, true)] {
         let mut busy = with_a_lasting_home(u64::MAX);
         let reader = busy.world.relays()[0];
@@ -341,7 +341,7 @@ fn times_told(largest_chapter: u64, away: u32, spans: &[u32]) -> usize {
 }
 
 #[test]
-fn one_that_was_away_for_longer_hears_it_once() {
+fn a_reader_that_was_away_for_over_a_retention_hears_expired_once() {
     assert_eq!([u64::MAX, 40_000].map(|it| times_told(it, 150, &[3; 5])), [1; 2]);
 }
 
@@ -351,7 +351,7 @@ fn a_listener_that_keeps_resuming_on_a_quiet_topic_never_hears_expired() {
 }
 
 #[test]
-fn nor_does_one_whose_stream_was_open_and_quiet_for_a_retention() {
+fn a_listener_whose_stream_was_open_and_quiet_for_a_retention_never_hears_expired() {
     assert!(!is_told_in_silence(u64::MAX, &[150, 10]), "it has listened all along");
     assert!(!is_told_in_silence(40_000, &[150, 10]), "so has one of a topic with chapters");
 }

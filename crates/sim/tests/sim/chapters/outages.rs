@@ -128,12 +128,12 @@ fn a_failed_publish_that_appears_in_a_closed_chapter_reaches_streams_and_cursors
 }
 
 #[test]
-fn such_a_publish_reaches_them_though_its_node_has_restarted() {
+fn a_failed_publish_in_a_closed_chapter_reaches_readers_though_its_node_has_restarted() {
     assert_eq!([12, 40].map(|it| is_given_from_a_closed_chapter(0, Some(it))), [[true; 2]; 2]);
 }
 
 #[test]
-fn such_a_publish_reaches_them_though_its_node_has_crashed_before_it_failed() {
+fn a_failed_publish_in_a_closed_chapter_reaches_readers_though_its_node_crashed_before_it_failed() {
     assert_eq!(is_given_from_a_closed_chapter(0, Some(1)), [true; 2], "only history has it");
 }
 
@@ -217,12 +217,12 @@ fn a_reader_that_names_a_message_gets_what_a_cut_off_chapter_took_before() {
 }
 
 #[test]
-fn it_does_so_however_long_its_stream_was_held_up() {
+fn naming_a_message_gives_what_a_cut_off_chapter_took_however_long_the_stream_was_held_up() {
     assert!([40, 600].map(|it| is_given_after_a_cut_off_chapter(it, false)) == [true; 2]);
 }
 
 #[test]
-fn it_does_so_though_its_node_has_restarted_since_the_hold_up() {
+fn naming_a_message_gives_what_a_cut_off_chapter_took_though_the_node_has_restarted_since() {
     assert!(is_given_after_a_cut_off_chapter(40, true), "it skips one");
 }
 

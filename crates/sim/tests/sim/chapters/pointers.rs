@@ -112,7 +112,7 @@ fn one_keepers_open_chapters_leave_a_topic_readable() {
 /// No fellow is asked to take them, so none can refuse.
 #[test]
 #[should_panic(expected = "Overloaded")]
-fn nor_do_those_that_it_writes_on_its_own_disk() {
+fn open_chapters_that_a_keeper_writes_on_its_own_disk_leave_a_topic_readable() {
     let mut world = World::running(Settings { stores: 7, relays: 2, ..Settings::default() });
     let (liar, reader) = (keepers(&world)[1], world.relays()[0]);
     let sent = publish(&mut world, reader, 5);

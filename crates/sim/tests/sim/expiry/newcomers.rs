@@ -160,7 +160,7 @@ fn restart(world: &mut World, store: Node, disk: Option<Disk>) {
 }
 
 #[test]
-fn so_do_those_that_restart_before_they_have_heard_two_fellows() {
+fn new_disks_that_restart_before_they_have_heard_two_fellows_tell_of_an_earlier_expiry() {
     assert!(is_told_after(|world, _| {
         for store in world.stores() {
             let build = |most| hard_of_hearing(most, Arc::default());
@@ -175,7 +175,7 @@ fn so_do_those_that_restart_before_they_have_heard_two_fellows() {
 }
 
 #[test]
-fn so_do_two_new_disks_that_have_only_one_fellow_to_learn_from() {
+fn two_new_disks_with_only_one_fellow_to_learn_from_tell_of_an_earlier_expiry() {
     assert!(is_told_after(|world, _| {
         (0..2).for_each(|store| restart(world, Node(store), Some(Disk::default())));
         world.run_for(30 * SECOND);
@@ -183,7 +183,7 @@ fn so_do_two_new_disks_that_have_only_one_fellow_to_learn_from() {
 }
 
 #[test]
-fn so_do_disks_that_are_restored_from_before_that_expired() {
+fn disks_restored_from_before_an_expiry_tell_of_it_though_the_retention_was_lengthened() {
     assert!(is_told_after(|world, backups| {
         for (store, backup) in world.stores().into_iter().zip(backups) {
             restart(world, store, Some(backup));
@@ -203,7 +203,7 @@ fn a_short_retention_does_not_spread_to_stores_that_keep_a_long_one() {
 }
 
 #[test]
-fn nor_does_it_to_those_that_get_new_disks() {
+fn a_short_retention_does_not_spread_to_stores_that_get_new_disks() {
     mix_retentions(|world| {
         for store in world.stores() {
             restart(world, store, (store != Node(0)).then(Disk::default));

@@ -33,14 +33,14 @@ fn expired_after(world: &mut World, seconds: u32) -> usize {
 }
 
 #[test]
-fn they_do_so_though_a_check_falls_into_a_short_outage() {
+fn quiet_streams_keep_their_cursors_fresh_though_a_check_falls_into_a_short_outage() {
     let expired =
         [7, 9, 11, 13].map(|cut| expired_after(&mut with_retention(1, 5, 40 * SECOND), cut));
     assert_eq!(expired, [0; 4]);
 }
 
 #[test]
-fn they_do_so_once_the_retention_has_become_shorter() {
+fn quiet_streams_keep_their_cursors_fresh_once_the_retention_has_become_shorter() {
     let mut world = with_retention(1, 5, mesh::RETENTION);
     let earlier = world.subscribe(world.relays()[0], &topic(1), None).unwrap();
     world.run_for(70 * SECOND);

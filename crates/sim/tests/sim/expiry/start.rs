@@ -79,7 +79,7 @@ fn the_cursor_of_an_empty_page_is_told_though_that_was_partial_or_over_chapters(
 
 /// Its cursor goes back to the very start, where a reader is owed nothing that has gone.
 #[test]
-fn one_that_goes_on_by_partial_pages_is_told_of_what_they_lacked() {
+fn a_reader_that_goes_on_by_partial_pages_is_told_that_what_they_lacked_has_expired() {
     let (mut world, keepers, reader) = network(5, u64::MAX);
     let beginning = page(&mut world, reader, Start::Latest).newer;
     let lacked = world.publish(reader, &topic(0), b"on the homes alone").unwrap().0;

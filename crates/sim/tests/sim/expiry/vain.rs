@@ -127,7 +127,7 @@ fn one_keeper_cannot_make_a_fresh_cursor_say_expired() {
 }
 
 #[test]
-fn nor_can_one_of_three_though_only_two_are_read() {
+fn one_keeper_of_three_cannot_make_a_fresh_cursor_say_expired_though_only_two_are_read() {
     for liar in 0..3 {
         let mut world =
             World::new(Settings { stores: 3, retention: 60 * SECOND, ..Settings::default() });
@@ -208,7 +208,7 @@ fn a_reader_among_messages_from_clocks_that_were_weeks_behind_hears_of_no_expiry
 
 /// The topic has only ever had two messages, and both are still there.
 #[test]
-fn nor_does_it_in_a_network_that_is_older_than_its_retention() {
+fn a_reader_among_old_stamps_hears_of_no_expiry_in_a_network_older_than_its_retention() {
     for age in [0, 600] {
         let mut world = with_retention(1, 5, 300 * SECOND);
         world.run_for(age * SECOND);
@@ -241,7 +241,7 @@ fn a_reader_among_old_stamps_hears_of_no_expiry_where_notes_do_not_count() {
 
 /// Its key is older than the retention from the start, so only the messages beyond it can say when.
 #[test]
-fn such_a_reader_is_told_once_those_have_expired_though_the_topic_has_chapters() {
+fn a_reader_among_old_stamps_is_told_once_those_have_expired_though_the_topic_has_chapters() {
     for has_chapters in [false, true] {
         let mut world = with_retention(1, 7, 300 * SECOND);
         world.run_for(600 * SECOND);

@@ -225,7 +225,7 @@ fn a_store_without_an_address_finds_it_and_follows_a_change_that_disturbs_no_gro
 }
 
 #[test]
-fn stores_that_move_together_follow_though_they_are_each_others_witnesses() {
+fn stores_that_move_together_follow_though_they_are_each_others_observers() {
     for (seed, homes) in (0..8).zip([2, 4].into_iter().cycle()) {
         let (mut world, routers) = with_homes(seed, 1, homes);
         (50..).zip(&routers).for_each(|(to, it)| it.lock().unwrap().address = outside(to));
@@ -235,7 +235,7 @@ fn stores_that_move_together_follow_though_they_are_each_others_witnesses() {
 }
 
 #[test]
-fn a_store_that_moves_with_one_witness_up_says_so_and_follows_once_a_second_is_back() {
+fn a_store_that_moves_with_one_observer_up_says_so_and_follows_once_a_second_is_back() {
     let (mut world, routers) = with_homes(1, 2, 1);
     let home = Node(2);
     world.kill(Node(1));
@@ -250,7 +250,7 @@ fn a_store_that_moves_with_one_witness_up_says_so_and_follows_once_a_second_is_b
 }
 
 #[test]
-fn a_store_with_no_witness_left_does_not_say_that_it_is_reachable() {
+fn a_store_with_no_observer_left_does_not_say_that_it_is_reachable() {
     let (mut world, routers) = with_homes(1, 2, 1);
     [Node(0), Node(1)].into_iter().for_each(|server| world.kill(server));
     routers[0].lock().unwrap().address = outside(50);

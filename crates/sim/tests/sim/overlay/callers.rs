@@ -36,7 +36,7 @@ fn a_stranger_that_never_says_hello_keeps_no_neighbour_out() {
 }
 
 #[test]
-fn control_a_mute_stranger_that_dials_less() {
+fn a_mute_stranger_that_dials_seldom_keeps_no_neighbour_out() {
     mute_stranger(false);
 }
 
@@ -71,7 +71,7 @@ fn a_store_with_a_new_key_at_an_old_address_is_reached() {
 }
 
 #[test]
-fn control_a_new_key_at_a_new_address() {
+fn a_store_with_a_new_key_at_a_new_address_is_reached() {
     new_key(false);
 }
 
@@ -147,7 +147,7 @@ fn a_relay_is_not_cut_off_because_four_of_twenty_stores_stop() {
 }
 
 #[test]
-fn control_three_of_twenty_stores_stop() {
+fn a_relay_is_not_cut_off_because_three_of_twenty_stores_stop() {
     stores_stop(false);
 }
 

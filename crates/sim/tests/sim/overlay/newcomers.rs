@@ -88,7 +88,7 @@ fn what_newcomers_acknowledged_is_found_once_they_have_met_the_network() {
 }
 
 #[test]
-fn control_newcomers_whose_address_is_up() {
+fn what_newcomers_acknowledged_is_found_if_their_bootstrap_address_is_up() {
     SEEDS.for_each(|seed| newcomers_lose_no_message(seed, false));
 }
 

@@ -42,7 +42,7 @@ fn an_old_disks_checkpoints_agree_as_soon_though_most_partners_stay_dead() {
 
 /// Stores call a relay that they miss only for a day, so after that all depends on the relay.
 #[test]
-fn so_they_do_if_the_heal_comes_days_after_the_start() {
+fn an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal_that_comes_days_after_the_start() {
     for seed in 0..2 {
         let mut settings = Settings { encode: false, cells: Some(1), ..lossy(seed, 48, 1) };
         settings.ledger.checkpoint_interval = SECOND;

@@ -31,7 +31,7 @@ fn the_clocks_of_revoked_stores_stop_no_publish() {
 }
 
 #[test]
-fn control_revoked_stores_with_right_clocks() {
+fn revoked_stores_with_right_clocks_stop_no_publish() {
     revoked_clocks(false);
 }
 
@@ -157,7 +157,7 @@ fn what_a_revoked_operator_signs_changes_nothing() {
 }
 
 #[test]
-fn control_a_stranger_that_hands_on_nothing() {
+fn a_stranger_that_hands_on_nothing_of_a_revoked_operators_changes_nothing() {
     hand_on(false);
 }
 
@@ -230,6 +230,6 @@ fn a_revocation_brings_no_dead_stores_back_to_stop_a_group() {
 }
 
 #[test]
-fn control_the_same_store_leaves() {
+fn a_founders_last_store_that_leaves_brings_no_dead_stores_back_to_stop_a_group() {
     (0..10).for_each(|seed| last_founder_goes(seed, false));
 }

@@ -212,7 +212,7 @@ fn beside_a_bare_liar() -> World {
 
 /// A majority would be the liar and the two spares.
 #[test]
-fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_lost_disk() {
+fn a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_lost_disk() {
     let lacks = lacks_beside_a_lost_disk(&mut beside_a_bare_liar());
     assert_eq!(lacks, 0, "messages that some complete page lacks");
 }
@@ -282,7 +282,7 @@ fn read_beside_a_restored_home(restore: fn(&mut World, Node, Disk) -> Disk) {
 }
 
 #[test]
-fn one_that_lies_to_its_fellows_too_hides_nothing_beside_a_folder_that_is_a_moment_old() {
+fn a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_folder_a_moment_old() {
     read_beside_a_restored_home(World::restore_folder);
 }
 
@@ -317,7 +317,7 @@ mod beyond_the_assumptions {
     /// The liar, the old disk and the absent store are all three holders. The old disk is what a power cut
     /// could have left, so refusing here would refuse after every power cut beside a dead store.
     ///
-    /// What holds: `one_that_lies_to_its_fellows_too_hides_nothing_beside_a_folder_that_is_a_moment_old`
+    /// What holds: `a_keeper_that_lies_to_readers_and_fellows_hides_nothing_beside_a_folder_a_moment_old`
     /// and `what_a_liar_hid_beside_a_rolled_back_disk_is_served_once_the_third_home_is_back`.
     #[test]
     #[should_panic(expected = "messages that a complete page lacks")]

@@ -135,7 +135,7 @@ fn relays_that_are_busy_for_a_moment_fail_no_publish() {
 }
 
 #[test]
-fn nor_do_relays_that_call_all_keepers_overloaded_for_a_moment() {
+fn relays_that_call_all_keepers_overloaded_for_a_moment_fail_no_publish() {
     publish_past_relays_that_say(Refusal::Overloaded);
 }
 
@@ -192,7 +192,7 @@ fn a_page_does_not_wait_to_ask_dead_keepers_about_a_late_message() {
 }
 
 #[test]
-fn nor_does_the_first_page_that_a_node_reads_after_their_death() {
+fn a_nodes_first_page_after_keepers_die_does_not_wait_to_ask_them_about_a_late_message() {
     read_a_late_message_beside_dead_keepers(false);
 }
 

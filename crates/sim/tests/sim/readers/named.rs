@@ -121,25 +121,25 @@ fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give()
 }
 
 #[test]
-fn it_does_so_though_one_part_of_the_stream_was_seconds_behind() {
+fn naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind() {
     name_each_live_message(20_000, Duration::from_millis(600), 3, 1);
 }
 
 /// A message that the stream's source has missed comes round by a spare.
 #[test]
-fn it_does_so_though_lost_packets_reorder_a_topic_without_chapters() {
+fn naming_a_live_message_skips_nothing_though_lost_packets_reorder_a_topic_without_chapters() {
     name_each_live_message(u64::MAX, Duration::from_millis(40), 40, 1);
 }
 
 #[test]
-fn it_does_so_in_a_crowd() {
+fn naming_a_live_message_skips_nothing_in_a_crowd() {
     for listeners in [4, 8, 30] {
         name_each_live_message(u64::MAX, Duration::from_millis(40), 10, listeners);
     }
 }
 
 #[test]
-fn it_does_so_at_once_though_its_source_has_yet_to_copy_what_it_missed() {
+fn naming_a_message_gives_at_once_what_the_streams_source_has_missed_and_yet_to_copy() {
     for (seed, home) in (0..3).zip(0..3) {
         let (mut world, keepers, [reader, writer]) = five(seed, None);
         let mut member = Member::join(&mut world, reader);

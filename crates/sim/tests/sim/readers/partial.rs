@@ -167,7 +167,7 @@ fn a_partial_page_is_whole_though_keepers_fall_silent_as_their_group_changes() {
 
 /// Each part waits only 4 s for keepers that are not ready.
 #[test]
-fn so_is_one_over_chapters() {
+fn a_partial_page_over_chapters_is_whole_though_keepers_fall_silent_as_their_group_changes() {
     assert!(cuts().all(|case| short_pages(true, case) == 0), "a page is incomplete");
 }
 

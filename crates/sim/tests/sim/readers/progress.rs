@@ -103,7 +103,7 @@ impl Filter for Unmarked {
 
 /// Each lap then takes two rounds, and breaks in the second.
 #[test]
-fn a_fresh_cursor_is_not_refused_beside_such_a_keeper_that_heeds_no_mark() {
+fn a_fresh_cursor_is_not_refused_beside_a_keeper_that_says_it_is_renewed_and_heeds_no_mark() {
     assert_none("refused pages", Lie::Renewed, |seed, lie| {
         let mut world = World::new(Settings { seed, stores: 5, ..Settings::default() });
         if let Some(lie) = lie {
@@ -120,7 +120,8 @@ fn a_fresh_cursor_is_not_refused_beside_such_a_keeper_that_heeds_no_mark() {
 
 /// Among four, with a third keeper down, nobody can take the liar's place.
 #[test]
-fn a_reader_that_needs_such_a_keeper_is_refused_and_not_held_in_a_circle() {
+fn a_reader_that_needs_a_keeper_which_always_says_it_is_renewed_is_refused_and_not_held_in_a_circle()
+ {
     let mut world = World::new(Settings { stores: 4, relays: 2, ..Settings::default() });
     let group = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
     let [liar, emptied, down] = [0, 1, 3].map(|rank| world.node(group[rank]).unwrap());
@@ -171,7 +172,7 @@ fn a_reader_that_needs_a_keeper_which_has_restarted_goes_on() {
 
 /// One of the two is honest, so the lap is broken however young it is.
 #[test]
-fn so_does_one_at_once_if_two_keepers_have_caught_up_beside_a_liar() {
+fn a_reader_goes_on_at_once_if_two_restarted_keepers_have_caught_up_beside_a_liar() {
     let (mut world, keepers, [reader, slow]) = five(0, Some(Lie::JustCaughtUp));
     world.set_clock(slow, -250_000);
     publish(&mut world, reader, 1);
@@ -193,7 +194,7 @@ fn so_does_one_at_once_if_two_keepers_have_caught_up_beside_a_liar() {
 
 /// Stores that have no room to catch up are all needed for a page, though each has restarted.
 #[test]
-fn so_does_one_among_full_stores_that_lose_power_in_its_laps() {
+fn a_reader_goes_on_among_full_stores_that_lose_power_in_its_laps() {
     let (mut world, keepers, [reader, slow]) = five(0, None);
     world.set_clock(slow, -250_000);
     publish(&mut world, reader, 1);

@@ -126,7 +126,7 @@ fn what_a_home_has_missed_in_a_short_cut_just_before_is_given() {
 
 /// Its copies are then dated back to before the named message, like those of any repair.
 #[test]
-fn so_is_what_a_home_has_missed_in_a_long_one() {
+fn what_a_home_has_missed_in_a_long_cut_before_the_named_message_is_not_skipped() {
     assert_ne!(fate_of_what_a_home_has_missed(40), Fate::Skipped, "it skips one");
 }
 
@@ -180,7 +180,7 @@ fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_na
 
 /// Only two keepers that answer can then say that they took it from its sender.
 #[test]
-fn nor_does_it_bring_one_while_a_spare_that_took_it_is_down() {
+fn naming_an_acknowledged_message_brings_no_warning_while_a_spare_that_took_it_is_down() {
     let (mut world, keepers, [reader, writer]) = five(1, None);
     let mut member = Member::join(&mut world, reader);
     let old = publish(&mut world, writer, 1)[0];

@@ -230,7 +230,7 @@ fn cursors_lead_to_what_a_liar_hid_with_and_without_chapters() {
 /// Once the outage is known, a page is refused at once. An answer that is only late must not make
 /// three keepers pass for two, since it is the cause that leads a client to the partial page.
 #[test]
-fn the_cause_stays_the_same_while_packets_are_lost() {
+fn the_cause_of_a_refused_page_stays_the_same_while_packets_are_lost() {
     for seed in 0..4 {
         let mut world = World::running(Settings { cells: Some(4), ..lossy(seed, 7, 1) });
         let [reader, down @ .., slow, _] = keepers(&world);

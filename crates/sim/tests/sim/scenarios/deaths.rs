@@ -87,7 +87,7 @@ fn a_dead_keeper_and_one_other_fault_need_no_operator() {
 }
 
 #[test]
-fn a_group_of_four_excuses_its_dead_keeper_too() {
+fn a_group_of_four_excuses_its_dead_keeper() {
     for seed in 0..6 {
         let (mut world, topic) = (World::running(lossy(seed, 4, 1)), topic(0));
         let user = world.relays()[0];

@@ -39,11 +39,11 @@ fn a_fresh_stream_gives_nothing_old_though_a_keepers_clock_is_slow() {
 }
 
 #[test]
-fn nor_though_the_writers_is_fast() {
+fn a_fresh_stream_gives_nothing_old_though_the_writers_clock_is_fast() {
     gives_only_new_messages(120_000, |_, relays| relays[..1].into());
 }
 
 #[test]
-fn nor_though_the_readers_own_is_slow() {
+fn a_fresh_stream_gives_nothing_old_though_the_readers_own_clock_is_slow() {
     gives_only_new_messages(-40 * DAY_MS, |_, relays| relays[1..4].into());
 }

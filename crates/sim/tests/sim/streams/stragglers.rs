@@ -158,7 +158,7 @@ fn missed_beside(seed: u64, change: Change) -> usize {
 }
 
 #[test]
-fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
+fn readers_get_a_failed_publish_whose_keepers_change_or_restart_before_it_appears() {
     let changes = [Change::Join, Change::Leave, Change::Crash, Change::LateJoin];
     let missed =
         changes.map(|change| (0..6).map(|seed| missed_beside(seed, change)).sum::<usize>());
@@ -166,21 +166,21 @@ fn so_does_one_whose_keepers_change_or_restart_before_it_appears() {
 }
 
 #[test]
-fn so_does_one_that_appears_as_all_stores_return_from_a_power_cut() {
+fn readers_get_a_failed_publish_that_appears_as_all_stores_return_from_a_power_cut() {
     let missed: Vec<_> = (0..6).map(|seed| missed_beside(seed, Change::Blackout)).collect();
     assert_eq!(missed, [0; 6], "only history has them");
 }
 
 /// The copy looks just like an acknowledged message that those two hold as well, until they return.
 #[test]
-fn so_does_one_that_spreads_while_two_keepers_are_down() {
+fn readers_get_a_failed_publish_that_spreads_while_two_keepers_are_down() {
     let missed = (0..6).map(|seed| missed_beside(seed, Change::LateJoinBesideTwoDown));
     assert_eq!(missed.sum::<usize>(), 0, "only history has them");
 }
 
 /// Only the lone keeper can still tell it from an acknowledged one, though it `restarts`.
 #[test]
-fn so_does_one_that_spreads_after_both_other_homes_have_lost_their_disks() {
+fn readers_get_a_failed_publish_that_spreads_after_both_other_homes_have_lost_their_disks() {
     for (seed, restarts) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = World::running(Settings { seed, ..Settings::default() });
         let (mut homes, reader) = (keepers(&world)[..3].to_vec(), world.relays()[0]);
@@ -238,7 +238,7 @@ fn is_given_after(minutes: u32) -> [bool; 2] {
 }
 
 #[test]
-fn so_does_one_that_first_spreads_after_half_a_retention() {
+fn readers_get_a_failed_publish_that_first_spreads_after_half_a_retention() {
     assert_eq!(is_given_after(66), [true; 2], "only history has it");
 }
 
@@ -399,12 +399,12 @@ fn a_cursor_gets_an_acknowledged_retry_after_its_copies_have_been_replaced() {
 
 /// The spares copy nothing that three homes hold, so the first try's keeper must learn of the retry.
 #[test]
-fn it_gets_one_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks() {
+fn a_cursor_gets_a_retry_after_the_spares_and_then_two_homes_at_once_have_lost_their_disks() {
     assert!(!skips_a_retry(0, 0, &[&[3], &[4], &[1, 2]]), "the cursor skips it");
 }
 
 #[test]
-fn it_does_however_the_retry_went_past_the_first_trys_keeper() {
+fn a_cursor_gets_a_retry_however_it_went_past_the_first_trys_keeper() {
     for away in [Away::Paused, Away::Down, Away::Unasked] {
         for (rank, others) in [(0, [1, 2]), (1, [0, 2]), (2, [0, 1])] {
             let turns = [&[3][..], &[4], &others];

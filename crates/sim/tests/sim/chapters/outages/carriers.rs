@@ -85,7 +85,7 @@ fn a_publish_that_was_too_late_for_its_chapter_reaches_readers_though_its_node_i
 }
 
 #[test]
-fn it_does_so_though_all_stores_crash_just_after_it_came() {
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_just_after_it_came() {
     let mut closed = Closed::new(small_chapters(45));
     let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
     let world = &mut closed.busy.world;
@@ -95,7 +95,7 @@ fn it_does_so_though_all_stores_crash_just_after_it_came() {
 }
 
 #[test]
-fn it_does_so_though_the_home_is_full() {
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_the_home_is_full() {
     let mut settings = Settings { largest_chapter: u64::MAX, ..small_chapters(46) };
     (settings.log.max_bytes, settings.ledger.allowances) = (600_000, false);
     let mut closed = Closed::new(settings);
@@ -115,7 +115,7 @@ fn it_does_so_though_the_home_is_full() {
 }
 
 #[test]
-fn it_does_so_though_it_is_a_day_old_by_then() {
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_it_is_a_day_old_by_then() {
     let mut closed = Closed::new(small_chapters(45));
     let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
     let world = &mut closed.busy.world;
@@ -125,7 +125,7 @@ fn it_does_so_though_it_is_a_day_old_by_then() {
 
 /// Its one keeper takes it in time by its own clock, and so makes no note.
 #[test]
-fn so_does_one_that_leaves_its_only_keeper_after_a_day() {
+fn a_publish_that_leaves_its_only_keeper_a_day_after_its_chapter_closed_reaches_readers() {
     let mut closed = Closed::new(small_chapters(45));
     let (world, chapter) = (&mut closed.busy.world, closed.chapter);
     let lone = world.setup(Node(0)).directory.group(chapter.prefix()).keepers[0];
@@ -195,7 +195,7 @@ impl Filter for Antedating {
 
 /// One honest keeper had it in time, while it was cut off.
 #[test]
-fn a_failed_publish_is_carried_home_though_a_liar_says_that_it_had_it_in_time_too() {
+fn a_failed_publish_is_carried_home_though_a_liar_also_says_that_it_had_it_in_time() {
     let (mut closed, (failed, cut)) = Closed::after(small_chapters(45), |world, chapter| {
         let keepers = world.setup(Node(0)).directory.group(chapter.prefix()).keepers.clone();
         let [lone, liar] = [0, 1].map(|rank| world.node(keepers[rank]).unwrap());

@@ -3,10 +3,10 @@
 use base::Set;
 
 use super::Gossip;
-use crate::record::{Ballot, Key, Listing, MAX_VOTES, WITNESS_PAGES};
+use crate::record::{Ballot, ENDORSEMENT_PAGES, Key, Listing, MAX_VOTES};
 use crate::{Record, position};
 
-const MOST: usize = MAX_VOTES * WITNESS_PAGES as usize;
+const MOST: usize = MAX_VOTES * ENDORSEMENT_PAGES as usize;
 
 impl Gossip {
     /// Looks at each directory once, if this node is a store in it.
@@ -17,12 +17,12 @@ impl Gossip {
             && self.directory.live_store(&self.id()).is_some()
             && let Some(listing) = self.own_listing().cloned()
         {
-            self.witness(&listing);
+            self.endorse(&listing);
         }
     }
 
     /// Names the evictions near the places of `own`, a listing that is current or about to be.
-    pub(super) fn witness(&mut self, own: &Listing) {
+    pub(super) fn endorse(&mut self, own: &Listing) {
         let seat = own.credential.seat();
         let further = self.table.offer(seat).filter(|it| it.id == own.id);
         let mut positions = further.map_or_else(Vec::new, |it| it.places.clone());
@@ -30,11 +30,11 @@ impl Gossip {
         let due: Set<_> =
             self.directory.voted_out_near(&positions).into_iter().take(MOST).collect();
         let read = |page| {
-            let last = self.table.get(&Key::Witness(seat, page)).and_then(Record::as_ballot);
+            let last = self.table.get(&Key::Endorsement(seat, page)).and_then(Record::as_ballot);
             let named = last.filter(|it| it.voter == own.id).map(|it| it.against.clone());
             (last.map_or(0, |it| it.sequence.saturating_add(1)), named.unwrap_or_default())
         };
-        let pages: Vec<_> = (0..WITNESS_PAGES).map(read).collect();
+        let pages: Vec<_> = (0..ENDORSEMENT_PAGES).map(read).collect();
         let named: Set<_> = pages.iter().flat_map(|it| &it.1).copied().collect();
         let mut missing: Vec<_> = due.difference(&named).copied().collect();
         let crowded = named.len() + missing.len() > MOST;
@@ -49,7 +49,12 @@ impl Gossip {
                 against.extend(missing.drain(..taken));
                 let ballot =
                     Ballot { voter: own.id, credential: own.credential.clone(), sequence, against };
-                self.accept(Record::witness(&self.charter.network(), &self.identity, page, ballot));
+                self.accept(Record::endorsement(
+                    &self.charter.network(),
+                    &self.identity,
+                    page,
+                    ballot,
+                ));
             }
         }
     }

@@ -45,7 +45,7 @@ pub struct Admin {
     pub token_hash: String,
 }
 
-pub struct Witness {
+pub struct RevokedTokens {
     data: PathBuf,
     written: Option<String>,
     /// It has a seal, if only a copy.
@@ -55,7 +55,7 @@ pub struct Witness {
     revoked: HashSet<String>,
 }
 
-impl Witness {
+impl RevokedTokens {
     pub fn open(data: &Path, mark: &Mark) -> io::Result<Self> {
         let (list, note) = (data.join(REVOKED), data.join(NOTE));
         let listed = if list.try_exists()? { fs::read(&list)? } else { Vec::new() };

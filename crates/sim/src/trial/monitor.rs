@@ -35,21 +35,21 @@ struct Testimony {
 }
 
 #[derive(Clone)]
-pub(super) struct Witnesses {
+pub(super) struct Monitors {
     testimony: Arc<Mutex<Testimony>>,
     sabotage: Option<Sabotage>,
     pub liar: Option<(Node, Lie)>,
     trace: bool,
 }
 
-impl Witnesses {
+impl Monitors {
     pub fn new(options: &Options, liar: Option<(Node, Lie)>, retention: Duration) -> Self {
         let testimony = Testimony { lifetimes: Lifetimes::new(retention), ..Testimony::default() };
         let &Options { sabotage, trace, .. } = options;
         Self { testimony: Arc::new(Mutex::new(testimony)), sabotage, liar, trace }
     }
 
-    /// Starts the node with a witness of its own.
+    /// Starts the node with a monitor of its own.
     pub fn start(&self, world: &mut World, node: Node) {
         world.disk(node).log.ignore_syncs(self.sabotage == Some(Sabotage::NoSync));
         let (all, started) = (self.clone(), world.now());
@@ -63,7 +63,7 @@ impl Witnesses {
             let durable = std::mem::take(&mut setup.saved).into_iter().collect();
             let (peers, appends, saves) = Default::default();
             let all = all.clone();
-            filter(machine, Witness { all, node, started, setup, peers, appends, saves, durable })
+            filter(machine, Monitor { all, node, started, setup, peers, appends, saves, durable })
         };
         world.set_build(node, Arc::new(build));
         world.start(node);
@@ -115,8 +115,8 @@ impl Witnesses {
     }
 }
 
-struct Witness {
-    all: Witnesses,
+struct Monitor {
+    all: Monitors,
     node: Node,
     /// The world's time when the node's monotonic clock read zero.
     started: Instant,
@@ -127,7 +127,7 @@ struct Witness {
     durable: Map<Vec<u8>, Vec<u8>>,
 }
 
-impl Filter for Witness {
+impl Filter for Monitor {
     fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
         if self.all.trace && !matches!(input, Input::Wake) {
             let link = if let Input::Frame { link, .. } = input { Some(link) } else { None };
@@ -196,7 +196,7 @@ impl Filter for Witness {
     }
 }
 
-impl Witness {
+impl Monitor {
     fn world_time(&self, now: Now) -> Instant {
         Instant(self.started.0 + now.instant.0)
     }

@@ -23,7 +23,7 @@ pub fn edge(chapter: &Chapter, cursor: &Cursor) -> Option<Key> {
 }
 
 #[derive(Clone)]
-pub struct Place {
+pub struct ReadPosition {
     home: Cursor,
     mark: Bookmark,
     /// No message that it lacks, in any part, arrived before this.
@@ -32,7 +32,7 @@ pub struct Place {
     is_home: bool,
 }
 
-impl Place {
+impl ReadPosition {
     /// A cursor from before the first chapter has begun none, unless it is only a place in history's order.
     pub fn of(mut home: Cursor) -> Self {
         let is_bare = home.marks.is_empty() || home.marks.covered() == Stamp::MAX;
