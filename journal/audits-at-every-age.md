@@ -24,3 +24,7 @@ one message must stay missing for 20 minutes, which covers the clocks that keepe
 fellows distrust it, and by 240 s every message is on three other disks. (`forgets-after.json` beside a cluster node's config makes it such a store.)
 
 **Left open.** A store that fetches each challenged message from a fellow passes. Leads, and who is challenged, have [since changed](who-is-inspected.md).
+
+## The finer rules
+
+Fellows do not draw a message in its first 20 minutes or last 40, nor past 30 days. A store is blamed only by a fellow that drew the message, and only for the time that it said it was ready.

@@ -81,3 +81,8 @@ The first move delays a topic's streams once, by about 2 s, since each starts ag
 
 The outside check found one acknowledged message on three disks and in no page. It was sent while every clock was 40 days behind. Reading the code showed that a reader dropped a chapter once its *range* lay before the
 horizon, although its keepers keep it for a retention of counted time. A reader now also waits for the closing time, which is by the arrival clock. A unit test fails without that. The run's logs were gone, so it is not proved that this was the cause.
+
+## The finer rules
+
+- A store weighs its topics while it runs. After a restart it knows only the heaviest of each segment, so another may take one more limit before it moves.
+- A pointer's word that earlier chapters have closed counts only once two keepers of the home have passed that time without a recent step of the clock.

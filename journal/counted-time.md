@@ -62,3 +62,10 @@ gives the whole network a retention of 15 to 60 s. With wrong clocks and power c
 
 **Not built: ages in place of dates.** Copies would carry their age, and a store would be credited only with what its fellows counted while it was down. That is exact for any skew, but a store whose fellows
 were down at other times keeps messages longer, and so copies them back. The margin costs 0.14% of a disk. Its limit is a short retention among clocks that stay minutes apart, which the trials do not draw.
+
+## The finer rules
+
+- A store that was down takes its fellows' count, as far as its own clock agrees, and never past a date that it has since given a message.
+- One that has lost its count, or is new, takes the lowest count of its fellows. Its own clock begins one only once it has heard them all.
+- A fellow that has never been heard asks for 30 days against a shorter retention, and sides with a longer one.
+- Each keeper tells a reader how far it has let messages expire, and the middle answer counts.

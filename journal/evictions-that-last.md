@@ -20,3 +20,7 @@ A record that carries its three votes, and is final, was only reasoned about. A 
 
 Letting the two other voters swear that the third vote came in time does not help. Two members and any revoked key could sign the same, so two would be enough to evict.
 Nothing is lost meanwhile: the store is as any dead one, and its fellows vote again.
+
+## The finer rules
+
+The stores within 5 operators of an evicted one endorse the vote, each for the nearest 256 evictions. A place that has no serial gives no vote.

@@ -28,3 +28,9 @@ need a second checkpoint to record the gift. A sixteenth of the soft limit stays
 
 **A falling limit** would take a convicted freeloader from full service to cut off with no warning. The hard limit therefore stops 1,000 units above
 its exposure. It stops closer for a peer that has taken little.
+
+## The finer rules
+
+- The advance lapses while signed debt is past the soft limit.
+- A peer that is not blamed is refused for debt only once it has served or refused to.
+- One that is held for a signature, for the ratio check or as a new member may still take 64 units, or `base_limit` if it has signed and served before, plus its growth.

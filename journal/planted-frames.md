@@ -14,3 +14,7 @@ that could lie inside the damaged record is dropped. That costs up to 65 KiB of 
 after a hole that is exactly as long as its header says, unless a flipped bit in that length explains it (`a_flipped_bit_in_a_segment_without_secret_numbers_costs_one_message_unless_it_holds_a_frame`, `a_length_that_is_flipped…`). Damage to a header still costs the 65 KiB.
 
 **Not chosen.** Stepping over a bad frame by its length fails when the header is what was damaged. Checking a found frame's id against its record still lets a sender choose its dates.
+
+## The finer rules
+
+A segment of an earlier release has a low number. After a bad frame there, a reader also drops the frames of the next 65 KiB, unless the damage is just one frame with a sound length. Repair copies them again.

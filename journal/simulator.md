@@ -95,3 +95,21 @@ In the last, 95 of the 334 that destroyed a store needed an operator. Stores are
 
 **Wrong guess: that those were only trials in which a copy might be lost.** A stricter rule showed 43 of 108 in a mix with no power cut or lost disk at all, only stops, kills, joins and leaves.
 A store could resume only in the group that it had left. A crash [no longer counts](a-third-keeper-fails.md), and a clean stop still does.
+
+## The finer rules
+
+One seed in ten has 10 to 16 stores, and one in forty has 33 to 40 and a crowd of streams. Most of their faults strike the keepers of one topic.
+
+- A third of the pages may be partial. Those must be whole too, while three keepers are sound and none lies.
+- No answer speaks of expiry within a retention of the founding, or of when its reader was last at the end.
+- Time without CPU does not count against a stream. Readers get 13 minutes more to see a failed publish that history has.
+- After more faults than a group can spare, or a loss of data beside another fault, a store excuses refusals while it says that it is not ready. For a page that must be sure, two faulty stores are too many, and a liar counts. A retry under a wrong time needs every store.
+
+A seed that leaves 3 when divided by 8 also has a store that lies to readers, which counts as one of the two that may lose data. In those seeds and a quarter of the rest, streams are left and resumed every second.
+Readers pass their cursors on as text, and four more come during the faults without one.
+
+Faults stay within [what the promises assume](../docs/guarantees.md#what-they-all-assume). Three quarters of the seeds have [chapters](../docs/internals/chapters.md) of a few messages. A third of the seeds cut `vote_out_after` to 20 s, so that partitions outlast it.
+Up to two stores are destroyed. If others still wait for one after 45 s, or two died together, or one of four beside a liar, the trial [gives them up](../docs/internals/replication.md#stores-that-never-return), as an operator would. In half of the last kind the liar stops lying instead.
+Waiting fails the trial unless, before the group had 15 s of peace, two more of its stores (one, of four) lost power or data, ran twice, joined or left.
+Half of the clean stops leave a marker. A stop counts too if the group has changed, or has only four. Once one store is excused, its group is one of four. A crash never does. Where no vote can end it, a fenced store may also wait for fellows to save its return. So may one that lost data before the destroyed one was excused.
+Repeats after a resumed cursor, and passing distrust of an honest node, are only counted.

@@ -43,3 +43,7 @@ Every old message was read through a random node six times while places were tak
 
 **The price** is that of a join, for each place. Of 1,500 fault seeds, a quarter with mixed sizes, two failed, both just after a new place. In one, two homes were catching up and missed a write that the third then lied about.
 In the other a store was destroyed within a second of two regroupings, beside an old disk and a restart, and had to be given up.
+
+## The finer rules
+
+A store wants as many places as it is times larger than a small store: the third smallest, or the one at the lowest tenth, not counting those under 1/32 of the median. It may take three more once it is a fifth full.

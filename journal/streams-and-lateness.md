@@ -72,3 +72,15 @@ So the rest of the streams' cost can fall only with longer waits, which the deli
 `one_keeper_cannot_withhold_a_message_while_the_entry_that_passes_tips_on_is_dead` needs a beat about every 4 s to each entry, which is several times what a quiet node sends. `a_message_that_is_later_than_the_archive_reaches_ends_no_stream` needs memory without a bound.
 
 The streams have one timer for a follower where they had six lists, one for a feed where they had two, and one table of listeners. They are about 130 lines longer all the same, mostly for the budgets.
+
+## The finer rules
+
+| what is late | what the node does |
+|---|---|
+| a source's start, by 2 to 3 s, or up to twice that on a slow link | It asks one more, and takes whichever starts first. A third costs a *move*. |
+| a witness's start | The root goes live with three keepers, and the others join when they can. |
+| a witness's report, by 15 s | Replacing it costs a move. |
+| a message that a [tip](../docs/internals/streams.md#tips) has named | Reading history for it costs a *check*. |
+| every packet of a neighbour | Taking it [for dead](../docs/internals/streams.md#when-a-source-dies) before its link ends costs a move. |
+
+`streams/budget.rs` has the budgets of moves and of checks.

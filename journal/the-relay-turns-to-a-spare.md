@@ -65,3 +65,7 @@ by its result. If it has under half of what the other keepers offer, it is read 
 
 Two lies are left. A keeper can claim that a reader has had a late message, which the reader then skips. Checking that needs the cursor to remember what one keeper alone had given.
 And a stream's sweep waits for a keeper that feeds it, even one that always says it has just caught up.
+
+## The finer rules
+
+A write passes over only one home for mere lateness. A keeper that was late is asked last until it answers.

@@ -165,3 +165,12 @@ Each rule was removed in turn. "Seed" is the first of the mixed-fault seeds 0 to
 
 That table is from before restarted stores stopped counting. With the rules of 23e2f6c, seeds 1,000 to 2,499 show no such read, and every run heals. Each has 36 random steps
 on 3 to 12 stores. Clocks in this test agree, and its partitions cut both ways.
+
+## The finer rules
+
+- An empty disk is a lost one if the directory lists its store. A store is new only if it found no listing of its own, and two fellows (one, in a group of three) never knew it. It saves that its disk is in doubt before it copies anything.
+- While a group of three waits to change, two of them and one newcomer still answer reads, since nothing can be written without them.
+- A full store that cannot copy what it lacks refuses subscriptions, and marks its answers as incomplete. Those count only in a read that every keeper answers. So a group that is wholly full serves history while all its keepers are up.
+- A rehearsal counts only future keepers among a message's three holders, and copies only settled messages. The switch compares everything if one of those keepers is away, has restarted or has lost data.
+- For a vote, a fellow's silence counts only from the last time that the voter itself could hear nobody.
+- The first cursor from a partial page of only two keepers stays five minutes behind their clocks, since the other three may be paused.

@@ -115,3 +115,18 @@ At 175 µs the slowest machine was 98% busy, and 99.88% were acknowledged at a p
 - Merging three times as steeply, from 40 ms, was to relieve a machine at 95%. Its publishes' p99 stayed at 403 ms against 408, and deliveries went from 1.9 s to 3.7. A real run had 1.2 s at the default load.
 - Going round swamped neighbours was built for the drowned machine, gained nothing there, and was dropped. It came back when a build that still had it did better under overload.
 - Allowing a delayed acknowledgement the peer's backlog twice saved one resend in seven beside a drowned machine, but found a dead peer later than its test allows.
+
+## The finer rules
+
+| a segment that | asks for an acknowledgement after | so its loss costs |
+|---|---|---|
+| has another right behind it | 44 ms, which that one puts off | 50 ms |
+| is the last of several | 1.9 s | 90 ms |
+| is the first in 1.9 s | no wait | 50 ms |
+| is any other | 320 ms | up to 370 ms |
+| the same, from a [backlog](../docs/internals/transport.md#slow-and-silent-peers) of 30 ms at either end | 1.9 s | the time to the next, or 2 s |
+
+- A relayed request may wait a round trip and 48 ms for its acknowledgement, unless it is a publish and its sender has packets to spare. A busy sender allows a publish what three in four proofs have lately needed, up to 1 s.
+- A proof that is sent twice on a busy link is acknowledged within 1.9 s.
+- A repeated segment that waited in the socket while its answer left is not answered again.
+- Reads are sent twice only by a node that has more than one core, and whose packets wait under 1.5 ms.

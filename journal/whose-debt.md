@@ -74,3 +74,9 @@ The verdict now stands for 2 s after most witnesses last agreed, as each witness
 `an_honest_user_hears_of_no_debt_though_most_neighbours_lie` is expected to fail, and no rule can mend its kind. Take a cheat that drops the requests that reach it, among honest neighbours, who in time refuse it.
 Now move the dropping to the other end of each link. The cheat is an honest node, its neighbours lie, and its core gets the very same frames. So whatever tells the first one's users of a debt tells the second's.
 A rule can only choose how many must lie, and the fourth promise needs some number to be enough.
+
+## The finer rules
+
+- A relay passes on its own debts as *busy*, and a keeper's own word outranks a relay's.
+- While most neighbours refuse a node for debt and it knows of no keeper that is down, a relay that has brought it no proof cannot make keepers count as unreachable.
+- Of the last eight members that answered, only those that have worked for the node count. Lost links stay among the eight.
