@@ -1,0 +1,411 @@
+# Journal
+
+Each file records one decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+An entry describes the code of its day, so its figures and details may have changed since. [The manual](../README.md#documentation) describes today's.
+
+This index lists the decisions that still stand, by subject, with each subject's main ones first. [Superseded entries](#superseded) come last.
+
+## Shape of the system
+
+- [The main number is the p99 from publish to acknowledgement](job-and-target.md)
+- [What a review on paper changed in the first design](first-design-review.md)
+- [What one took out of the second, numbered messages among it](second-design-review.md)
+- [Links deliver frames in any order, and origin and relay share one path](core-boundary.md)
+- [Each part of the core owns its state](parts-of-the-core.md)
+- [Frames only grow at the end, so each release links to the one before](a-wire-that-can-grow.md)
+- [A table of open calls sees that each is answered](open-calls.md)
+- [The release build is quick, and packages use a slower profile](quick-builds.md)
+
+## Links and routing
+
+- [Two hops on many silent links, and not three on few](two-hops.md)
+- [The hop next to the keepers turns to a spare](the-relay-turns-to-a-spare.md)
+- [A publish asks three keepers, not four](copies-and-reads.md)
+- [Publishes with the same keepers share a request](bundles.md)
+- [Entries are tested before a user needs them](vetting-entries.md)
+- [Nearby stores keep a node's list of partners](found-after-a-start.md)
+- [Partners with a checkpoint are dialed outside the budget](an-old-disk-among-the-dead.md)
+- [A lost neighbour gets knocks, and is dialed once it answers](knock-before-redialing.md)
+- [A node makes links only as fast as its CPU allows](links-at-the-cpus-pace.md)
+- [Ways in which a node could go unreached](who-gets-through.md)
+- [Other stores test a store's address, and a change moves no data](addresses-that-change.md)
+- [Fellows that cannot dial each other link through a third](tunnels.md)
+- [A frame is taken only if it still fits once relayed](frames-that-grow.md)
+
+## Transport
+
+- [Datagrams of our own, in which the answer is the acknowledgement](datagrams.md)
+- [One thread runs the links and the core; decided under QUIC](event-loop.md)
+- [The window ignores scattered loss](congestion-control.md)
+- [A publish's packets are sent twice](loss-recovery.md)
+- [On a full line, a small packet follows in place of a copy](a-full-line.md)
+- [Deliveries wait for company, and a busy node rests between turns](packets-and-wake-ups.md)
+- [A stream's next packet shows a loss, so acknowledgements can wait](who-shows-a-loss.md)
+- [Timeouts grow with the backlog that a peer states](lateness-makes-no-work.md)
+- [A saturated network must not drop its links](saturated-machines.md)
+- [Each family has one voice in how late a node thinks it is](one-slow-peer.md)
+- [The handshake finds a link's packet size](a-narrow-loopback.md)
+- [A capped uplink uses no large packets](a-small-uplink-on-loopback.md)
+
+## Overload
+
+- [Work is shed by class, with no estimate of capacity](shedding-load.md)
+- [Work is refused where it starts](admission-at-the-origin.md)
+- [One window, one grant of credit and one budget for retries](one-window-one-budget.md)
+- [A strained gate still passes light and usual loads](slow-is-not-overloaded.md)
+- [Hot work has a queue of its own](hot-lanes.md)
+- [Short queues on a shared core are no overload](short-queues-and-floods.md)
+- [Reads and relayed work go by class too](creditors-behind-others.md)
+- [Classes hold on every hop, and on a slow line](classes-on-every-hop.md)
+- [What keeps machines behind after a burst](after-a-burst.md)
+- [A refusal names whose trouble it is](whose-refusal-it-is.md)
+
+## The ledger
+
+- [Honest debt never balances, so it is forgiven](honest-debt.md)
+- [The two ends sign in turn, and save before they sign](checkpoint-exchange.md)
+- [An unanswered proposal is saved and made again](a-signature-lost-with-its-disk.md)
+- [Quiet links sign and probe rarely](quiet-accounts.md)
+- [Limits grow only with traffic that was repaid or forgiven](growing-limits.md)
+- [A peer that never signs gets one window, however it reconnects](unsigned-window.md)
+- [A crash is not held against a signer](crashes-held-against-a-signer.md)
+- [A peer is judged by seconds, and not by requests](ratio-check.md)
+- [A suspect is held early and blamed late](holding-and-blaming.md)
+- [A relay is not blamed for keepers that it cannot reach](blaming-a-severed-relay.md)
+- [Opening credit cannot be collected by touring the network](opening-allowances.md)
+- [Probes let a peer without credit earn some](earning-standing.md)
+- [A new member gets such a probe from the start](a-new-member-on-a-long-link.md)
+- [One neighbour's word does not make a 429](whose-debt.md)
+- [The smallest debts of strangers are forgotten first](stranger-debts.md)
+- [What subscribers that withhold receipts cost a relay](withheld-receipts.md)
+
+## Allowances and quotas
+
+- [An operator may use a multiple of what is free](allowances.md)
+- [An origin pays only for work behind its own lock](charging-the-named-origin.md)
+- [The disk is charged for what an append added](retries-charged-as-new.md)
+- [Upkeep has its own limits, and closes no budget](unpaid-traffic.md)
+- [Use lapses by the monotonic clock](use-dated-by-a-wrong-clock.md)
+- [What fairness does not stop, and why](what-fairness-does-not-stop.md)
+- [A user may use less than is left of the node's allowance](user-quotas.md)
+- [That rule holds for each store's part too](a-users-part-of-each-store.md)
+- [It also holds for the node's own traffic](one-user-spent-the-nodes-traffic.md)
+- [The estimate of an allowance follows the keepers' rules](an-estimate-too-high.md)
+- [A quota counts each live copy that is sent](what-counts-in-a-quota.md)
+- [A failed publish counts if a keeper may hold it](failed-publishes-in-no-part.md)
+- [Blocked live messages count for nothing](blocked-messages-in-a-quota.md)
+
+## Membership
+
+- [An invitation is a range of serial numbers](serial-numbers.md)
+- [Nodes announce a version of the directory, and pull from one neighbour](directory-gossip.md)
+- [The directory's digests are salted](colliding-digests.md)
+- [A bootstrap node refers a crowd to its neighbours](one-address.md)
+- [Only the first node begins a directory, once](founding-once.md)
+- [Stores choose their place on the ring](ring-balance.md)
+- [A large store takes more places](stores-of-different-sizes.md)
+- [A group's homes are under two founders](homes-under-two-founders.md)
+- [A revocation removes stores, and does not only bar new ones](revoking.md)
+- [A revocation names the invitation's key](revoking-by-key.md)
+- [A revocation is confirmed only once it is on disk](a-revocation-that-was-lost.md)
+- [Nearby stores endorse a vote, so that it outlasts its voters](evictions-that-last.md)
+- [A store is voted out only if no span needs it](votes-that-widened-an-outage.md)
+- [All other stores but one can carry a vote](two-dead-among-few-operators.md)
+- [A successor takes the serial of a store that has a vote against it](a-replacement-among-three.md)
+- [A store that keeps relisting is barred](restless-stores.md)
+
+## Catching up
+
+- [A ready keeper holds each message, or has seen three others hold it](when-a-store-may-answer.md)
+- [Numbered lives and fences take the place of leases](lives-and-fences.md)
+- [A crash is only a pause](a-third-keeper-fails.md)
+- [So is a clean stop](a-stop-is-a-pause.md)
+- [The resume note must outlive the service](the-unit-lost-the-note.md)
+- [A confirmed disk counts as a source in a changed group](clean-stops-beside-a-dead-store.md)
+- [Stores that were all stopped serve within a second](all-stopped-at-once.md)
+- [A store that has lost data hears all its fellows](a-liar-beside-a-lost-disk.md)
+- [Fellows must save a fenced store's return](a-fenced-store-returns.md)
+- [One fellow's word gives up only one keeper](one-word-gives-up-one.md)
+- [A store that cannot save counts as silent](sick-disks.md)
+- [Which waits are forced when a tenth of the stores are down](a-tenth-down.md)
+- [Keepers share one arrival clock](shared-arrival-clock.md)
+- [Nobody can use that clock up](using-the-clock-up.md)
+- [That clock allows for keepers that were suspended](keepers-that-slept.md)
+
+## Changes of group
+
+- [Keepers copy first, and the group switches afterwards](copy-first.md)
+- [Silence never stands for a fence](two-sides.md)
+- [A generation number orders the groups of a span](generations.md)
+- [A store has handed over once three keepers have merged from it](merging-before-handover.md)
+- [It then says so in the directory](waiting-for-a-store-that-had-left.md)
+- [Only a store that leaves or is revoked can say that](handed-over-before-it-joined.md)
+- [Stores that retire together leave in turn](stores-that-leave-together.md)
+- [A store remembers which group took each span](heirs.md)
+- [Three stores that once kept a span together are believed](forebears.md)
+- [The directory is not a list of all stores that ever were](two-keys-on-one-serial.md)
+- [What stores acknowledged apart is new to readers](a-stream-at-a-meeting.md)
+- [Revoked stores are merged from too](revoked-stores-with-the-last-copy.md)
+- [That holds even if a successor has their serial](revoked-and-unlisted.md)
+- [A catch-up goes on without a slow revoked store](a-revoked-store-that-trickled.md)
+- [New stores wait for those that left without handing over](every-store-revoked.md)
+- [At an upgrade, revoked keepers count as lost disks](upgrading-without-revoked-stores.md)
+- [How stores are added to full ones](adding-to-full-stores.md)
+- [Full keepers give answers that count only if all answer](revoked-from-a-full-group.md)
+- [A full store looks again after a give-up](given-up-after-a-full-store-looked.md)
+
+## Repair
+
+- [Keepers find a difference by sums over ever finer times](comparing-logs.md)
+- [One fellow watches each store, and logs are compared rarely](quiet-stores.md)
+- [Sources are asked by their speed](sources-by-their-speed.md)
+- [A busy source sends a fetch back](slow-sources.md)
+- [A merge that passes messages over remembers nothing](passed-over-for-good.md)
+- [Three ways in which a copy was lost](missing-copies.md)
+- [Keepers record whether readers must have met a message](settled-copies.md)
+- [A copy is dated by its latest arrival](a-retry-dated-by-its-first-try.md)
+
+## The log, expiry and audits
+
+- [Each segment has a sorted index, and memory holds little of it](log-index.md)
+- [What a lone append and a lone read cost](lone-appends-and-reads.md)
+- [An index names the stretches of time that it covers](a-refill-that-slowed-down.md)
+- [Messages with one time are bisected too](many-messages-with-one-time.md)
+- [A torn tail is told from damage](log-damage.md)
+- [Any new damage counts as a loss](damage-that-hid-damage.md)
+- [Segments have secret numbers, so no sender can forge a frame](planted-frames.md)
+- [A failed sync is no damage](a-failed-sync-is-no-damage.md)
+- [A state file that was never used is made anew](a-state-file-half-made.md)
+- [Another node's folder stops the start](another-stores-folder.md)
+- [A damaged label counts as missing](a-damaged-label.md)
+- [An older release refuses newer data](older-releases-erase.md)
+- [Expiry goes by counted time, and by a vote](counted-time.md)
+- [What counts as expired falls with the count](a-count-that-began-too-high.md)
+- [How a new store dates messages among wrong clocks](a-new-store-among-wild-clocks.md)
+- [A new disk takes its fellows' count](new-disks-that-outvoted-the-count.md)
+- [An unheard fellow sides with the longest retention](a-join-that-ended-a-long-retention.md)
+- [A late retry is dated anew](a-retry-expired-by-its-first-try.md)
+- [A longer retention makes no expired message live again](expired-messages-that-came-back.md)
+- [Fellows audit messages of every age](audits-at-every-age.md)
+- [Whoever counts as a holder is audited](who-is-inspected.md)
+- [An audit goes by the retention that all fellows owe](audits-among-different-retentions.md)
+
+## Messages and signatures
+
+- [The origin signs each message](signed-messages.md)
+- [Single and batched checks accept the same signatures](one-rule-for-signatures.md)
+- [Signatures of keys that a node has met are checked faster](half-the-doublings.md)
+- [Spare cores open pages, once those are many](pages-on-spare-cores.md)
+- [At the peak, wake-ups and cache misses cost more than the work](peak-rate.md)
+
+## Pages and cursors
+
+- [A cursor is a key and a mark for each keeper](cursors.md)
+- [No one keeper's word hides a message](one-liar.md)
+- [A whole page needs all keepers but one](reading-four-keepers.md)
+- [An incomplete page counts as nothing read](cursors-of-incomplete-pages.md)
+- [A page that brings its reader nowhere is refused](pages-that-made-no-progress.md)
+- [Further ways in which readers asked without end](pages-that-go-in-circles.md)
+- [A reader must get through its late messages](laps-that-never-ended.md)
+- [A reader of a backlog prefers a sound home to a spare](a-backlog-on-one-homes-word.md)
+- [The search for late arrivals counts messages](a-cursor-at-a-heal.md)
+- [A page usually takes one round](a-page-in-one-round.md)
+- [A page waits longer for keepers on a long line](a-second-is-short-on-a-long-line.md)
+- [Requests must not be refused beside enough sound keepers](refusals-beside-sound-keepers.md)
+- [A keeper whose answer was dropped is asked again](a-page-refused-as-its-keeper-returned.md)
+- [A refusal says when a partial page would do](unreachable-beside-three-keepers.md)
+- [A partial page asks stale keepers again](a-partial-page-that-dropped-its-answers.md)
+- [It waits for keepers that are catching up](a-partial-page-from-one-spare.md)
+- [It reads once more before it settles for a minority](a-partial-page-asks-a-minority-twice.md)
+- [Keepers note what has expired in each topic](notes-of-expiry.md)
+- [Stores tell each other how far they have expired](expiry-that-new-stores-missed.md)
+- [The clock is read for expiry only while a span is ready](a-clock-read-too-soon.md)
+- [A cursor from the start of history is told of expiry too](a-cursor-from-the-start-of-history.md)
+- [A quiet topic's listener gets a fresh cursor](expired-on-a-quiet-topic.md)
+
+## Streams
+
+- [A stream has one feed, which the subscriber checks](one-feed.md)
+- [Tips expose a root that keeps quiet](a-root-that-keeps-quiet.md)
+- [Only evidence or a fixed budget may add work](streams-and-lateness.md)
+- [A crowd spreads over a tree, and entries tell of a dead source](crowds-and-dead-sources.md)
+- [A new source fills a moved stream's gap](a-source-fills-the-gap.md)
+- [A source dials a subscriber that it has lost](calling-subscribers-back.md)
+- [No store holds a message back for a batch](what-a-delivery-costs.md)
+- [A stream says when it is held up](stream-notices.md)
+- [A stream gives a message once, or ends](one-stream-once.md)
+- [A stream remembers for eleven minutes, and archives the rest](a-late-retry.md)
+- [A retry goes to users who joined since the first try](a-retry-for-late-joiners.md)
+- [The root waits for a message that a spare took](a-straggler-at-the-root.md)
+- [A stream's start names the messages that just went by](a-message-that-went-by.md)
+- [A wrong clock gives a new stream no old messages](a-fresh-stream-beside-a-wrong-clock.md)
+- [Nor do keepers that restart](a-new-stream-that-looks-back.md)
+- [A reader that is far behind reads many stretches at once](catching-up.md)
+- [Resumed subscriptions share streams and reads](resuming-in-crowds.md)
+- [A fellow can open only so many feeds](feeds-without-end.md)
+- [A relay keeps a reserve of streams for light users](a-relays-table-of-streams.md)
+
+## Chapters
+
+- [Chapters are leases, so nobody has to agree on them](chapters.md)
+- [Repair leaves room for pointers](room-for-a-pointer.md)
+- [What one keeper's false pointers can do](false-pointers.md)
+- [Only complete pages move a reading of the contents on](forgotten-chapters.md)
+- [A cursor says by when all chapters were read whole](unsure-contents.md)
+- [A cursor remembers that it skipped a chapter](a-chapter-passed-and-expired.md)
+- [A stream is interrupted while a chapter is out of reach](live-beside-a-far-chapter.md)
+- [A record names its predecessor in another chapter](a-senders-order-across-chapters.md)
+- [A failed publish is carried home unless three keepers had it in time](two-timely-copies.md)
+
+## Retries and order
+
+- [A retry is the same message](idempotency.md)
+- [One connection's publishes leave in order](keyed-publishes-in-order.md)
+- [A key is bound to its payload](two-payloads-on-one-key.md)
+- [Keys belong to a token, and not to a name](keys-of-an-old-name.md)
+- [The time of the first signature is kept in two places](a-retry-after-a-restore.md)
+- [Old keys that cannot be deleted stop no start](old-keys-on-a-read-only-disk.md)
+- [The wall clock only names times, and ages use the monotonic one](a-stepped-clock-at-the-gateway.md)
+- [A node stamps after the latest message that it has shown](a-reply-before-its-question.md)
+- [A refusal says if the try never left the node](a-try-that-never-left.md)
+- [A retry with a wrong time begins again if its group changes](a-wild-retry-in-a-changing-group.md)
+- [A try is void only if no absent disk can hold it](a-void-try-that-came-back.md)
+
+## The gateway
+
+- [Each connection has one mailbox, and requests move in batches](gateway-batching.md)
+- [Each user's memory is bounded](one-user-cannot-kill-a-node.md)
+- [Buffers and resumed streams count in it too](memory-that-nobody-counted.md)
+- [A page's turn and memory are freed together](a-page-that-kept-its-turn.md)
+- [A page is cut to fit a WebSocket message](pages-past-a-websocket-message.md)
+- [What a connected user costs](what-a-user-costs.md)
+- [What each interface costs, and how a hot topic's readers share work](every-way-in.md)
+- [Each request checks that its token still holds](revoked-tokens-that-still-acted.md)
+- [A revoked user is shut out before the save](a-revocation-behind-a-hung-save.md)
+- [A node notices restored files](revoked-tokens-after-a-restore.md)
+- [Revoked tokens are also recorded in the network](revocations-in-the-network.md)
+- [The node orders certificates, and metrics have their own token](certificates-and-metrics.md)
+
+## Clients
+
+- [Clients keep a sender's order by stamps](order-across-retries.md)
+- [A message that may be stored never gets a new stamp](a-lapsed-stamp.md)
+- [Stamps are renewed in order](renewed-stamps-out-of-order.md)
+- [That holds after a sleep too](the-rust-client-after-a-sleep.md)
+- [Stamps ignore the device's wall clock](the-devices-clock.md)
+- [Clients keep two bounds on the node's clock](a-greeting-that-waited.md)
+- [A step of the node's clock greets every client](a-step-forward-and-idle-connections.md)
+- [Clients drop repeats of a topic's last minute](repeats-past-the-clients-memory.md)
+- [A resume has no deadline of its own](resumes-that-wait-their-turn.md)
+- [A resume goes on when its caller stops waiting](a-cancelled-resume.md)
+- [Four smaller wrong answers in the clients](four-leads-in-the-clients.md)
+
+## Rooms
+
+- [Rooms converge without an agreed order](rooms-without-an-order.md)
+- [Why rooms do not use p2panda](rooms-trying-p2panda.md)
+- [Copies of a room's key are repeatable, by a published construction](rooms-review-of-key-copies.md)
+- [One set of calls serves every interface](rooms-in-the-node.md)
+- [Each node gives a message its position once](rooms-daily-use.md)
+- [A file is a message, with pieces at secret topics](rooms-files.md)
+- [A node asks the network before it says that something does not exist](rooms-what-a-node-has-not-read.md)
+- [Three wrong answers in rooms, and their fixes](rooms-three-wrong-answers.md)
+
+## IRC
+
+- [Channels are a view of topics, and the echo is the receipt](irc-mapping.md)
+- [IRC's own commands make the calls of rooms](rooms-in-irc.md)
+- [A trail of each channel tells what a client has seen](a-trail-for-irc.md)
+- [An echo waits for the channel](an-echo-that-overtook.md)
+- [A timestamp names a whole millisecond](a-time-names-a-millisecond.md)
+- [A short answer must mean that there is no more](irc-history-that-ended-early.md)
+- [`LATEST` looks for late messages once it has the newest](latest-read-twice-at-once.md)
+- [A notice tells of a refused message that appears](a-refused-message-that-others-saw.md)
+- [A refusal says if the message may be stored](throttled-but-stored.md)
+
+## Web pages
+
+- [The pages are built into the program, with no framework](web-pages.md)
+- [Only a receipt settles a message](an-echo-is-no-receipt.md)
+- [Unsent messages outlast a reload](unsent-messages.md)
+- [A sign-out leaves only an encrypted list of channels](what-a-sign-out-leaves.md)
+- [How unread counts are kept, and what a revocation clears](unread-counts-and-revoked-tokens.md)
+- [When a channel may say that it is live](when-a-channel-is-live.md)
+- [A row marks where the loaded pages end](a-hole-behind-late-messages.md)
+- [Pages shrink on a slow line](a-page-on-a-slow-line.md)
+- [Long text is laid out only on request](slow-text.md)
+- [Each of the console's tables says what it counts](figures-that-agree.md)
+
+## Operating
+
+- [From an invitation to a node, and out again](operator-commands.md)
+- [Health warns while users are refused](health-that-knew-no-user.md)
+- [Health warns while whole pages are refused](health-while-pages-are-refused.md)
+- [A remedy must name the real cause](remedies-that-missed-the-cause.md)
+- [The packaged proxy logs nothing, since paths hold topics' names](topics-in-the-proxys-log.md)
+- [`tail` falls back to a partial page](tail-while-two-keepers-are-down.md)
+
+## Testing
+
+- [The simulator is parallel, and still replays from a seed](simulator.md)
+- [It can run the real transport on slow machines](slow-machines-in-the-simulator.md)
+- [The bench checks every answer without slowing the load](checking-a-run.md)
+- [The bench has slow machines and full pages](an-honest-bench.md)
+- [How a local cluster gets its ports and its order](starting-a-cluster.md)
+- [The fuzzer changes the frames of live cores](fuzzing-the-core.md)
+- [A second checker shares no code with the nodes](checking-from-outside.md)
+- [That checker excuses only the faults that were noted](a-hang-excused-itself.md)
+- [Three of its false alarms, and their replacements](false-alarms-of-the-outside-check.md)
+- [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
+- [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
+
+## Tried or weighed, and not kept
+
+- [Paying a debt with credit that was earned elsewhere](paying-with-credit.md)
+- [Remembering which neighbours' hosts pause them](hosts-that-pause.md)
+- [Replacing one of two silent keepers early](replacing-early.md)
+- [Making and checking eight signatures at once](eight-signatures-at-once.md)
+
+## Measurements and reviews
+
+These describe the commit that they name. [Scale](../docs/scale.md) and [Performance](../docs/performance.md) have today's figures.
+
+- [Real machines against imitated ones](fifty-real-machines.md)
+- [What grows with the network](what-grows-with-the-network.md)
+- [What quiet subscriptions and full pages cost](what-quiet-topics-cost.md)
+- [Changes of group at a store's real size](changes-with-fifteen-gigabytes.md)
+- [Why three nodes do not reach five times NATS](a-flat-profile.md)
+- [Why a publish does not take half the CPU](half-the-cpu.md)
+- [Why a page of a megabyte takes over a second](large-pages.md)
+- [Where the CPU went, once packets were few](where-the-cpu-goes.md)
+- [What the second design cost on one machine](what-the-second-design-costs.md)
+- [The first run of 40,000 real nodes](forty-thousand-real-nodes.md)
+- [The baseline for speed](baseline.md)
+- [Scale in 0.1.0](scale-in-the-first-release.md)
+- [Fairness in 0.1.0](fairness-in-the-first-release.md)
+- [Overload in 0.1.0](overload-measured.md)
+- [The interfaces in 0.1.0](interface-costs.md)
+- [The log in 0.1.0](log-figures.md)
+- [Every promise, as a checkable statement](promises.md)
+- [The latest verdict on each](promise-verdicts.md)
+- [Tests that were shown to fail on 0.1.0](tests-that-fail-on-the-first-release.md)
+- [Reviews of the tests that were changed or deleted](tests-that-were-loosened.md)
+- [What the libraries and standards really do](reading-the-libraries.md)
+
+## Superseded
+
+Later decisions have replaced all or most of these. They stay for their numbers and their wrong guesses.
+
+| entries | replaced by |
+|---|---|
+| [sixteen-by-sixteen](sixteen-by-sixteen.md), [fourth-hop](fourth-hop.md) | [two-hops](two-hops.md) |
+| [lazy-acknowledgements](lazy-acknowledgements.md) | [datagrams](datagrams.md) |
+| [hedging](hedging.md) | [the-relay-turns-to-a-spare](the-relay-turns-to-a-spare.md), [one-window-one-budget](one-window-one-budget.md) |
+| [gift-rules](gift-rules.md) | [allowances](allowances.md) |
+| [churn](churn.md) | [a-tenth-down](a-tenth-down.md) |
+| [subscriptions](subscriptions.md), [mending-trees](mending-trees.md) | [one-feed](one-feed.md), [a-source-fills-the-gap](a-source-fills-the-gap.md) |
+| [crowded-topics](crowded-topics.md) | [crowds-and-dead-sources](crowds-and-dead-sources.md) |
+| [expired-in-vain](expired-in-vain.md) | [notes-of-expiry](notes-of-expiry.md) |
+| [a-failed-publish-that-appears](a-failed-publish-that-appears.md), [strays-that-came-late](strays-that-came-late.md), [a-failed-publish-among-starved-keepers](a-failed-publish-among-starved-keepers.md), [two-seeds-that-still-fail](two-seeds-that-still-fail.md), [takers-through-repair](takers-through-repair.md) | [settled-copies](settled-copies.md) |
+| [copies-are-not-late](copies-are-not-late.md), [late-messages-across-chapters](late-messages-across-chapters.md), [a-message-that-came-round-by-a-spare](a-message-that-came-round-by-a-spare.md), [after-through-a-fast-topic](after-through-a-fast-topic.md), [a-named-message-that-was-retried](a-named-message-that-was-retried.md), [two-kinds-of-named-message](two-kinds-of-named-message.md), [a-named-message-known-by-its-copies](a-named-message-known-by-its-copies.md), [a-named-message-that-too-few-saw](a-named-message-that-too-few-saw.md), [an-answer-that-left-something-behind](an-answer-that-left-something-behind.md) | [a-trail-for-irc](a-trail-for-irc.md) |
+| [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md) | [promise-verdicts](promise-verdicts.md) |
