@@ -24,6 +24,13 @@ const OVERDUE_MS = 3000;
 /** A reader that falls this far behind loses its subscription, and resumes from its cursor. */
 const MAX_UNREAD = 1024;
 
+let Socket: typeof WebSocket | undefined;
+
+/** Takes the place of the global class. */
+export function useWebSocket(implementation: typeof WebSocket): void {
+  Socket = implementation;
+}
+
 export interface Request {
   type: string;
   [field: string]: unknown;
@@ -96,7 +103,7 @@ export class Connection {
       /^http/,
       "ws",
     );
-    this.socket = new WebSocket(url, [PROTOCOL, `bearer.${endpoint.token}`]);
+    this.socket = new (Socket ?? WebSocket)(url, [PROTOCOL, `bearer.${endpoint.token}`]);
     this.socket.onclose = this.socket.onerror = () => this.close();
     this.closed = new Promise((resolve) => (this.onClosed = resolve));
     this.expectFrame(ANSWER_TIMEOUT_MS);

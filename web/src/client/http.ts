@@ -5,6 +5,8 @@ import type { Endpoint } from "./types.ts";
 export const ANSWER_TIMEOUT_MS = 12_000;
 /** What both a header and a WebSocket subprotocol can carry. */
 const TOKEN = /^[\w!#$%&'*+.^`|~-]+$/;
+/** Any engine lets a call have so many. */
+const MAX_ARGUMENTS = 8192;
 
 export function checkToken(token: string): void {
   if (!TOKEN.test(token)) {
@@ -18,8 +20,13 @@ export const stringify = (request: object) =>
     typeof value === "string" ? value.toWellFormed() : value,
   );
 
-export const toBase64 = (bytes: Iterable<number>) =>
-  btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+export function toBase64(bytes: Uint8Array | number[]): string {
+  let text = "";
+  for (let at = 0; at < bytes.length; at += MAX_ARGUMENTS) {
+    text += Reflect.apply(String.fromCharCode, null, bytes.slice(at, at + MAX_ARGUMENTS));
+  }
+  return btoa(text);
+}
 
 /** Keeps any path of the endpoint, for a node behind a proxy. */
 export const locate = (endpoint: Endpoint, path: string) =>
