@@ -2,6 +2,7 @@ import typescript from "typescript-eslint";
 
 export default typescript.config({
   files: ["**/*.ts"],
+  ignores: ["package/dist/**"],
   extends: typescript.configs.recommendedTypeChecked,
   languageOptions: { parserOptions: { projectService: true } },
   rules: {

@@ -1,0 +1,121 @@
+"""Single tries at HTTP requests, whose every failure is a `LedgerpostError`."""
+
+import re
+import ssl
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import TypeVar
+
+import msgspec
+import urllib3
+from urllib3.exceptions import ConnectTimeoutError, HTTPError, LocationValueError
+
+from .errors import REFUSALS, Disconnected, Invalid, LedgerpostError, TemporaryError, Unauthorized, Unreachable
+
+T = TypeVar("T")
+
+# A node answers every request within 10 s.
+TIMEOUT = 12.0
+# More threads than this can make calls, but their connections are not kept.
+IDLE_CONNECTIONS = 64
+
+
+class Refusal(msgspec.Struct):
+    error: str = ""
+    message: str = ""
+
+
+class Http:
+    def __init__(self, url: str, token: str | None, timeout: float) -> None:
+        try:
+            address = urllib3.util.parse_url(url)
+        except LocationValueError:
+            address = urllib3.util.Url()
+        if address.scheme not in ("http", "https") or not address.host:
+            raise Invalid("a node's address looks like http://127.0.0.1:7700")
+        if token is not None and not re.fullmatch(r"[!-~]+", token):
+            raise Unauthorized("that is not a token; check that it is whole, with no space or line end")
+        self._pool = urllib3.connection_from_url(url, maxsize=IDLE_CONNECTIONS, retries=False)
+        self._root = (address.path or "").rstrip("/") + "/v1/"
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._timeout = timeout
+        self.has_connected = False
+        self.is_closed = False
+
+    def request(
+        self,
+        answer: type[T],
+        path: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        *,
+        quiet: float = 0,
+    ) -> T:
+        """A `GET`, or with a `body` a `POST`."""
+        response = self.open(path, body, headers, quiet=quiet)
+        with translated_errors():
+            return decode(response.data, answer)
+
+    def open(
+        self, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None, *, quiet: float = 0
+    ) -> urllib3.BaseHTTPResponse:
+        """Returns a success with its body unread. A sound node may leave that `quiet` for so many seconds."""
+        if self.is_closed:
+            raise Invalid("the client is closed")
+        with translated_errors():
+            try:
+                response = self._pool.urlopen(
+                    "GET" if body is None else "POST",
+                    self._root + path,
+                    body,
+                    {**self._headers, **(headers or {})},
+                    redirect=False,
+                    preload_content=False,
+                    timeout=urllib3.Timeout(connect=self._timeout, read=self._timeout + quiet),
+                )
+            except HTTPError as error:
+                cause = error.args[0] if error.args else None
+                if isinstance(error, ConnectTimeoutError) or isinstance(cause, ssl.SSLCertVerificationError):
+                    raise Unreachable(f"the node cannot be reached: {error}") from error
+                self.has_connected = True
+                raise
+            self.has_connected = True
+            if response.status >= 300:
+                raise _failure(response)
+            return response
+
+    def close(self) -> None:
+        self.is_closed = True
+        self._pool.close()
+
+
+@contextmanager
+def translated_errors() -> Iterator[None]:
+    try:
+        yield
+    except HTTPError as error:
+        raise Disconnected(f"the node did not answer: {error}") from error
+
+
+def decode(body: bytes | msgspec.Raw, answer: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=answer)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Disconnected(f"the answer is not a node's: {error}") from error
+
+
+def refusal(body: bytes | msgspec.Raw) -> LedgerpostError | None:
+    """The node's error, if `body` is one. A proxy's may be JSON too."""
+    try:
+        fields = decode(body, Refusal)
+    except Disconnected:
+        return None
+    return REFUSALS[fields.error](fields.message) if fields.error in REFUSALS else None
+
+
+def _failure(response: urllib3.BaseHTTPResponse) -> LedgerpostError:
+    error = refusal(response.data) or Disconnected(f"something other than a node answered {response.status}")
+    wait = response.headers.get("Retry-After", "")
+    if isinstance(error, TemporaryError) and wait.isdecimal():
+        error.retry_after = int(wait)
+    return error

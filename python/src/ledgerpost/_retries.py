@@ -1,0 +1,82 @@
+"""When a call is tried again, and what its failure says of its effect."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from enum import Enum, auto
+from typing import TypeVar
+
+from ._http import Http
+from .errors import LedgerpostError, OverQuota, TemporaryError, Unconfirmed, Unreachable
+
+T = TypeVar("T")
+
+PATIENCE = 30.0
+# A node remembers a key for 10 minutes, and a later try would make a second message.
+KEY_PATIENCE = 540.0
+FIRST_PAUSE = 0.2
+LONGEST_PAUSE = 4.0
+UNSENT = " (this try was not sent)"
+
+
+class Effect(Enum):
+    #: It changes nothing that anybody sees.
+    NONE = auto()
+    #: It is one publish with a key, so the node can say that a try was not sent.
+    PUBLISH = auto()
+    #: Making it twice is the same as making it once.
+    IDEMPOTENT = auto()
+    #: A second try could make a second room, link or token.
+    NOT_IDEMPOTENT = auto()
+
+
+def backoff() -> Iterator[float]:
+    """Pauses that grow, with jitter so that a node's clients do not return together."""
+    longest = FIRST_PAUSE
+    while True:
+        yield random.uniform(longest / 2, longest)
+        longest = min(2 * longest, LONGEST_PAUSE)
+
+
+def retry(http: Http, attempt: Callable[[], T], patience: float, effect: Effect, key: str | None = None) -> T:
+    if key is not None:
+        patience = min(patience, KEY_PATIENCE)
+    elapsed, pauses, in_doubt = _stopwatch(), backoff(), False
+    while True:
+        try:
+            return attempt()
+        except LedgerpostError as error:
+            in_doubt = in_doubt or _leaves_doubt(error, effect)
+            is_safe = not (in_doubt and effect is Effect.NOT_IDEMPOTENT)
+            if is_safe and isinstance(error, TemporaryError) and _may_pass_soon(error, http):
+                pause = max(next(pauses), error.retry_after)
+                if elapsed() + pause < patience:
+                    time.sleep(pause)
+                    # The machine may have slept for much longer.
+                    if elapsed() < patience:
+                        continue
+            if in_doubt:
+                raise _unconfirmed(error, key) from error
+            raise
+
+
+def _leaves_doubt(error: LedgerpostError, effect: Effect) -> bool:
+    was_unsent = isinstance(error, Unreachable) or (effect is Effect.PUBLISH and str(error).endswith(UNSENT))
+    return effect is not Effect.NONE and isinstance(error, TemporaryError) and not was_unsent
+
+
+def _may_pass_soon(error: TemporaryError, http: Http) -> bool:
+    """An address at which nothing has ever listened is more likely wrong than down."""
+    return http.has_connected and not isinstance(error, OverQuota)
+
+
+def _unconfirmed(last: LedgerpostError, key: str | None) -> Unconfirmed:
+    error = Unconfirmed(f"it was not acknowledged, and may yet take effect: {str(last).removesuffix(UNSENT)}")
+    error.key = key
+    return error
+
+
+def _stopwatch() -> Callable[[], float]:
+    """The steady clock stops while the machine sleeps, and the wall clock can be set back."""
+    steady, wall = time.monotonic(), time.time()
+    return lambda: max(time.monotonic() - steady, time.time() - wall)

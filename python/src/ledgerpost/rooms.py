@@ -1,0 +1,213 @@
+"""Accounts and rooms."""
+
+import secrets
+from collections.abc import Iterator
+from typing import Literal, Self
+
+from ._calls import Calls
+from ._http import TIMEOUT, Http
+from ._retries import PATIENCE, Effect
+from ._updates import follow
+from .types import Device, Found, Me, Members, NewUser, RoomMessage, RoomPage, SignUpLink, Unread, Updates
+
+
+def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewUser:
+    """Makes a user by an operator's code. Their token is never shown again."""
+    http = Http(url, None, timeout)
+    try:
+        return Calls(http, PATIENCE).ask(NewUser, "sign_up", Effect.NOT_IDEMPOTENT, code=code, name=name)
+    finally:
+        http.close()
+
+
+class Rooms:
+    """A user's account and rooms, through the node at `url`. Threads may share it.
+
+    `room`, `message`, `invitation` and `who` are ids. A call is retried for `patience` seconds, if that is safe. A try
+    is given up once the node has been silent for `timeout` seconds.
+    """
+
+    def __init__(self, url: str, token: str, *, patience: float = PATIENCE, timeout: float = TIMEOUT) -> None:
+        self._calls = Calls(Http(url, token, timeout), patience)
+
+    def close(self) -> None:
+        self._calls.http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # The account
+
+    def me(self) -> Me:
+        return self._calls.ask(Me, "me", Effect.NONE)
+
+    def rename(self, name: str) -> None:
+        self._calls.change("rename", name=name)
+
+    def devices(self) -> list[Device]:
+        return self._calls.pick("devices", list[Device], "devices", Effect.NONE)
+
+    def add_device(
+        self, name: str, *, read_only: bool = False, rooms: list[str] | None = None, expires_in: str | None = None
+    ) -> str:
+        """Returns its token. `expires_in` is such as `12h` or `7d`."""
+        limits = {"read_only": read_only, "rooms": rooms, "expires_in": expires_in}
+        return self._calls.pick("token", str, "add_device", Effect.NOT_IDEMPOTENT, name=name, **limits)
+
+    def revoke_device(self, name: str) -> None:
+        self._calls.change("revoke_device", name=name)
+
+    def export_account(self) -> str:
+        """Returns a secret text, with which anybody is this account."""
+        return self._calls.pick("account", str, "export", Effect.NONE)
+
+    def import_account(self, exported: str) -> None:
+        self._calls.change("import", account=exported)
+
+    def ignore(self, who: str) -> None:
+        self._calls.change("ignore", who=who)
+
+    def unignore(self, who: str) -> None:
+        self._calls.change("unignore", who=who)
+
+    # Entering and leaving. Each way in returns the room's id.
+
+    def create(
+        self, name: str, *, kind: Literal["private", "public", "announcements"] = "private", description: str = ""
+    ) -> str:
+        fields = {"name": name, "kind": kind, "description": description}
+        return self._calls.pick("room", str, "create", Effect.NOT_IDEMPOTENT, **fields)
+
+    def join(self, link: str) -> str:
+        return self._calls.pick("room", str, "join", Effect.IDEMPOTENT, link=link)
+
+    def accept(self, invitation: str) -> str:
+        return self._calls.pick("room", str, "accept", Effect.IDEMPOTENT, invitation=invitation)
+
+    def direct(self, who: str) -> str:
+        """The other gets no message until they accept."""
+        return self._calls.pick("room", str, "direct", Effect.NOT_IDEMPOTENT, who=who)
+
+    def decline(self, invitation: str) -> None:
+        self._calls.change("decline", invitation=invitation)
+
+    def leave(self, room: str) -> None:
+        self._calls.change("leave", room=room)
+
+    # Writing
+
+    def send(self, room: str, text: str, *, reply_to: str | None = None, key: str | None = None) -> RoomMessage:
+        """Returns once three stores hold the message.
+
+        Sends with one `key` and text are one message. The client's own retries need none.
+        """
+        key = secrets.token_hex(16) if key is None else key
+        return self._calls.ask(RoomMessage, "send", Effect.IDEMPOTENT, room=room, text=text, reply_to=reply_to, key=key)
+
+    def typing(self, room: str) -> None:
+        """Starts the read that a send to a quiet private room would wait for."""
+        self._calls.ask(object, "typing", Effect.NONE, room=room)
+
+    def edit(self, room: str, message: str, text: str) -> RoomMessage:
+        return self._calls.ask(RoomMessage, "edit", Effect.IDEMPOTENT, room=room, message=message, text=text)
+
+    def react(self, room: str, message: str, emoji: str) -> RoomMessage:
+        return self._calls.ask(RoomMessage, "react", Effect.IDEMPOTENT, room=room, message=message, emoji=emoji)
+
+    def unreact(self, room: str, message: str, emoji: str) -> RoomMessage:
+        return self._calls.ask(RoomMessage, "unreact", Effect.IDEMPOTENT, room=room, message=message, emoji=emoji)
+
+    # Reading
+
+    def messages(
+        self,
+        room: str,
+        *,
+        limit: int = 50,
+        before: int | None = None,
+        after: int | None = None,
+        around: str | None = None,
+        unread: bool = False,
+        partial: bool = False,
+    ) -> RoomPage:
+        """With none of `before`, `after`, `around` and `unread`, the latest. `partial` accepts what the node has."""
+        start = {"before": before, "after": after, "around": around, "unread": unread}
+        return self._calls.ask(RoomPage, "messages", Effect.NONE, room=room, limit=limit, partial=partial, **start)
+
+    def mark_read(self, room: str, message: str | None = None) -> Unread:
+        """Moves the read mark on, to a message or to the room's end."""
+        return self._calls.ask(Unread, "mark_read", Effect.IDEMPOTENT, room=room, message=message)
+
+    def search(
+        self,
+        text: str | None = None,
+        *,
+        room: str | None = None,
+        from_account: str | None = None,
+        mentions: bool = False,
+        before: int | None = None,
+        limit: int = 50,
+    ) -> Found:
+        filters = {"text": text, "room": room, "from": from_account, "mentions": mentions}
+        return self._calls.ask(Found, "search", Effect.NONE, before=before, limit=limit, **filters)
+
+    def updates(self, after: int | None = None) -> Updates:
+        """What is new in all the account's rooms after a `cursor` of this node. Without one, only a cursor."""
+        return self._calls.ask(Updates, "updates", Effect.NONE, after=after)
+
+    def follow(self, after: int | None = None) -> Iterator[Updates]:
+        """Each update after a cursor, or from this call on. It outlasts any outage, and ends within 8 s of `close`."""
+        return follow(self._calls.http, self.updates(after))
+
+    # Moderation
+
+    def members(self, room: str, *, after: str | None = None) -> Members:
+        return self._calls.ask(Members, "members", Effect.NONE, room=room, after=after)
+
+    def describe(
+        self, room: str, *, name: str | None = None, description: str | None = None, open: bool | None = None
+    ) -> None:
+        """An `open` room also shows what comes from uninvited nodes."""
+        self._calls.change("describe", room=room, name=name, description=description, open=open)
+
+    def invite(self, room: str, who: str) -> None:
+        self._calls.change("invite", room=room, who=who)
+
+    def link(self, room: str) -> str:
+        return self._calls.pick("link", str, "link", Effect.NOT_IDEMPOTENT, room=room)
+
+    def close_links(self, room: str, *, undo: bool = False) -> None:
+        """`undo` puts out all whom they admitted."""
+        self._calls.change("close_links", room=room, undo=undo)
+
+    def set_role(self, room: str, who: str, role: Literal["owner", "moderator", "member"]) -> None:
+        self._calls.change("set_role", room=room, who=who, role=role)
+
+    def remove(self, room: str, who: str, *, ban: bool = False, purge: bool = False, undo: bool = False) -> None:
+        """`purge` deletes their messages, and `undo` voids all that they did as a moderator."""
+        self._calls.change("remove", room=room, who=who, ban=ban, purge=purge, undo=undo)
+
+    def unban(self, room: str, who: str) -> None:
+        self._calls.change("unban", room=room, who=who)
+
+    def delete(self, room: str, message: str) -> None:
+        self._calls.change("delete", room=room, message=message)
+
+    def purge(self, room: str, who: str) -> None:
+        """Deletes all of a person's messages."""
+        self._calls.change("purge", room=room, who=who)
+
+    # The admin's calls
+
+    def sign_up_link(self, *, uses: int = 1, expires_in: str | None = None) -> SignUpLink:
+        return self._calls.ask(SignUpLink, "sign_up_link", Effect.NOT_IDEMPOTENT, uses=uses, expires_in=expires_in)
+
+    def close_sign_ups(self) -> None:
+        self._calls.change("close_sign_ups")
+
+    def recover(self, user: str) -> list[str]:
+        """Exports the accounts that a revoked user had."""
+        return self._calls.pick("accounts", list[str], "recover", Effect.NONE, user=user)
