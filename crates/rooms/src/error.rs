@@ -23,6 +23,8 @@ pub enum Error<E> {
     NotAuthor,
     #[error("that link or invitation no longer admits anybody; ask a moderator for another")]
     Closed,
+    #[error("that link is being closed, and may not have admitted you; retry, or ask for another")]
+    Closing,
     #[error("that account is banned from the room")]
     Banned,
     #[error("your role in the room does not allow that")]
@@ -45,7 +47,7 @@ pub enum Error<E> {
     TooMany,
     #[error("too many requests are waiting in this room; retry shortly")]
     Busy,
-    #[error("the room could not be read in time, so nothing was sent; retry")]
+    #[error("the room could not be read in time, so that was not done; retry")]
     Stale,
     #[error("the node has yet to read this room from the network")]
     Unread,

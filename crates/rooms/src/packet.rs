@@ -69,7 +69,7 @@ impl Signed<Change> {
     /// to check it, or the removed member could have seen to it that they lack one.
     pub(crate) fn is_plain(&self) -> bool {
         match &self.body.act {
-            Act::Remove(_) | Act::List(_) | Act::Key(_) => true,
+            Act::Remove(_) | Act::List(_) | Act::Key(_) | Act::Closing { .. } => true,
             Act::Grant { role, .. } => *role >= Role::Moderator,
             _ => false,
         }

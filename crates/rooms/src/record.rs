@@ -123,6 +123,12 @@ pub enum Act {
         under: KeyId,
         keys: Vec<(Secret, Stamp)>,
     },
+    /// A notice that its author will close this link, and name all whom it had admitted by then. That
+    /// removal also names the notice.
+    Closing {
+        link: AccountId,
+        salt: [u8; 16],
+    },
     #[serde(other)]
     Unknown,
 }

@@ -81,16 +81,17 @@ pub(crate) struct Person {
     removals: BTreeMap<RecordId, Verdict>,
     /// Those that have not been lifted.
     bans: Ids,
+    /// For a link, the [notices](Act::Closing) that it will be closed.
+    notices: Ids,
 }
 
 static STRANGER: Person =
-    Person { grants: Vec::new(), removals: BTreeMap::new(), bans: Ids::new() };
+    Person { grants: Vec::new(), removals: BTreeMap::new(), bans: Ids::new(), notices: Ids::new() };
 
 impl Person {
     /// The highest that they hold now. A ban that does not outrank a grant leaves it alone.
     pub fn grant(&self) -> Option<&Grant> {
-        let grant = self.grants.iter().find(|it| it.ends.is_empty());
-        grant.filter(|it| self.bans.is_empty() || it.rank.role >= Role::Moderator)
+        self.held().next().filter(|it| self.bans.is_empty() || it.rank.role >= Role::Moderator)
     }
 
     pub fn role(&self) -> Option<Role> {
@@ -103,6 +104,16 @@ impl Person {
 
     pub fn bans(&self) -> &Ids {
         &self.bans
+    }
+
+    /// Whether a link's removal has been announced, and has not come.
+    pub fn is_closing(&self) -> bool {
+        self.notices.iter().any(|id| self.removals.values().all(|it| !it.changes.contains(id)))
+    }
+
+    /// The grants that they hold now.
+    pub fn held(&self) -> impl Iterator<Item = &Grant> {
+        self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
     /// What a new grant must name.
@@ -314,12 +325,15 @@ impl<'a> Judge<'a> {
             }
             Act::Unban(bans) => self.lifted.extend(bans),
             Act::Delete(messages) => self.deleted.extend(messages),
+            Act::Closing { link, .. } => {
+                _ = self.people.entry(*link).or_default().notices.insert(id)
+            }
             // A later release may give it a meaning, so it is named and renewed like any other.
             _ => {}
         }
         self.valid.insert(id);
-        // A deletion is younger than its messages, and so outlives them.
-        if !matches!(change.body.act, Act::Delete(_)) {
+        // A deletion is younger than its messages, and so outlives them. A notice is of use for seconds.
+        if !matches!(change.body.act, Act::Delete(_) | Act::Closing { .. }) {
             self.lasting.insert(id);
         }
     }

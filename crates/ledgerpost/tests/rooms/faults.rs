@@ -264,3 +264,26 @@ async fn a_node_that_is_cut_off_does_not_deny_a_person_or_an_invitation_that_it_
         assert_eq!(bob.refusal(name, json!({ field: "00000000" })).await, Some(Code::NotFound));
     }
 }
+
+#[tokio::test]
+async fn a_join_by_link_that_races_a_removal_holds_or_is_refused() {
+    let (cluster, _dir) = network(&["impairment.rtt=20ms"]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let (target, mut acknowledged) = (json!({ "room": room, "who": bob.id().await }), Vec::new());
+    for round in 0..20 {
+        let cy = Person::new(&cluster.nodes()[0], &format!("cy{round}")).await;
+        let (id, link) = (cy.id().await, ada.call("link", json!({ "room": room })).await);
+        let removal = async {
+            tokio::time::sleep(Duration::from_millis(round * round / 4)).await;
+            ada.call("remove", target.clone()).await
+        };
+        match code(tokio::join!(cy.try_once("join", link), removal).0) {
+            None => acknowledged.push(id),
+            Some(code) => assert!(matches!(code, Code::Forbidden | Code::Unavailable), "{code:?}"),
+        }
+        ada.call("invite", target.clone()).await;
+    }
+    let members = each(&ada.call("members", json!({ "room": room })).await["members"], "account");
+    let void = acknowledged.iter().filter(|it| !members.contains(it)).count();
+    assert!(void == 0 && !acknowledged.is_empty(), "{void} of {} are void", acknowledged.len());
+}

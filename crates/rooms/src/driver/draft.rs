@@ -1,5 +1,7 @@
 //! Gathers what one job publishes, and turns it into payloads. A private room moves here.
 
+use std::collections::BTreeMap;
+
 use base::{Identity, Stamp, Topic};
 use bytes::Bytes;
 
@@ -24,6 +26,16 @@ pub(super) struct Publish {
     pub keyed: Option<RecordId>,
 }
 
+/// What a job has published in the first of two rounds. It reads the log again before the second.
+///
+/// A join by link and the closing of a link both do so, and at least one of them then sees the other.
+pub(super) struct FirstRound {
+    /// The links that it closes, with its notice for each.
+    pub notices: BTreeMap<AccountId, RecordId>,
+    /// The changes that counted until then.
+    pub valid: Ids,
+}
+
 pub(super) struct Draft<'a, E> {
     pub cx: &'a mut Cx<E>,
     pub room: &'a Room,
@@ -36,6 +48,7 @@ pub(super) struct Draft<'a, E> {
     needs_key: bool,
     /// They go to other topics, after all else.
     pub last: Vec<Publish>,
+    pub first_round: Option<FirstRound>,
 }
 
 impl Room {
@@ -48,7 +61,7 @@ impl Room {
 impl<'a, E> Draft<'a, E> {
     pub fn new(cx: &'a mut Cx<E>, room: &'a Room, account: &'a Account, due: Stamp) -> Self {
         let (records, credentials, needs_key, last) = Default::default();
-        Self { cx, room, account, due, records, credentials, needs_key, last }
+        Self { cx, room, account, due, records, credentials, needs_key, last, first_round: None }
     }
 
     /// Whether it has nothing for the log.
@@ -64,8 +77,13 @@ impl<'a, E> Draft<'a, E> {
 
     pub fn change_as(&mut self, key: &Identity, act: Act) -> RecordId {
         let under = self.room.roster.person(AccountId::of(key)).grant().and_then(|it| it.id);
-        self.records.extend(self.room.chain(under).cloned());
+        self.repeat(under);
         self.sign(key, Change { under, act })
+    }
+
+    /// Publishes a grant again, with those above it.
+    pub fn repeat(&mut self, grant: Option<RecordId>) {
+        self.records.extend(self.room.chain(grant).cloned());
     }
 
     /// Signs a record that takes no grant.

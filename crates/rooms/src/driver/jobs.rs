@@ -9,7 +9,7 @@ use std::time::Duration;
 use base::{Identity, Instant, Stamp};
 
 use super::api::{Action, Output, Source, Ticket};
-use super::draft::{Draft, Publish};
+use super::draft::{Draft, FirstRound, Publish};
 use super::feed::Need;
 use super::plan::{Listed, Outcome};
 use super::space::Space;
@@ -19,7 +19,7 @@ use crate::record::About;
 use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
 
-/// A job that has published nothing by then is refused.
+/// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 /// A private send starts the next read so long before the last one lapses, so a busy room never waits.
 const READ_AHEAD: Duration = Duration::from_secs(1);
@@ -40,6 +40,9 @@ pub(super) struct Job<E> {
     pub account: AccountId,
     task: Task,
     number: u64,
+    /// Its `number`, or a new one for its second round. A read of the log is new if it began after that.
+    since: u64,
+    first_round: Option<FirstRound>,
     deadline: Instant,
     stage: Stage<E>,
 }
@@ -69,6 +72,11 @@ impl<E> Job<E> {
         matches!(self.task, Task::Upkeep)
     }
 
+    /// Whether it is a join whose grant is published.
+    pub fn is_half_joined(&self) -> bool {
+        matches!(self.task, Task::Join(_)) && self.first_round.is_some()
+    }
+
     fn is_waiting_send(&self) -> bool {
         matches!((&self.task, &self.stage), (Task::Act(Action::Send { .. }), Stage::Waiting))
     }
@@ -81,7 +89,8 @@ impl<E> Job<E> {
                 Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh),
                 _,
             ) => false,
-            (_, stage) => !matches!(stage, Stage::Waiting),
+            (_, Stage::Waiting) => self.first_round.is_some() && !self.is_half_joined(),
+            _ => true,
         }
     }
 
@@ -120,7 +129,8 @@ impl<E: Clone> Space<E> {
             return Err(Error::Busy);
         }
         let (number, deadline) = (cx.number(), cx.now.instant + PATIENCE);
-        self.jobs.push(Job { call, account, task, number, deadline, stage: Stage::Waiting });
+        let (since, first_round, stage) = (number, None, Stage::Waiting);
+        self.jobs.push(Job { call, account, task, number, since, first_round, deadline, stage });
         Ok(())
     }
 
@@ -198,9 +208,13 @@ impl<E: Clone> Space<E> {
         let log = Source::Log(self.room.id);
         loop {
             job.stage = match &mut job.stage {
-                Stage::Waiting if cx.now.instant >= job.deadline => return Err(Error::Stale),
                 Stage::Waiting => {
+                    let is_in_doubt = job.is_half_joined() && self.room.is_in_doubt(job.account);
+                    if cx.now.instant >= job.deadline {
+                        return Err(if is_in_doubt { Error::Closing } else { Error::Stale });
+                    }
                     if !self.is_read_for(cx, job, account)?
+                        || is_in_doubt
                         || (!is_free && self.writes_log(cx, job))
                     {
                         return Ok(());
@@ -217,7 +231,9 @@ impl<E: Clone> Space<E> {
                 Stage::Listed(listed) => {
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
+                    draft.first_round = job.first_round.take();
                     let outcome = draft.plan(&job.task, listed)?;
+                    job.first_round = draft.first_round.take();
                     let publishes = draft.finish()?;
                     Stage::Publishing(None, publishes.into_iter().rev().collect(), outcome)
                 }
@@ -232,6 +248,10 @@ impl<E: Clone> Space<E> {
                             keyed,
                         });
                         return Ok(());
+                    }
+                    None if outcome.is_none() && job.first_round.is_some() => {
+                        (job.since, job.deadline) = (cx.number(), cx.now.instant + PATIENCE);
+                        Stage::Waiting
                     }
                     None => outcome.take().map_or(Stage::Waiting, |it| Stage::Over(Ok(it))),
                 },
@@ -273,7 +293,7 @@ impl<E: Clone> Space<E> {
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, job.scope().map(|_| Need::New)),
         };
-        let mut is_read = self.log.require(cx, job.number, log).map_err(Error::Network)?;
+        let mut is_read = self.log.require(cx, job.since, log).map_err(Error::Network)?;
         if is_read && is_private && matches!(job.task, Task::Act(Action::Send { .. })) {
             _ = self.log.require(cx, job.number, Need::Within(FRESH - READ_AHEAD));
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use base::{Identity, Stamp};
 
 use super::api::{Action, Done, Source};
-use super::draft::{Draft, Publish};
+use super::draft::{Draft, FirstRound, Publish};
 use super::jobs::Task;
 use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
@@ -40,7 +40,7 @@ impl<'a, E> Draft<'a, E> {
                 self.describe(about.clone())?;
                 self.enter(about)?
             }
-            Task::Join(key) => self.join(*key)?,
+            Task::Join(key) => return self.join(*key),
             Task::Direct(other) => {
                 if self.room.member(*other).is_none_or(|it| it.name.is_none()) {
                     self.send_invitation(*other)?;
@@ -76,13 +76,17 @@ impl<'a, E> Draft<'a, E> {
             Action::Invite(who) => self.invite(who)?,
             Action::CloseLinks { undo } => {
                 self.rank(Role::Moderator)?;
-                self.close_links(undo);
+                if !self.close_links(undo) {
+                    return Ok(None);
+                }
             }
             Action::SetRole(who, role) => self.set_role(who, role, listed)?,
             Action::Remove { who, ban, undo, .. } => {
                 self.outrank(who)?;
                 // They may know a link, and a link gets the room's keys.
-                self.close_links(false);
+                if !self.close_links(false) {
+                    return Ok(None);
+                }
                 self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
             }
             Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
@@ -130,28 +134,51 @@ impl<'a, E> Draft<'a, E> {
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
     }
 
-    fn join(&mut self, link: Option<Secret>) -> Result<Outcome, Error<E>> {
+    fn join(&mut self, link: Option<Secret>) -> Result<Option<Outcome>, Error<E>> {
         let (room, me) = (self.room, self.account.id());
         if room.address.kind == Kind::Direct {
             let mut both = room.address.peer.into_iter().chain([room.address.founder]);
             let is_own =
                 both.any(|it| Address::direct(&self.account.key, it) == Some(room.address));
-            return if is_own { self.enter(&About::default()) } else { Err(Error::Closed) };
+            return if is_own {
+                self.enter(&About::default()).map(Some)
+            } else {
+                Err(Error::Closed)
+            };
         }
         if self.person(me).is_banned() {
             return Err(Error::Banned);
         }
         let missing = if room.records().next().is_none() { Error::NoRoom } else { Error::Closed };
         let about = room.about().ok_or(missing)?;
-        if room.role(me).is_none() {
-            let key = link.map(|seed| Identity::from_seed(seed.0));
-            let is_open =
-                |key: &Identity| self.person(AccountId::of(key)).role() == Some(Role::Link);
-            let key = key.filter(is_open).ok_or(Error::Closed)?;
-            self.check_room()?;
-            self.change_as(&key, self.grant(me, Role::Member));
+        let grant = self.person(me).grant().and_then(|it| it.id);
+        let needs_link = room.role(me).is_none() || room.link_of(grant).is_some();
+        if needs_link && !self.account.is_in(room) && self.first_round.is_none() {
+            self.use_link(link)?;
+            self.check_heard(about.open)?;
+            self.first_round = Some(FirstRound { notices: BTreeMap::new(), valid: Ids::new() });
+            return Ok(None);
         }
-        self.enter(about)
+        room.role(me).ok_or(Error::Closed)?;
+        self.enter(about).map(Some)
+    }
+
+    fn use_link(&mut self, link: Option<Secret>) -> Result<(), Error<E>> {
+        let (me, key) = (self.account.id(), link.map(|seed| Identity::from_seed(seed.0)));
+        let key = key.filter(|key| {
+            let link = self.person(AccountId::of(key));
+            link.role() == Some(Role::Link) && !link.is_closing()
+        });
+        match self.person(me).grant() {
+            // The publish of an earlier try may have failed.
+            Some(grant) if key.is_none() || !self.room.is_in_doubt(me) => self.repeat(grant.id),
+            _ => {
+                let key = key.ok_or(Error::Closed)?;
+                self.check_room()?;
+                self.change_as(&key, self.grant(me, Role::Member));
+            }
+        }
+        Ok(())
     }
 
     fn enter(&mut self, about: &About) -> Result<Outcome, Error<E>> {
@@ -210,10 +237,11 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
+        let may_confirm = self.room.is_in_doubt(who) && self.rank(Role::Moderator).is_ok();
         match self.room.address.kind {
             _ if self.person(who).is_banned() => return Err(Error::Banned),
             Kind::Direct => return Err(Error::Role),
-            Kind::Private if self.room.role(who).is_none() => {
+            Kind::Private if self.room.role(who).is_none() || may_confirm => {
                 self.rank(Role::Moderator)?;
                 self.check_room()?;
                 self.change(self.grant(who, Role::Member));
@@ -257,10 +285,23 @@ impl<'a, E> Draft<'a, E> {
         Ok(Link { address: self.room.address, key })
     }
 
-    fn close_links(&mut self, undo: bool) {
-        self.room
-            .links()
-            .for_each(|link| self.remove(link, Sanction::Remove, &Listed::new(), undo));
+    /// Returns false if it has only given notice, as the first of two rounds.
+    fn close_links(&mut self, undo: bool) -> bool {
+        let Some(FirstRound { notices, .. }) = &self.first_round else {
+            let mut notices = BTreeMap::new();
+            for link in self.room.links() {
+                let salt = self.cx.rng.bytes();
+                notices.insert(link, self.change(Act::Closing { link, salt }));
+            }
+            self.first_round = (!notices.is_empty())
+                .then(|| FirstRound { notices, valid: self.room.roster.valid.clone() });
+            return self.first_round.is_none();
+        };
+        for (link, notice) in notices.clone() {
+            let changes = self.changes_of(link).filter(|_| !undo).chain([notice]);
+            self.sanction(link, Sanction::Remove, changes, &Listed::new());
+        }
+        true
     }
 
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {
@@ -286,9 +327,11 @@ impl<'a, E> Draft<'a, E> {
         Ok(())
     }
 
-    /// With `undo`, none of their changes stands.
+    /// With `undo`, none of their changes stands. Nor does any that a notice may have prompted.
     fn remove(&mut self, who: AccountId, sanction: Sanction, stay: &Listed, undo: bool) {
-        self.sanction(who, sanction, self.changes_of(who).filter(|_| !undo), stay);
+        let is_earlier = |id: &_| self.first_round.as_ref().is_none_or(|it| it.valid.contains(id));
+        let changes: Vec<_> = self.changes_of(who).filter(|id| !undo && is_earlier(id)).collect();
+        self.sanction(who, sanction, changes.into_iter(), stay);
     }
 
     fn sanction(

@@ -114,7 +114,7 @@ impl<E: Clone> Space<E> {
             self.upkeep(cx, accounts);
         }
         let finished = self.run_jobs(cx, accounts);
-        self.log.drive(cx, !self.accounts.is_empty());
+        self.log.drive(cx, !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined));
         // The log goes first, so that nothing which it has deleted is ever shown.
         if self.log.has_been_read() && !self.accounts.is_empty() {
             self.drive_topics(cx);

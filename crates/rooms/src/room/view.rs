@@ -97,6 +97,22 @@ impl Room {
         self.roster.holders().filter(|(_, role)| *role == Role::Link).map(|(id, _)| id)
     }
 
+    /// Whether all that admits `account` is links that are being closed, perhaps without naming it.
+    pub(crate) fn is_in_doubt(&self, account: AccountId) -> bool {
+        let person = self.roster.person(account);
+        let is_closing = |link| self.roster.person(link).is_closing();
+        person.role().is_some()
+            && person.held().all(|it| self.link_of(it.id).is_some_and(is_closing))
+    }
+
+    /// The link that made this grant, if one did.
+    pub(crate) fn link_of(&self, grant: Option<RecordId>) -> Option<AccountId> {
+        match self.chain(grant).nth(1)?.body.act {
+            Act::Grant { to, role: Role::Link, .. } => Some(to),
+            _ => None,
+        }
+    }
+
     /// The role that `account` has, or would have by joining.
     pub(crate) fn role(&self, account: AccountId) -> Option<Role> {
         let person = self.roster.person(account);

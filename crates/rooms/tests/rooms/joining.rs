@@ -145,3 +145,108 @@ fn closing_a_leaked_link_with_undo_puts_out_all_whom_it_admitted() {
     world.all_see(&[ada, bob], room, &[]);
     assert_eq!(world.names(bob, room), ["Ada", "Bob"]);
 }
+
+#[test]
+fn a_join_that_races_removals_is_acknowledged_if_and_only_if_it_holds() {
+    let mut answers = Vec::new();
+    for (join_at, second_at) in (0..24).flat_map(|it| [(it, 8), (it, 12), (it, 16), (it, 40)]) {
+        let (mut world, [ada, bob, cy, mal, ned]) = World::of(["Ada", "Bob", "Cy", "Mal", "Ned"]);
+        let room = world.room(Kind::Private, &[ada, cy, mal, ned]);
+        world.act(ada, room, appoint(cy, Role::Moderator));
+        let link = world.link(ada, room);
+        let mut join = 0;
+        for step in 0..=40 {
+            if step == join_at {
+                join = world.start(bob, Request::Join(link));
+            }
+            for (_, by, whom) in
+                [(8, ada, mal), (second_at, cy, ned)].iter().filter(|it| it.0 == step)
+            {
+                world.start(*by, Request::In(room, remove(*whom)));
+            }
+            world.run(SECOND / 20);
+        }
+        let answer = world.finish(join).map(drop);
+        world.run(5 * SECOND);
+        let holds = world.members(ada, room).iter().any(|it| it.account == bob.id);
+        assert_eq!(answer, if holds { Ok(()) } else { Err(Error::Closed) }, "at {join_at}");
+        assert_eq!([world.role(mal, room), world.role(ned, room)], [None; 2]);
+        if holds {
+            world.say(bob, room, "hello");
+            world.all_see(&[ada, bob, cy], room, &["hello"]);
+        }
+        answers.push(holds);
+    }
+    assert!(answers.contains(&true) && answers.contains(&false));
+}
+
+#[test]
+fn an_acknowledged_join_holds_beside_removals_that_are_slow_or_fail() {
+    let mut acknowledged = 0;
+    for seed in 0..200 {
+        let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+        let room = world.room(Kind::Private, &[ada, mal]);
+        let link = world.link(ada, room);
+        (world.rng, world.is_stormy) = (fastrand::Rng::with_seed(seed), true);
+        let join = world.start(bob, Request::Join(link));
+        world.run(SECOND * (seed % 8) as u32 / 2);
+        let removal = world.start(ada, Request::In(room, ban(mal)));
+        let answer = world.finish(join).or_else(|_| world.ask(bob, Request::Join(link)));
+        _ = world.finish(removal).or_else(|_| world.try_to(ada, room, ban(mal)));
+        world.is_stormy = false;
+        world.run(30 * SECOND);
+        if answer.is_ok() {
+            assert!(world.names(ada, room).contains(&"Bob".into()), "void with seed {seed}");
+            acknowledged += 1;
+        }
+    }
+    assert!(acknowledged > 50, "{acknowledged}");
+}
+
+#[test]
+fn one_who_raced_a_removal_that_crashed_gets_in_by_a_new_link_or_an_invitation() {
+    for by_link in [true, false] {
+        let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+        let room = world.room(Kind::Private, &[ada, mal]);
+        let link = world.link(ada, room);
+        world.start(ada, Request::In(room, remove(mal)));
+        let join = world.start(bob, Request::Join(link));
+        world.run(SECOND / 2);
+        world.restart(ada.node);
+        assert_eq!(world.finish(join), Err(Error::Closing));
+        if by_link {
+            let link = world.link(ada, room);
+            world.enter(bob, Request::Join(link));
+        } else {
+            world.admit(ada, room, bob);
+        }
+        world.act(ada, room, remove(mal));
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    }
+}
+
+#[test]
+fn a_moderator_who_sees_the_links_closing_gains_nothing_before_his_removal() {
+    let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, bob, mal]);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    let link = world.link(ada, room);
+    let [mut moderator, mut holder] = [(); 2].map(|()| Modified::of(&world, mal, room));
+    holder.learn_link(&link);
+    holder.keys.swap(0, 1);
+    let (before, removal) = (world.traffic(), world.start(ada, Request::In(room, remove(mal))));
+    while world.traffic() == before {
+        world.run(SECOND / 20);
+    }
+    for _ in 0..2 {
+        moderator.ban(&mut world, bob.id);
+        moderator.fight_back(&mut world, 1, [].into());
+        holder.fight_back(&mut world, 2, [].into());
+        world.finish(removal).unwrap();
+    }
+    world.run(FRESH);
+    let secret = world.say(bob, room, "secret");
+    assert!([moderator, holder].iter_mut().all(|it| !it.can_read(&world).contains(&secret)));
+    assert_eq!(world.members(ada, room).len(), 2);
+    assert_eq!(world.ask(mal, Request::Join(link)), Err(Error::Closed));
+}
