@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use base::{Map, NodeId, Signature};
+use lab::checker::AGREE_WITHIN;
 use ledger::PeerReport;
 
 use crate::{Node, World};
 
 /// Nodes asked at once. Their reports are large, and a large network has millions.
 const BATCH: usize = 128;
-/// Two sides agree within this time of a heal.
-pub const AGREEMENT: Duration = Duration::from_secs(10);
 const RECHECK: Duration = Duration::from_millis(250);
 
 impl World {
@@ -37,7 +36,7 @@ impl World {
     /// The pairs among these running nodes whose sides do not show the same checkpoint at
     /// any moment of the next ten seconds. Returns as soon as there are none.
     pub fn disagreements(&mut self, nodes: &[Node]) -> Vec<(Node, Node)> {
-        let deadline = self.now() + AGREEMENT;
+        let deadline = self.now() + AGREE_WITHIN;
         let mut pairs = self.differing(nodes);
         while !pairs.is_empty() && self.now() < deadline {
             self.run_for(RECHECK);

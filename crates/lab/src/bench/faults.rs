@@ -9,7 +9,8 @@ use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use super::driver::Target;
-use super::observer::{AGREE_WITHIN, Observer};
+use super::observer::Observer;
+use crate::checker::AGREE_WITHIN;
 use crate::cluster::Cluster;
 use crate::plan::{Outage, Plan};
 use crate::workload::FaultKind;

@@ -11,12 +11,10 @@ use futures_util::future::join_all;
 use ledger::CheckpointReport;
 
 use super::usage::Usage;
-use crate::checker::{Ledgers, Newest, Violation, Violations};
+use crate::checker::{AGREE_WITHIN, Ledgers, Newest, Violation, Violations};
 use crate::cluster::Member;
 use crate::report::{Costs, Throttles};
 
-/// Promise 3.
-pub const AGREE_WITHIN: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(500);
 
 pub struct Observer {

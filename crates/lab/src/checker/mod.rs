@@ -4,6 +4,7 @@
 //! start of the traffic. It keeps about 70 bytes a publish and 4 a delivery, and no payloads.
 
 mod ledgers;
+pub mod rules;
 mod tally;
 mod violations;
 
@@ -11,18 +12,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{COPIES, Key, Map, Message, MessageId, NodeId, Refusal, Set};
+use base::{Key, Map, Message, MessageId, NodeId, Refusal, Set};
 use serde::{Deserialize, Serialize};
 
 use crate::payload;
 use crate::plan::{Lane, Op, Plan};
 pub use ledgers::{Ledgers, Newest};
+pub use rules::{AGREE_WITHIN, PATIENCE};
 pub(crate) use tally::{Doubt, LooseEnds};
 pub use tally::{Latencies, Operation, Outcomes, Tally};
 pub use violations::{Violation, Violations};
 
-/// Every request is answered within this time.
-pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A node's users are left out of the figures for this long after it returns.
 pub const RECOVERY: Duration = Duration::from_secs(10);
 
@@ -126,8 +126,9 @@ pub struct Checker {
     live_since: Vec<Option<Duration>>,
     /// By node and topic: when the subscription was last resumed.
     resumed: Map<(u32, u32), Duration>,
-    /// The node, the publish and the resumption of each repeated delivery.
-    repeats: Set<(u32, u32, Duration)>,
+    /// By node and publish: when the last stream that repeated it began.
+    repeated_by: Map<(u32, u32), Duration>,
+    repeats: u64,
     outages: Map<u32, Vec<Range<Duration>>>,
     pub violations: Violations,
 }
@@ -172,7 +173,8 @@ impl Checker {
             delays_us: Vec::new(),
             live_since: vec![None; plan.subscription_count()],
             resumed: Map::default(),
-            repeats: Set::default(),
+            repeated_by: Map::default(),
+            repeats: 0,
             outages: Map::default(),
             violations: Violations::default(),
             plan: plan.clone(),
@@ -211,11 +213,8 @@ impl Checker {
     }
 
     pub fn acknowledged(&mut self, id: PublishId, at: Duration, key: Key, copies: &[NodeId]) {
-        let counts = |(place, copy): &(usize, &NodeId)| {
-            self.stores.contains(*copy) && !copies[..*place].contains(copy)
-        };
-        if copies.iter().enumerate().filter(counts).count() < COPIES {
-            self.violations.add(Violation::TooFewCopies, || format!("{}: {copies:?}", key.id));
+        if let Err(violation) = rules::acknowledgement(copies, |copy| self.stores.contains(copy)) {
+            self.violations.add(violation, || format!("{}: {copies:?}", key.id));
         }
         self.identify(id.0, key);
         let request = &mut self.publishes[id.0 as usize].request;
@@ -253,10 +252,12 @@ impl Checker {
     pub fn check_page(&mut self, question: Question, messages: &[Seen<'_>], older: bool) {
         let Question { topic, sent, limit, before } = question;
         let before = before.unwrap_or(Key::MAX);
-        let keys = || messages.iter().map(|message| message.key);
-        if messages.len() > limit as usize || !keys().chain([before]).is_sorted_by(|a, b| a < b) {
-            return self.violations.add(Violation::BadPage, || format!("t{topic} at {sent:.3?}"));
-        }
+        let page = match rules::Page::new(messages, older, before, limit as usize) {
+            Ok(page) => page,
+            Err(violation) => {
+                return self.violations.add(violation, || format!("t{topic} at {sent:.3?}"));
+            }
+        };
         for message in messages {
             self.recognise(topic, message);
         }
@@ -265,7 +266,7 @@ impl Checker {
             self.violations.add(Violation::Hole, || format!("the past of t{topic}, at {sent:.3?}"));
         }
 
-        let from = keys().next().filter(|_| older).unwrap_or(Key::MIN);
+        let from = page.covers.start;
         let acknowledged = &mut self.topics[(topic / self.lane.of) as usize];
         let key = |number: &u32| self.publishes[*number as usize].key;
         let ordered = acknowledged.in_order(key);
@@ -275,7 +276,7 @@ impl Checker {
                 break;
             }
             let done = publish.request.after(publish.request.took_us);
-            if done < sent && messages.binary_search_by_key(&publish.key, |m| m.key).is_err() {
+            if page.has_hole(publish.key, done, sent) {
                 let id = publish.key.id;
                 self.violations.add(Violation::Hole, || {
                     format!("{id} in t{topic}, acknowledged at {done:.3?}, read at {sent:.3?}")
@@ -293,8 +294,7 @@ impl Checker {
         }
     }
 
-    /// One stream never gives a message twice. A resumed stream may repeat what an earlier one
-    /// gave, since its cursor may name a keeper that is gone: that is counted, and no violation.
+    /// A [repeat](rules::repeat) that is no violation is counted.
     pub fn delivered(&mut self, node: u32, topic: u32, at: Duration, message: Seen<'_>) {
         let Some(number) = self.recognise(topic, &message) else { return };
         let (publish, place) = (&self.publishes[number as usize], self.place(node, topic));
@@ -304,11 +304,14 @@ impl Checker {
             return;
         }
         let first = publish.request.after(*delay);
-        let resumed = self.resumed.get(&(node, topic)).filter(|&&resumed| first < resumed);
-        if !resumed.is_some_and(|&resumed| self.repeats.insert((node, number, resumed))) {
-            self.violations.add(Violation::DeliveredTwice, || {
+        let stream = self.resumed.get(&(node, topic)).copied().unwrap_or_default();
+        // The first delivery was this stream's, unless it came before this stream began.
+        let last = self.repeated_by.insert((node, number), stream).unwrap_or(first.min(stream));
+        match rules::repeat(last, stream) {
+            Ok(()) => self.repeats += 1,
+            Err(violation) => self.violations.add(violation, || {
                 format!("{} in t{topic} to n{node} at {first:.3?} and {at:.3?}", message.key.id)
-            });
+            }),
         }
     }
 
@@ -322,9 +325,9 @@ impl Checker {
     pub fn check_disks(&mut self, holders: impl Fn(&MessageId) -> usize) {
         for publish in self.publishes.iter().filter(|p| p.request.outcome == Outcome::Ok) {
             let (id, held) = (publish.key.id, holders(&publish.key.id));
-            if held < COPIES {
+            if let Err(violation) = rules::durability(held) {
                 let (topic, due) = (publish.request.topic, publish.request.due());
-                self.violations.add(Violation::NotOnDisk, || {
+                self.violations.add(violation, || {
                     format!("{id} in t{topic}, sent at {due:.3?}, is on {held}")
                 });
             }

@@ -174,7 +174,7 @@ pub struct Operation {
 impl Checker {
     /// Call once every answer has had time to come: what is still missing is a violation.
     pub fn tally(&self) -> Tally {
-        let (violations, repeats) = (self.violations.clone(), self.repeats.len() as u64);
+        let (violations, repeats) = (self.violations.clone(), self.repeats);
         let mut tally = Tally { violations, repeats, ..Tally::default() };
         for (number, publish) in (0..).zip(&self.publishes) {
             let request = &publish.request;

@@ -87,8 +87,8 @@ fn a_correct_run_passes_and_is_timed_from_when_it_was_due() {
 
 #[test]
 fn an_acknowledgement_needs_three_distinct_real_stores() {
-    let [a, b, _] = STORES;
-    for copies in [&[a, b][..], &[a, b, a], &[a, b, NodeId([9; 32])]] {
+    let [a, b, c] = STORES;
+    for copies in [&[a, b][..], &[a, b, a], &[a, b, c, a], &[a, b, NodeId([9; 32])]] {
         let mut checker = checker();
         let sent = offer(&mut checker, 0, 100);
         checker.acknowledged(sent.id, at(110), sent.key, copies);

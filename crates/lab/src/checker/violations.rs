@@ -40,6 +40,36 @@ pub enum Violation {
     Disagreement,
     #[error("a node failed by itself")]
     NodeFailed,
+
+    // Only the simulator's trials look for the rest.
+    #[error("an acknowledgement came before three stores had synced the message")]
+    EarlyAcknowledgement,
+    #[error("a store would let an acknowledged message expire early")]
+    EarlyExpiry,
+    #[error("following forward cursors missed an acknowledged message")]
+    HoleInCursor,
+    #[error("a reader heard that messages may have expired, though none could have")]
+    VainExpiry,
+    #[error("a stream was long without a message, and did not say that it was held up")]
+    SilentStream,
+    #[error("a stream was late though no node had a fault")]
+    LateStream,
+    #[error("a request was refused though its node and enough stores were sound")]
+    NeedlessRefusal,
+    #[error("an operator was needed though no copy could have been lost")]
+    NeedlessOperator,
+    #[error("a signature left before its totals were on disk")]
+    UnsavedSignature,
+    #[error("an honest node was throttled")]
+    Throttle,
+    #[error("an honest node was blamed")]
+    Blame,
+    #[error("an honest node is still distrusted once the network is at rest")]
+    Distrust,
+    #[error("a reservation was left behind")]
+    Reservation,
+    #[error("the healed network does not serve")]
+    Stuck,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

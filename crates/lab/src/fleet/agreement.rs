@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bench::observer::{AGREE_WITHIN, Observer};
-use crate::checker::{Violation, Violations};
+use crate::bench::observer::Observer;
+use crate::checker::{AGREE_WITHIN, Violation, Violations};
 use crate::sample::{Keyed, Sample};
 
 /// One end of a link, and the sum of its checkpoint's totals, which only grows.

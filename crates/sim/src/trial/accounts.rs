@@ -3,7 +3,7 @@
 use base::{Map, NodeId};
 use lab::checker::{Ledgers, Violation};
 
-use super::findings::{Breach, Findings};
+use super::findings::Findings;
 use crate::{Node, World};
 
 pub(super) struct Accounts {
@@ -31,34 +31,32 @@ impl Accounts {
                 findings.distrust |= !report.trusted;
                 if report.blamed {
                     let detail = format!("{node} blames {peer}: {}", report.reason);
-                    findings.breach(Breach::Blame, world.now(), detail);
+                    findings.breach(Violation::Blame, world.now(), detail);
                 }
                 if report.throttled_total + report.refused_total > 0 {
                     let cause = report.last_refusal.as_ref().unwrap_or(&report.reason);
                     let detail = format!("{node} throttled {peer}: {cause}");
-                    findings.breach(Breach::Throttle, world.now(), detail);
+                    findings.breach(Violation::Throttle, world.now(), detail);
                 }
             }
         }
         let violations = std::mem::take(&mut self.ledgers.violations);
         for (kind, detail) in violations.kinds().into_iter().zip(violations.lines()) {
-            let rolled_back = kind == Violation::RolledBack;
-            let breach = if rolled_back { Breach::Rollback } else { Breach::BadCheckpoint };
-            findings.breach(breach, world.now(), detail);
+            findings.breach(kind, world.now(), detail);
         }
     }
 }
 
 /// The reservations of these running nodes, and the neighbours that they distrust. A healed network
 /// at rest has neither.
-pub(super) fn unsettled(world: &mut World, nodes: &[Node]) -> Vec<(Breach, String)> {
+pub(super) fn unsettled(world: &mut World, nodes: &[Node]) -> Vec<(Violation, String)> {
     let mut left = Vec::new();
     world.visit_ledgers(nodes, &world.by_id(nodes), |node, peer, report| {
         if report.live.reserved > 0 {
-            left.push((Breach::Reservation, format!("{node} holds one for {peer}")));
+            left.push((Violation::Reservation, format!("{node} holds one for {peer}")));
         }
         if report.connected && !report.trusted {
-            left.push((Breach::Distrust, format!("{node} distrusts {peer}: {}", report.reason)));
+            left.push((Violation::Distrust, format!("{node} distrusts {peer}: {}", report.reason)));
         }
     });
     left

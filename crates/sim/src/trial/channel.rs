@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
-use mesh::{Cursor, Page};
+use base::{Instant, Key, Map, Message, MessageId, Refusal, Set, Topic};
+use lab::checker::{Seen, Violation, rules};
+use mesh::{Call, Cursor};
 
-use super::findings::{Breach, Findings, seconds};
+use super::findings::{Findings, seconds};
 use crate::Node;
 
 pub(super) struct Channel {
@@ -31,6 +32,8 @@ pub(super) struct Reader {
     /// When it last asked for a page, or a first cursor, that left it at the end.
     pub caught_up: Instant,
     pub seen: Set<MessageId>,
+    /// The last of its streams that gave each message.
+    pub streamed: Map<MessageId, Call>,
     /// When it was last told that messages may have expired unread.
     pub warned: Instant,
     /// When it next asks. Never, while a call is open.
@@ -66,16 +69,17 @@ impl Channel {
         (reader.cursor, reader.caught_up) = (Some(cursor), asked);
     }
 
-    /// `given` is what the stream has given before.
     pub fn stream(
         &mut self,
-        (reader, given): (usize, &mut Set<MessageId>),
+        (reader, stream): (usize, Call),
         id: MessageId,
         (node, at): (Node, Instant),
         findings: &mut Findings,
     ) {
-        if !given.insert(id) {
-            findings.breach(Breach::RepeatInStream, at, format!("{id:?} through {node}"));
+        if let Some(last) = self.readers[reader].streamed.insert(id, stream)
+            && let Err(violation) = rules::repeat(last, stream)
+        {
+            findings.breach(violation, at, format!("{id:?} through {node}"));
         }
         self.show(reader, id, at, findings);
     }
@@ -83,7 +87,7 @@ impl Channel {
     /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
     pub fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
         if !self.may_exist(id) {
-            findings.breach(Breach::WrongAnswer, at, format!("{id:?} was never sent, or is void"));
+            findings.breach(Violation::Forged, at, format!("{id:?} was never sent, or is void"));
         }
         findings.repeats += usize::from(!self.readers[reader].seen.insert(id));
     }
@@ -91,25 +95,20 @@ impl Channel {
     /// A page that `is_whole` must hold everything in its range that was acknowledged before it was asked for.
     pub fn check(
         &self,
-        page: &Page,
+        (messages, has_older): (&[Message], bool),
         asked: Range<Instant>,
         (before, limit): (Key, usize),
         is_whole: bool,
-    ) -> Result<(), (Breach, String)> {
-        let keys: Vec<Key> = page.messages.iter().map(|message| message.key).collect();
-        let sound = keys.len() <= limit
-            && keys.iter().chain([&before]).is_sorted_by(|a, b| a < b)
-            && keys.iter().all(|key| self.may_exist(key.id));
-        if !sound {
-            return Err((Breach::WrongAnswer, format!("a page of {}", self.topic.name())));
+    ) -> Result<(), (Violation, String)> {
+        let wrong = |violation| (violation, format!("a page of {}", self.topic.name()));
+        let seen: Vec<Seen<'_>> = messages.iter().map(Seen::from).collect();
+        let page = rules::Page::new(&seen, has_older, before, limit).map_err(wrong)?;
+        if !seen.iter().all(|message| self.may_exist(message.key.id)) {
+            return Err(wrong(Violation::Forged));
         }
-        let from = keys.first().filter(|_| page.older.is_some()).unwrap_or(&Key::MIN);
-        let missed = self.owed(asked.end).find(|(key, at)| {
-            *at < asked.start && (from..&before).contains(&key) && keys.binary_search(key).is_err()
-        });
-        missed
-            .filter(|_| is_whole)
-            .map_or(Ok(()), |missed| Err((Breach::HoleInPage, self.describe(missed))))
+        let mut owed = self.owed(asked.end).filter(|_| is_whole);
+        let hole = owed.find(|&&(key, at)| page.has_hole(key, at, asked.start));
+        hole.map_or(Ok(()), |hole| Err((Violation::Hole, self.describe(hole))))
     }
 
     pub fn describe(&self, (key, at): &(Key, Instant)) -> String {
@@ -120,5 +119,27 @@ impl Channel {
 
     fn may_exist(&self, id: MessageId) -> bool {
         self.sent.contains_key(&id) && !self.void.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesh::Start;
+
+    use super::*;
+    use crate::{Settings, World};
+
+    #[test]
+    fn a_trial_lets_only_a_later_stream_repeat_a_message() {
+        let (topic, id) = (Topic::new("t").unwrap(), MessageId([1; 16]));
+        let page = World::running(Settings::default()).page(Node(0), &topic, Start::Latest, 1);
+        let mut channel = Channel::new(topic, page.unwrap().newer, 1);
+        channel.sent.insert(id, Instant::MAX);
+        let are_wrong = [1, 2, 2].map(|number| {
+            let (mut findings, stream) = (Findings::default(), Call { session: 0, number });
+            channel.stream((1, stream), id, (Node(0), Instant(0)), &mut findings);
+            findings.breaches.contains_key(&Violation::DeliveredTwice)
+        });
+        assert_eq!(are_wrong, [false, false, true]);
     }
 }

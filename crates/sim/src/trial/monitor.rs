@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use base::{Instant, Map, MessageId, NodeId, Now, Stamp};
 use lab::adversary::{Filter, Pass, filter};
+use lab::checker::Violation;
 use ledger::{Action, Admission, Ledger, Note, Offer, Tally};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 
-use super::findings::{Breach, Findings, seconds};
+use super::findings::{Findings, seconds};
 use super::lifetimes::Lifetimes;
 use super::{Options, Sabotage};
 use crate::{Lie, Node, World};
@@ -79,7 +80,7 @@ impl Monitors {
 
     pub fn testify(&self, findings: &mut Findings) {
         for (at, detail) in self.testimony().unsaved_signatures.drain(..) {
-            findings.breach(Breach::UnsavedSignature, at, detail);
+            findings.breach(Violation::UnsavedSignature, at, detail);
         }
     }
 

@@ -1,11 +1,11 @@
 //! A call that a user has open, and whether its answer may be late or a refusal.
 
-use base::{Instant, Key, MessageId, Record, Refusal, Set};
-use lab::checker::PATIENCE;
+use base::{Instant, Key, Record, Refusal};
+use lab::checker::{PATIENCE, Violation};
 use mesh::Reply;
 
 use super::duty::Duty;
-use super::findings::{Breach, Case, Findings, seconds};
+use super::findings::{Case, Findings, seconds};
 use crate::Node;
 
 pub(super) enum Purpose {
@@ -26,7 +26,6 @@ pub(super) enum Turn {
 
 /// A stream that has been accepted.
 pub(super) struct Live {
-    pub given: Set<MessageId>,
     /// Since when it has claimed to lack nothing. Never, while it says that it is interrupted.
     pub since: Instant,
 }
@@ -75,7 +74,7 @@ impl Open {
     /// Checks that an answer is in time, and that a refusal has a reason.
     pub fn judge(&self, reply: &Reply, at: Instant, duty: &Duty, findings: &mut Findings) {
         if self.is_overdue(at) && duty.has_run_since(self.node, self.sent) {
-            findings.breach(Breach::Silence, at, self.describe());
+            findings.breach(Violation::Silence, at, self.describe());
         }
         let refusal = match (reply, &self.purpose) {
             (
@@ -92,7 +91,7 @@ impl Open {
         };
         let may_be_incomplete = self.partial || matches!(self.purpose, Purpose::Stream { .. });
         if matches!(reply, Reply::Page(Ok(page)) if !page.complete && !may_be_incomplete) {
-            findings.breach(Breach::WrongAnswer, at, format!("{}: an incomplete page", self.node));
+            findings.breach(Violation::Garbled, at, format!("{}: an incomplete page", self.node));
         }
         // It names a fourth keeper's lack of room, which has another remedy.
         let is_unsure =
@@ -112,7 +111,7 @@ impl Open {
         findings.cases.extend((refusal == Refusal::Full).then_some(Case::Full));
         if owed {
             findings.breach(
-                Breach::NeedlessRefusal,
+                Violation::NeedlessRefusal,
                 at,
                 format!("{}: {refusal:?}", self.describe()),
             );

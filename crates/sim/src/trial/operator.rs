@@ -1,8 +1,9 @@
 //! What an operator would do: switch off the stores that have left, and give up destroyed ones.
 
 use base::{COPIES, GROUP};
+use lab::checker::Violation;
 
-use super::findings::{Breach, Case};
+use super::findings::Case;
 use super::groups::Keepers;
 use super::mischief::Mischief;
 use super::{Trial, VOTE_OUT_SOON};
@@ -48,7 +49,7 @@ impl Trial {
                 || self.may_stay_fenced(reason);
             let is_unexcused = self.duty.may_need_operator(destroyed.len());
             if !(is_unexcused && is_doubtful || self.may_stay_bereft(reason)) {
-                self.findings.breach(Breach::NeedlessOperator, self.world.now(), reason);
+                self.findings.breach(Violation::NeedlessOperator, self.world.now(), reason);
             }
         }
         let mut words = Vec::new();

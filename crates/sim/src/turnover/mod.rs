@@ -10,6 +10,7 @@ mod seats;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Map, MessageId, Set};
+use lab::checker::{Violation, rules};
 use membership::mint;
 use mesh::Command;
 
@@ -18,7 +19,7 @@ use self::seats::Seats;
 use crate::storage::Crash;
 use crate::trial::clients::Clients;
 use crate::trial::duty::Duty;
-use crate::trial::{Breach, Case, Findings};
+use crate::trial::{Case, Findings};
 use crate::{Disk, Node, Settings, Wires, World};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -50,7 +51,9 @@ struct Turnover {
 pub fn run(seed: u64) -> Findings {
     let mut trial = match Turnover::new(seed) {
         Ok(trial) => trial,
-        Err(why) => return Findings { breaches: [(Breach::Stuck, why)].into(), ..<_>::default() },
+        Err(why) => {
+            return Findings { breaches: [(Violation::Stuck, why)].into(), ..<_>::default() };
+        }
     };
     for _ in 0..CHANGES {
         let pause = Duration::from_secs_f64(30.0 * trial.rng.f64().powi(2));
@@ -219,7 +222,7 @@ impl Turnover {
         }
     }
 
-    fn outstanding(&mut self) -> Vec<(Breach, String)> {
+    fn outstanding(&mut self) -> Vec<(Violation, String)> {
         let (running, going) = (self.running(), self.going());
         let (mut outstanding, mut copies) = (Vec::new(), Map::<MessageId, usize>::default());
         for (node, status) in running.iter().zip(self.world.statuses(&running)) {
@@ -232,11 +235,13 @@ impl Turnover {
                 true => Some(format!("handing over: {}", status.not_ready.unwrap_or_default())),
                 false => status.not_ready.filter(|it| !is_rival(it)),
             };
-            outstanding.extend(reason.map(|reason| (Breach::Stuck, format!("{node}: {reason}"))));
+            outstanding
+                .extend(reason.map(|reason| (Violation::Stuck, format!("{node}: {reason}"))));
         }
-        let is_scarce = |id: &MessageId| copies.get(id).is_none_or(|it| *it < COPIES);
-        let scarce = self.clients.acknowledged().find(is_scarce);
-        outstanding.extend(scarce.map(|id| (Breach::TooFewCopies, format!("{id:?}"))));
+        outstanding.extend(self.clients.acknowledged().find_map(|id| {
+            let disks = copies.get(&id).copied().unwrap_or(0);
+            Some((rules::durability(disks).err()?, format!("{id:?}")))
+        }));
         outstanding.extend(self.clients.outstanding(self.world.now()));
         outstanding
     }
@@ -259,7 +264,7 @@ impl Turnover {
         self.findings.tell(self.world.now(), event);
     }
 
-    fn breach(&mut self, breach: Breach, detail: String) {
+    fn breach(&mut self, breach: Violation, detail: String) {
         self.findings.breach(breach, self.world.now(), detail);
     }
 }

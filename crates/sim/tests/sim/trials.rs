@@ -1,7 +1,8 @@
 //! A fixed set of fault seeds, and proof that their checkers can fail.
 
+use lab::checker::Violation;
 use rayon::prelude::*;
-use sim::trial::{Breach, Case, Fault, Findings, Options, Sabotage, run};
+use sim::trial::{Case, Fault, Findings, Options, Sabotage, run};
 
 #[test]
 fn every_promise_holds_through_every_hard_case() {
@@ -46,7 +47,7 @@ fn a_seed_replays_exactly() {
 }
 
 /// Some seed must show `breach` with the sabotage, and be clean without it.
-fn assert_caught(sabotage: Sabotage, faults: &[Fault], breach: Breach) {
+fn assert_caught(sabotage: Sabotage, faults: &[Fault], breach: Violation) {
     let sound = Options { faults: faults.to_vec(), ..Options::default() };
     let broken = Options { sabotage: Some(sabotage), ..sound.clone() };
     let seed = (0..40).find(|&seed| run(seed, &broken).breaches.contains_key(&breach));
@@ -56,29 +57,29 @@ fn assert_caught(sabotage: Sabotage, faults: &[Fault], breach: Breach) {
 
 #[test]
 fn a_missing_sync_is_caught() {
-    assert_caught(Sabotage::NoSync, &[Fault::Blackout], Breach::HoleInPage);
-    assert_caught(Sabotage::NoSync, &[Fault::Kill], Breach::TooFewCopies);
+    assert_caught(Sabotage::NoSync, &[Fault::Blackout], Violation::Hole);
+    assert_caught(Sabotage::NoSync, &[Fault::Kill], Violation::NotOnDisk);
 }
 
 #[test]
 fn signing_before_saving_is_caught() {
-    assert_caught(Sabotage::SignBeforeSave, &[Fault::Kill], Breach::UnsavedSignature);
-    assert_caught(Sabotage::SignBeforeSave, &[Fault::CrashBeforeSending], Breach::Rollback);
+    assert_caught(Sabotage::SignBeforeSave, &[Fault::Kill], Violation::UnsavedSignature);
+    assert_caught(Sabotage::SignBeforeSave, &[Fault::CrashBeforeSending], Violation::RolledBack);
 }
 
 #[test]
 fn a_missing_catch_up_is_caught() {
-    assert_caught(Sabotage::NoCatchUp, &[Fault::EmptyDisk], Breach::HoleInPage);
+    assert_caught(Sabotage::NoCatchUp, &[Fault::EmptyDisk], Violation::Hole);
 }
 
 #[test]
 fn a_missing_fence_is_caught() {
-    assert_caught(Sabotage::NoFence, &[Fault::TwoJoin], Breach::HoleInPage);
+    assert_caught(Sabotage::NoFence, &[Fault::TwoJoin], Violation::Hole);
 }
 
 #[test]
 fn dating_copies_early_is_caught() {
-    assert_caught(Sabotage::EarlyDates, &[Fault::EmptyDisk], Breach::EarlyExpiry);
+    assert_caught(Sabotage::EarlyDates, &[Fault::EmptyDisk], Violation::EarlyExpiry);
 }
 
 #[test]
