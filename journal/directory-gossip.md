@@ -38,7 +38,7 @@ something else in that bucket changes.
 ## The result
 
 Gossip alone, simulated on a random graph with 54 links a node and no loss, from
-`cargo test --release -p ledgerpost-membership figures -- --ignored --nocapture`. CPU times are from
+`cargo run --release -p ledgerpost-membership --example figures gossip`. CPU times are from
 one core of a shared 32-core machine.
 
 | case | result |

@@ -24,7 +24,7 @@ A halted store told all its neighbours of each change, up to every 4 s. For six 
 ## A join
 
 Six joins in a minute cost that relay 340 ms, of which 66 were its idle share. For 40 nodes that is 18% of a fast core. Half was building the directory, which searched the table three times for each store, with a hash each time.
-One pass takes 9.2 ms for 23.4 (`figure_of_a_snapshot`, the best of 300). The relay was not measured again. A quarter of the rest is hashing views and positions.
+One pass takes 9.2 ms for 23.4 (the best of 300; `cargo run --release -p ledgerpost-membership --example figures snapshot` times it together with building the table). The relay was not measured again. A quarter of the rest is hashing views and positions.
 Changing the last directory in place would save nearly all, but evictions and further places depend on the whole ring, and two ways to build it could disagree.
 
 ## The busiest origin and topic

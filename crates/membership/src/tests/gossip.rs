@@ -1,23 +1,10 @@
 use std::time::Duration;
 
-use super::network::Network;
+use super::network::{Network, seeded, total_bytes};
 use super::{World, address};
 use crate::{Directory, Gossip};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-/// `nodes` nodes with about `links` links each, who all know of `stores` stores.
-fn seeded(nodes: usize, links: usize, stores: usize) -> Network {
-    let world = World::new(nodes.max(stores), 3);
-    let directory = if stores == 0 { world.founded() } else { world.directory(stores) };
-    let mut network = Network::new(world, nodes, &directory, 1);
-    (0..nodes).for_each(|n| network.link_around(n, links / 2 - 1));
-    network
-}
-
-fn total_bytes(network: &Network) -> usize {
-    network.nodes.iter().map(|node| node.bytes_received).sum()
-}
 
 #[test]
 fn a_join_reaches_each_node_once_and_then_all_is_quiet() {
@@ -198,45 +185,6 @@ fn a_store_with_only_ipv6_is_not_listed_among_ipv4_ones() {
         network.run(5 * SECOND);
         assert_eq!(network.directory(0).len(), listed);
     }
-}
-
-/// Prints the figures in `journal/directory-gossip.md`.
-#[test]
-#[ignore = "a measurement; run it with --release --nocapture"]
-fn figures() {
-    let mean = |network: &Network| total_bytes(network) / network.nodes.len();
-    let mut network = seeded(6001, 54, 6000);
-    network.nodes[6000].stores = true;
-    network.act(6000, Gossip::tick);
-    println!("one join: {:?}, {} B a node", network.settle(6001), mean(&network));
-    for delay in [20, 60] {
-        network.run(10 * SECOND);
-        network.delay = delay..delay + 1;
-        network.nodes[0].disk.clear();
-        network.restart(0);
-        let started = std::time::Instant::now();
-        network.link_around(0, 54);
-        let (waited, bytes) = (network.settle(6001), network.nodes[0].bytes_received);
-        println!("new node, {delay} ms away: {waited:?} + {:?} CPU, {bytes} B", started.elapsed());
-    }
-
-    let mut network = seeded(1000, 54, 0);
-    network.nodes.iter_mut().for_each(|node| node.stores = true);
-    let waited = network.settle(1000);
-    let changes = network.nodes.iter().map(|node| node.changes).max();
-    println!("1,000 joins: {waited:?}, {} B a node, {changes:?} snapshots", mean(&network));
-}
-
-#[test]
-#[ignore = "prints a figure"]
-fn figure_of_a_snapshot() {
-    let table = seeded(6000, 2, 6000).directory(0).table().clone();
-    let time = |_| {
-        let started = std::time::Instant::now();
-        drop(crate::Directory::default().successor(table.clone()));
-        started.elapsed()
-    };
-    println!("a snapshot of 6,000 stores: {:?}", (0..300).map(time).min());
 }
 
 #[test]

@@ -41,6 +41,19 @@ pub struct Network {
     scheduled: u64,
 }
 
+/// `nodes` nodes with about `links` links each, who all know of `stores` stores.
+pub fn seeded(nodes: usize, links: usize, stores: usize) -> Network {
+    let world = World::new(nodes.max(stores), 3);
+    let directory = if stores == 0 { world.founded() } else { world.directory(stores) };
+    let mut network = Network::new(world, nodes, &directory, 1);
+    (0..nodes).for_each(|n| network.link_around(n, links / 2 - 1));
+    network
+}
+
+pub fn total_bytes(network: &Network) -> usize {
+    network.nodes.iter().map(|node| node.bytes_received).sum()
+}
+
 impl Network {
     /// The first `nodes` members of `world`, unlinked.
     pub fn new(world: World, nodes: usize, directory: &Directory, seed: u64) -> Self {

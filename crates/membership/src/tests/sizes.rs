@@ -1,43 +1,10 @@
 //! Stores of different sizes.
 
-use std::time::Duration;
-
 use base::{COPIES, GROUP, Set};
 
-use super::World;
-use super::network::Network;
+use super::growth::{GB, MIXED, first_refusal, grown, operators};
 use crate::record::Offer;
-use crate::{Allowance, Directory, Gossip, Record, sizing};
-
-const GB: u64 = 1_000_000_000;
-
-const MIXED: [u64; 6] = [10, 10, 10, 15, 40, 100];
-
-/// Members whose operators may each run so many `nodes`.
-fn operators(count: usize, founders: usize, nodes: u32) -> World {
-    World::admitting(count, founders, |mint, _, id| {
-        mint.operator_with(Allowance { operators: 1, nodes }).admit(id).unwrap()
-    })
-}
-
-/// Stores of these sizes, once they have taken their places.
-fn grown(sizes: &[u64], fills: bool) -> Network {
-    let world = operators(sizes.len(), 3, 32);
-    let directory = world.directory(sizes.len());
-    let mut network = Network::new(world, sizes.len(), &directory, 1);
-    (0..sizes.len()).for_each(|n| network.link_around(n, 2));
-    for second in 0..400 {
-        for (n, size) in sizes.iter().enumerate() {
-            network.act(n, |gossip: &mut Gossip, now| {
-                gossip.offer(now, size * GB);
-                let growth = gossip.plan_growth(now, fills && second > 150, || true);
-                growth.into_iter().for_each(|it| gossip.make(now, it));
-            });
-        }
-        network.run(Duration::from_secs(1));
-    }
-    network
-}
+use crate::{Directory, Record, sizing};
 
 /// How fast each store fills, against the network.
 fn paces(directory: &Directory) -> Vec<f64> {
@@ -92,53 +59,4 @@ fn a_place_takes_a_serial_of_the_invitation_and_departs_with_its_store() {
     let leave = world.listing(0, directory.ever_listed(&id).unwrap().slot, 1, false);
     let directory = Directory::with(records().into_iter().chain([leave]));
     assert_eq!((directory.groups().len(), directory.departed().count()), (5, 10));
-}
-
-/// How full the network is, under even traffic, when some group first lacks three keepers below 90%.
-fn first_refusal(directory: &Directory) -> f64 {
-    let total: f64 = directory.stores().map(|it| it.bytes as f64).sum();
-    let mut room: base::Map<_, _> =
-        directory.stores().map(|it| (it.id, 0.9 * it.bytes as f64)).collect();
-    for step in 0..200 {
-        for group in directory.groups() {
-            let width = group.span.last.wrapping_sub(group.span.first) as f64 / u64::MAX as f64;
-            let takers: Vec<_> = group.keepers.iter().filter(|id| room[*id] > 0.0).collect();
-            let Some(takers) = takers.get(..COPIES) else { return f64::from(step) / 200.0 };
-            takers.iter().for_each(|id| room[*id] -= width * total / 200.0 / COPIES as f64);
-        }
-    }
-    1.0
-}
-/// Prints the figures in `journal/stores-of-different-sizes.md`.
-#[test]
-#[ignore = "a measurement; run it with --release --nocapture"]
-fn figures() {
-    let lopsided = [20, 20, 20, 20, 20, 20, 20, 20, 20, 5, 200];
-    for mix in [&[20][..], &MIXED, &lopsided, &[10, 12, 15, 20, 25, 30, 40]] {
-        for count in [30, 600] {
-            let world = operators(count, 5, 32);
-            let offer = |n: usize, places: Vec<u64>| {
-                let (id, credential) = (world.id(n), world.credentials[n].clone());
-                let (sequence, bytes) = (places.len() as u32, mix[n % mix.len()] * GB);
-                let offer = Offer { id, credential, sequence, bytes, places };
-                Record::offer(&world.charter().network(), &world.keys[n], offer)
-            };
-            let offers = (0..count).map(|n| offer(n, Vec::new()));
-            let mut directory = Directory::with(world.directory(count).records().chain(offers));
-            let (mut places, mut fills) =
-                (vec![Vec::new(); count], vec![first_refusal(&directory)]);
-            for trims in 0..=sizing::TRIMS {
-                for (n, places) in places.iter_mut().enumerate() {
-                    let store = directory.ever_listed(&world.id(n)).unwrap();
-                    let wanted = directory.places_for(store) + trims;
-                    places.extend(sizing::further_places(&directory, store, wanted));
-                    let mut table = directory.table().clone();
-                    table.insert(offer(n, places.clone()));
-                    directory = directory.successor(table);
-                }
-                fills.push(first_refusal(&directory));
-            }
-            println!("{count} of {mix:?}: {fills:?}, {} places", directory.groups().len());
-        }
-    }
 }
