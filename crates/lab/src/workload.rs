@@ -195,11 +195,15 @@ pub enum FaultRole {
     Any,
 }
 
+/// Reads a workload file of either kind.
+pub(crate) fn load<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let parsed = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    parsed.with_context(|| format!("cannot use the workload {}", path.display()))
+}
+
 impl Workload {
     pub fn load(path: &Path) -> Result<Self> {
-        let parsed =
-            std::fs::read_to_string(path).map_err(Into::into).and_then(|t| Self::parse(&t));
-        parsed.with_context(|| format!("cannot use the workload {}", path.display()))
+        load(path, Self::parse)
     }
 
     pub fn parse(text: &str) -> Result<Self> {

@@ -7,12 +7,12 @@ mod user;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
 use crate::bench::Options;
 use crate::cluster::{Cluster, Setting, Shape, interruption};
-use crate::workload::{Network, PayloadBytes, within};
+use crate::workload::{Network, PayloadBytes, load, within};
 pub use report::{Listening, Report};
 pub use script::{Act, Inbox, Script};
 
@@ -44,11 +44,10 @@ pub struct Community {
 impl Workload {
     /// `None` for a file with no `[community]`.
     pub fn load(path: &Path) -> Result<Option<Self>> {
-        let parse = || {
-            let table: toml::Table = std::fs::read_to_string(path)?.parse()?;
+        load(path, |text| {
+            let table: toml::Table = text.parse()?;
             anyhow::Ok(table.contains_key("community").then(|| table.try_into()).transpose()?)
-        };
-        parse().with_context(|| format!("cannot use the workload {}", path.display()))
+        })
     }
 
     pub fn validate(&self) -> Result<()> {

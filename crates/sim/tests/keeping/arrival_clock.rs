@@ -5,63 +5,15 @@ use std::time::Duration;
 
 use base::{Now, Stamp, codec};
 use lab::adversary::{Filter, Pass, filter};
-use membership::mint::{self, Mint};
-use membership::{Allowance, Invitation};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
-use sim::{Build, Disk, EPOCH, Node, Role, Settings, World};
+use sim::{Build, Disk, EPOCH, Node, Settings, World};
 use store::Answer;
 
+use crate::revocation::with_revoked;
 use crate::{SECOND, serves, topic};
 
 fn filtered<F: Filter>(make: impl Fn() -> F + Send + Sync + 'static) -> Build {
     Arc::new(move |setup, now| filter(Box::new(Core::new(setup, now)), make()))
-}
-
-/// A founder of the world with this seed, and one whom it has invited to run so many `nodes`.
-pub fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
-    let mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
-    let mut founder = mint.founder(0).clone();
-    let mut invite = |role, allowance| {
-        founder.invite(mint::identity(seed, role, 0), allowance, Vec::new()).unwrap()
-    };
-    // The world's own operators have the first serials.
-    invite("skipped", Allowance { operators: 1000, nodes: 10_000 });
-    let invitee = invite("eve", Allowance { operators: 1, nodes });
-    (founder, invitee)
-}
-
-/// Starts `count` stores of one operator.
-pub fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
-    let add = |_| {
-        let node = world.add(Role::Store);
-        world.setup_mut(node).credential = Some(operator.admit(&world.id(node)).unwrap());
-        world.start(node);
-        world.run_for(5 * SECOND);
-        node
-    };
-    let stores = (0..count).map(add).collect();
-    world.settle(60 * SECOND).unwrap();
-    stores
-}
-
-pub fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
-    let revocation = founder.revoke(operator.chain()).unwrap();
-    let call = world.command(Node(0), Command::Revoke(Box::new(revocation)));
-    assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));
-    world.run_for(60 * SECOND);
-}
-
-/// A network of five stores and a relay, and `count` more stores that have been revoked and stopped.
-fn with_revoked(seed: u64, count: usize) -> (World, Node, Vec<Node>) {
-    let mut world = World::running(Settings { seed, relays: 1, ..Settings::default() });
-    let (relay, (founder, mut eve)) = (world.relays()[0], invite(seed, 8));
-    let revoked = add_stores(&mut world, &mut eve, count);
-    revoke(&mut world, &founder, &eve);
-    revoked.iter().for_each(|&node| world.stop(node));
-    world.run_for(10 * SECOND);
-    assert_eq!(world.status(relay).stores, 5);
-    assert!(serves(&mut world, relay));
-    (world, relay, revoked)
 }
 
 /// Sends a beat with this arrival clock on each link, and nothing else of a keeper's.

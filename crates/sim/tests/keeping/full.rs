@@ -5,7 +5,7 @@ use membership::Allowance;
 use membership::mint::Mint;
 use sim::{Node, Role, Settings, World};
 
-use crate::arrival_clock::{add_stores, invite, revoke};
+use crate::revocation::{add_stores, invite, revoke};
 use crate::{SECOND, topic};
 
 const TOPICS: usize = 32;

@@ -8,6 +8,8 @@ mod fences;
 mod full;
 mod laggards;
 mod late;
+#[path = "../common/revocation.rs"]
+mod revocation;
 mod settling;
 mod stops;
 

@@ -1,10 +1,11 @@
 //! Operators with several nodes, and their revocation.
 
-use membership::mint::{self, Mint};
-use membership::{Allowance, Invitation};
+use membership::Allowance;
+use membership::mint::Mint;
 use mesh::{Command, Reply};
 use sim::{Node, Role, Settings, World};
 
+use crate::revocation::{add_stores, invite};
 use crate::{SECOND, topic};
 
 /// Runs `case` for each seed, and fails with what each of them found.
@@ -12,40 +13,6 @@ pub fn for_each_seed(case: impl Fn(u64) -> Result<(), String>) {
     let found = |seed| case(seed).err().map(|why| format!("seed {seed}: {why}"));
     let found: Vec<_> = (0..3).filter_map(found).collect();
     assert!(found.is_empty(), "{} of 3:\n{}", found.len(), found.join("\n"));
-}
-
-/// A founder of the world with this seed, and one whom it has invited to run so many `nodes`.
-pub fn invite(seed: u64, nodes: u32) -> (Invitation, Invitation) {
-    let mint = Mint::new("simulated", fastrand::Rng::with_seed(seed).u64(..), 5);
-    let mut founder = mint.founder(0).clone();
-    let mut invite = |role, allowance| {
-        founder.invite(mint::identity(seed, role, 0), allowance, Vec::new()).unwrap()
-    };
-    // The world's own operators have the first serials.
-    invite("skipped", Allowance { operators: 1000, nodes: 10_000 });
-    let invitee = invite("eve", Allowance { operators: 1, nodes });
-    (founder, invitee)
-}
-
-/// Starts `count` stores of one operator.
-pub fn add_stores(world: &mut World, operator: &mut Invitation, count: usize) -> Vec<Node> {
-    let add = |_| {
-        let node = world.add(Role::Store);
-        world.setup_mut(node).credential = Some(operator.admit(&world.id(node)).unwrap());
-        world.start(node);
-        world.run_for(5 * SECOND);
-        node
-    };
-    let stores = (0..count).map(add).collect();
-    world.settle(60 * SECOND).unwrap();
-    stores
-}
-
-pub fn revoke(world: &mut World, founder: &Invitation, operator: &Invitation) {
-    let revocation = founder.revoke(operator.chain()).unwrap();
-    let call = world.command(Node(0), Command::Revoke(Box::new(revocation)));
-    assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));
-    world.run_for(60 * SECOND);
 }
 
 /// Whether ten publishes through `node` are all acknowledged.

@@ -9,21 +9,9 @@ use membership::{Allowance, Charter, Directory, Note};
 use mesh::{Command, Core, Frame, Input, LinkId, Machine, Output, Reply};
 use sim::{Node, Role, Settings, World};
 
-use super::operators::{add_stores, for_each_seed, invite, revoke, serves};
+use super::operators::{for_each_seed, serves};
+use crate::revocation::{add_stores, invite, revoke, with_revoked};
 use crate::{SECOND, lossy, topic};
-
-/// A network of five stores and a relay, and `count` more stores that have been revoked and stopped.
-fn with_revoked(seed: u64, count: usize) -> (World, Node, Vec<Node>) {
-    let mut world = World::running(Settings { seed, relays: 1, ..Settings::default() });
-    let (relay, (founder, mut eve)) = (world.relays()[0], invite(seed, 8));
-    let revoked = add_stores(&mut world, &mut eve, count);
-    revoke(&mut world, &founder, &eve);
-    revoked.iter().for_each(|&node| world.stop(node));
-    world.run_for(10 * SECOND);
-    assert_eq!(world.status(relay).stores, 5);
-    serves(&mut world, relay).unwrap();
-    (world, relay, revoked)
-}
 
 #[test]
 fn the_clocks_of_revoked_stores_stop_no_publish() {

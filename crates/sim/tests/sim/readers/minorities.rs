@@ -86,55 +86,6 @@ fn a_reader_part_of_the_way_through_one_keepers_late_copies_survives_their_refil
     }
 }
 
-/// The lap goes on at a refilled home, whose copies are dated beyond it. The spare keeps a later
-/// mark, is then given copies dated behind that, and is the only holder that the next lap reads.
-#[test]
-fn a_lap_of_two_among_four_that_loses_a_keeper_passes_nothing_over_for_good() {
-    for seed in 0..4 {
-        let mut world =
-            World::running(Settings { seed, stores: 4, relays: 2, ..Settings::default() });
-        let ([relay, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
-        world.set_clock(fast, 600_000);
-        let (_, published) = world.publish(fast, &topic, b"first").unwrap();
-        let [a, b, c] = [0, 1, 2].map(|rank| world.node(published.copies[rank]).unwrap());
-        let mut cursor = world.page(relay, &topic, Start::Latest, 1).unwrap().newer;
-        let mut unread: Set<_> =
-            (0..10).map(|_| world.publish(relay, &topic, b"late").unwrap().0).collect();
-        let mut read_without = |world: &mut World, away: &[Node], limit| {
-            let cut = world.partition(away, Blocks::Both);
-            let page = partial_page(world, relay, Start::After(cursor.clone()), limit).unwrap();
-            world.heal(cut);
-            unread.retain(|id| !ids(&page.messages).contains(id));
-            cursor = page.newer;
-        };
-        world.run_for(20 * SECOND);
-        let cut = world.partition(&[a, b, c], Blocks::Both);
-        world.send(relay, &topic, b"moves the spare's mark");
-        world.run_for(SECOND * 3 / 2);
-        world.partition(&[fast], Blocks::Both);
-        world.kill(relay);
-        world.heal(cut);
-        world.start(relay);
-        world.run_for(SECOND / 2);
-        read_without(&mut world, &[b, c], 5);
-
-        world.kill(b);
-        world.swap_disk(b, Disk::default());
-        world.start(b);
-        world.run_for(15 * SECOND);
-        read_without(&mut world, &[a, c], 50);
-
-        world.kill(a);
-        world.run_for(30 * SECOND);
-        world.swap_disk(a, Disk::default());
-        world.disk(a).log.set_capacity(Some(0));
-        world.start(a);
-        world.run_for(15 * SECOND);
-        (0..3).for_each(|_| read_without(&mut world, &[b, c], 50));
-        assert_eq!(unread.len(), 0, "seed {seed}");
-    }
-}
-
 /// A first cursor has no earlier one to fall back on, and its only mark is the `liar`'s.
 fn read_on_from_a_liar_alone(liar: Build, away: Duration, streams: bool) {
     let mut world = World::new(Settings { stores: 3, relays: 2, ..Settings::default() });

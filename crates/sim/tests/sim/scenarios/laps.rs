@@ -167,11 +167,9 @@ fn a_reader_that_leaves_a_slow_keeper_still_asks_it_what_was_read() {
 
 /// The lap goes on at a refilled home, whose copies are dated beyond it. The spare keeps a later
 /// mark, is then given copies dated behind that, and is the only holder that the next lap reads.
-#[test]
-fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
+fn lose_a_keeper_in_a_lap(stores: usize) {
     for seed in 0..4 {
-        let mut world =
-            World::running(Settings { seed, stores: 5, relays: 2, ..Settings::default() });
+        let mut world = World::running(Settings { seed, stores, relays: 2, ..Settings::default() });
         let ([relay, fast], topic) = (world.relays().try_into().unwrap(), topic(0));
         world.set_clock(fast, 600_000);
         let (_, published) = world.publish(fast, &topic, b"first").unwrap();
@@ -187,8 +185,9 @@ fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
             cursor = page.newer;
         };
         world.run_for(20 * SECOND);
-        let last = world.setup(relay).directory.group(topic.id().prefix()).keepers[4];
-        let cut = world.partition(&[a, b, c, world.node(last).unwrap()], Blocks::Both);
+        let keepers = &world.setup(relay).directory.group(topic.id().prefix()).keepers;
+        let fifth = keepers.get(4).map(|&id| world.node(id).unwrap());
+        let cut = world.partition(&[&[a, b, c], fifth.as_slice()].concat(), Blocks::Both);
         world.send(relay, &topic, b"moves the spare's mark");
         world.run_for(SECOND * 3 / 2);
         world.partition(&[fast], Blocks::Both);
@@ -213,4 +212,14 @@ fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
         (0..3).for_each(|_| read_without(&mut world, &[b, c], 50));
         assert_eq!(unread.len(), 0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_lap_that_loses_a_keeper_passes_nothing_over_for_good() {
+    lose_a_keeper_in_a_lap(5);
+}
+
+#[test]
+fn a_lap_of_two_among_four_that_loses_a_keeper_passes_nothing_over_for_good() {
+    lose_a_keeper_in_a_lap(4);
 }
