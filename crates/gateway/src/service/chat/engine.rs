@@ -192,14 +192,14 @@ impl Engine {
         let export = self.driver.account(id).map(|account| account.export(self.driver.network()));
         self.registry.retire(&owner.name, &export.unwrap_or_default())?;
         self.accounts.remove(&owner.key);
-        self.service.chat.user_names.lock().remove(&id);
+        self.service.chat.users.lock().remove(&id);
         self.driver.drop_account(id);
         Ok(())
     }
 
     fn seat(&mut self, account: AccountId, owner: Owner, user: Option<Arc<User>>) {
         self.accounts.insert(owner.key.clone(), account);
-        self.service.chat.user_names.lock().insert(account, owner.name.clone());
+        self.service.chat.users.lock().extend(user.clone().map(|user| (account, user)));
         self.owners.insert(account, (owner, user));
         self.accounts_with_news.insert(account);
     }
@@ -213,11 +213,13 @@ impl Engine {
     }
 
     pub fn retire_orphans(&mut self) -> Result<()> {
-        // One token may have ended, or the user may be gone.
-        if self.owners.values().any(|(_, user)| user.as_ref().is_none_or(|it| it.check().is_err()))
-        {
+        // A device's token can end before its user does, so the user's own takes its place.
+        let is_own = |user: &Arc<User>| user.device.is_none() && user.check().is_ok();
+        if !self.owners.values().all(|(_, user)| user.as_ref().is_some_and(is_own)) {
             let mut users = self.service.users.by_key();
             self.owners.values_mut().for_each(|(owner, user)| *user = users.remove(&owner.key));
+            let known = self.owners.iter().filter_map(|(id, (_, user))| Some((*id, user.clone()?)));
+            *self.service.chat.users.lock() = known.collect();
             let orphans = self.owners.iter().filter(|(_, (_, user))| user.is_none());
             orphans
                 .map(|(id, _)| *id)

@@ -10,9 +10,10 @@ use super::{Call, Caller};
 use crate::service::User;
 
 impl Caller {
-    /// `None` for an account of another node.
+    /// `None` for an account of another node, or of a user who has been revoked.
     pub fn user_of(&self, account: AccountId) -> Option<String> {
-        self.service.chat.user_names.lock().get(&account).cloned()
+        let users = self.service.chat.users.lock();
+        users.get(&account).filter(|it| it.is_admin || it.check().is_ok()).map(|it| it.name.clone())
     }
 
     pub fn has_account(&self) -> bool {
@@ -28,15 +29,11 @@ impl Caller {
 
     /// One who has made no call yet gets their account now, so that they can be invited.
     pub async fn account_of(&self, user: Arc<User>) -> Result<AccountId, Refusal> {
+        let known = self.service.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
         let other = Self { service: self.service.clone(), user };
-        let known: Vec<_> = {
-            let names = self.service.chat.user_names.lock();
-            names.iter().filter(|it| *it.1 == other.user.name).map(|it| *it.0).collect()
-        };
-        match known[..] {
-            // Otherwise it is that of a revoked user with the same name.
-            [account] if other.has_account() => Ok(account),
-            _ => Ok(other.ask::<Me>(Call::Me {}).await?.account),
+        match known {
+            Some(account) => Ok(account),
+            None => Ok(other.ask::<Me>(Call::Me {}).await?.account),
         }
     }
 }

@@ -73,8 +73,8 @@ pub struct Chat {
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
-    /// Whose each of this node's accounts is.
-    user_names: Mutex<HashMap<rooms::AccountId, String>>,
+    /// Whose each of this node's accounts is. A user may have been revoked since the engine looked.
+    users: Mutex<HashMap<rooms::AccountId, Arc<User>>>,
     sign_ups: Semaphore,
     uploads: Window,
     downloads: Window,
@@ -98,7 +98,7 @@ impl Chat {
             timeline: host.data.join(timeline::FILE),
             engine: Mutex::default(),
             bells: Mutex::default(),
-            user_names: Mutex::default(),
+            users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             uploads: Window::default(),
             downloads: Window::default(),
