@@ -56,6 +56,12 @@ impl Endpoint {
         self.insist(call, &answered).await
     }
 
+    /// Fetches one of a room's messages, and retries as for a file.
+    pub async fn fetch_message(&self, room: &str, id: &str) -> Result<Value, Error> {
+        let call = json!({ "type": "messages", "room": room, "around": id, "limit": 1 });
+        Ok(self.insist(call, &AtomicUsize::new(0)).await?["messages"][0].clone())
+    }
+
     /// Fetches the file of a `message`, as a page has it. `progress` hears how many bytes have come.
     pub async fn fetch_file(
         &self,

@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use client::Endpoint;
 use gateway::chat::answer::Updates;
 use gateway::chat::{Call, lines};
-use serde_json::{Value, json};
 
 use super::print::{self, Format, safe, say};
 use super::target::Target;
@@ -85,8 +84,7 @@ async fn upload(
 }
 
 async fn download(endpoint: Endpoint, room: &str, message: &str, path: &Path) -> Result<()> {
-    let query = json!({ "type": "messages", "room": room, "around": message, "limit": 1 });
-    let message = &endpoint.chat::<Value>(&query).await?["messages"][0];
+    let message = &endpoint.fetch_message(room, message).await?;
     let size = message["file"]["size"].as_u64().unwrap_or(0);
     let data = endpoint.fetch_file(message, progress(size)).await?;
     let written = match path == "-" {

@@ -72,3 +72,15 @@ async fn the_command_line_signs_up_chats_follows_and_moves_an_account() {
     run(&moved, &["remove", &room, &bob.id().await, "--ban"]).await;
     assert!(run(&moved, &["members", &room]).await.contains("banned     bob"));
 }
+
+#[tokio::test]
+async fn a_download_retries_its_first_call() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = cluster.nodes()[RELAYS[0]].clone();
+    let user = client::User { name: "ada".into(), rate: Some(1), burst: Some(1) };
+    let ada = Person { token: node.endpoint().create_user(&user).await.unwrap(), node };
+    let room = text(&ada.call("create", serde_json::json!({ "name": "Garden" })).await["room"]);
+    // This uses up the second's one call.
+    let sent = ada.endpoint().send_file(&room, "plan.txt", b"rows", "", drop).await.unwrap();
+    assert_eq!(run(&ada, &["download", &room, &text(&sent["id"]), "-"]).await, "rows");
+}
