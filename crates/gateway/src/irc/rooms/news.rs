@@ -20,7 +20,8 @@ use crate::irc::caps::Cap;
 use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
 use crate::service::chat::answer::{Invitation, Me, Members, Message, Page, Room, Updates};
-use crate::service::chat::{Call, Caller};
+use crate::service::chat::{Call, Caller, Login};
+use crate::service::clock;
 
 const REBUILT: &str =
     "The node has read your rooms again. Their history has anything that you missed";
@@ -30,6 +31,7 @@ const REBUILT: &str =
 pub struct Reader {
     pub caller: Caller,
     cursor: Option<u64>,
+    login: Arc<Login>,
     /// The rooms that the client is in, with whether their members are followed.
     known: Arc<BTreeMap<RoomId, bool>>,
 }
@@ -45,7 +47,8 @@ pub struct News {
 
 impl Reader {
     pub fn new(caller: Caller) -> Self {
-        Self { caller, cursor: None, known: Arc::default() }
+        let login = Arc::new(Login { at: clock::wall_clock(), rooms: [].into() });
+        Self { caller, cursor: None, login, known: Arc::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -70,11 +73,12 @@ impl Reader {
     }
 
     pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
-        let Self { caller, cursor, known } = self;
+        let Self { caller, cursor, login, known } = self;
+        let call = |after| Call::LiveUpdates { after, login: login.clone() };
         let mut updates = match *cursor {
             None => Updates { me: true, ..Updates::default() },
-            Some(after) if waits => caller.clone().await_updates(after).await?,
-            after => caller.ask(Call::Updates { after, wait: false }).await?,
+            Some(after) if waits => caller.await_updates(after, call).await?,
+            Some(after) => caller.ask(call(after)).await?,
         };
         let (mut members, mut ends) = <(BTreeMap<_, _>, BTreeMap<_, _>)>::default();
         if !updates.me && !updates.rebuilt {
@@ -132,6 +136,10 @@ impl Rooms {
             self.reader.known =
                 Arc::new(self.seats.iter().map(|it| (*it.0, !it.1.is_large)).collect());
         }
+        if self.reader.cursor.is_none() {
+            let rooms = self.seats.keys().copied().collect();
+            self.reader.login = Arc::new(Login { at: self.reader.login.at, rooms });
+        }
         self.reader.pass(&news);
         tell(news.updates.rebuilt.then_some(REBUILT), out);
         self.tell_of_messages(&news.updates, out);
@@ -147,16 +155,21 @@ impl Rooms {
 
     fn tell_of_posts(&mut self, updates: &Updates, out: &mut Output) {
         let caller = &self.reader.caller;
-        // In another order, a mark may go back.
-        for it in &updates.unread {
-            self.seats.entry(it.room).and_modify(|seat| seat.past = seat.past.min(it.counts.read));
+        for room in &updates.left_out {
+            self.seats.entry(*room).and_modify(|seat| seat.advise(out));
         }
         for message in &updates.messages {
             let Some(seat) = self.seats.get_mut(&message.room) else { continue };
-            let is_repeat =
-                message.position <= seat.past || updates.rebuilt && message.position <= seat.latest;
+            let is_repeat = updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
-            if !self.posts.remove(message.id) && !is_repeat {
+            seat.shown = seat.shown.max(message.position);
+            if self.posts.remove(message.id) || is_repeat {
+                continue;
+            }
+            if message.position < seat.shown {
+                seat.advise(out);
+            } else {
+                seat.is_advised = false;
                 out.post(&seat.post(caller, message, out));
             }
         }
@@ -247,9 +260,6 @@ impl Rooms {
         let end = news.ends.get(&room.id).map_or(&[][..], |it| &it.messages);
         let mut seat = Seat::new(room, channel);
         seat.follow_peer(caller, &out.node);
-        if self.reader.cursor.is_none() {
-            seat.past = seat.room.counts.read;
-        }
         seat.latest = end.last().map_or(0, |it| it.position);
         if seat.is_channel() {
             seat.join(people, out);
@@ -261,12 +271,13 @@ impl Rooms {
                     out.post(&seat.post(caller, message, out));
                 }
                 self.posts.add(message.id);
+                seat.shown = message.position;
             }
             if counts.unread as usize
                 > unread.filter(|it| Some(it.account) == seat.room.peer).count()
             {
                 let (nick, count) = (&seat.name, counts.unread);
-                let advice = format!("/quote CHATHISTORY LATEST {nick} * {MAX_MESSAGES}");
+                let advice = seat.history_command();
                 tell(
                     [format!("Unread messages from {nick}: {count}. To read them: {advice}")],
                     out,

@@ -6,9 +6,10 @@ use base::Stamp;
 use rooms::record::Role;
 use rooms::{AccountId, Kind, RoomId};
 
-use super::PREFIX;
 use super::people::Source;
+use super::{PREFIX, tell};
 use crate::irc::caps::Cap;
+use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
 use crate::irc::{Post, numeric};
 use crate::service::chat::answer::{Message, Person, Room};
@@ -33,8 +34,10 @@ pub struct Seat {
     /// The position of its last message, and that at which the last answer of history ended.
     pub latest: u64,
     pub edge: u64,
-    /// How far it had been read when the client logged in. A node that reads it again has all that as news.
-    pub past: u64,
+    /// The position of its last live line. No later line may stand before that.
+    pub shown: u64,
+    /// Since that line, the client has been told that the history has more.
+    pub is_advised: bool,
 }
 
 pub type People = BTreeMap<AccountId, Member>;
@@ -79,7 +82,8 @@ pub fn modes(room: &Room) -> &'static str {
 
 impl Seat {
     pub fn new(room: Room, name: String) -> Self {
-        Self { room, name, people: None, count: 0, is_large: false, latest: 0, edge: 0, past: 0 }
+        let (people, count, is_large, latest, edge, shown, is_advised) = Default::default();
+        Self { room, name, people, count, is_large, latest, edge, shown, is_advised }
     }
 
     pub fn is_channel(&self) -> bool {
@@ -121,6 +125,22 @@ impl Seat {
             self.tell_mark(out);
         }
         self.names(people, out);
+    }
+
+    /// The command for its latest messages.
+    pub fn history_command(&self) -> String {
+        format!("/quote CHATHISTORY LATEST {} * {MAX_MESSAGES}", self.name)
+    }
+
+    /// Tells of messages that are too old to be live lines.
+    pub fn advise(&mut self, out: &mut Output) {
+        let (name, command) = (&self.name, self.history_command());
+        let text = format!("Earlier messages have come in {name}. To read them: {command}");
+        match std::mem::replace(&mut self.is_advised, true) {
+            true => {}
+            false if self.is_channel() => out.send("NOTICE", &[name, &text]),
+            false => tell([text], out),
+        }
     }
 
     pub fn tell_mark(&self, out: &mut Output) {

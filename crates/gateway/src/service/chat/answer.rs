@@ -1,5 +1,7 @@
 //! What calls answer, as `docs/rooms.md` describes it.
 
+use std::collections::BTreeSet;
+
 use base::{NodeId, Stamp};
 use rooms::record::Role;
 use rooms::{AccountId, Kind, RecordId, RoomId};
@@ -137,6 +139,9 @@ pub struct Updates {
     pub me: bool,
     /// The node has lost what it showed at the cursor, so messages may repeat, with other positions.
     pub rebuilt: bool,
+    /// The rooms with unread history that was left out, as from before a [login](super::Login).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left_out: BTreeSet<RoomId>,
     pub cursor: u64,
     pub more: bool,
 }

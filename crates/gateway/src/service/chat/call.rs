@@ -1,6 +1,7 @@
 //! All that a user can ask of accounts and rooms. HTTP and the WebSocket read a call from JSON, and the
 //! command line and IRC from words, so each has every call.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Code, Refusal};
@@ -9,6 +10,7 @@ use rooms::record::Role;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Login;
 use crate::service::users::Device;
 
 // The flags are choices that belong to one call, and no switches: each is off because it takes more
@@ -195,6 +197,10 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     Refresh { room: String },
+    /// Likewise: `updates` for a client that would take a room's history for live messages.
+    #[command(skip)]
+    #[serde(skip)]
+    LiveUpdates { after: u64, login: Arc<Login> },
 }
 
 #[derive(Clone, Serialize, Deserialize, clap::Args)]
@@ -283,6 +289,7 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
+            LiveUpdates { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
             Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
                 !device.read_only && device.rooms.is_none() && device.expires.is_none()

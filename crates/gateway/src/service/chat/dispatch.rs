@@ -256,7 +256,10 @@ impl Engine {
         let invitation = |name: &str| self.find_invitation(asker, name);
         match call {
             Call::Me {} => return answer(self.timed(asker, |it| Ok(it.me(asker)?))?),
-            Call::Updates { after, .. } => return answer(json!(self.updates(asker, after)?)),
+            Call::Updates { after, .. } => return answer(json!(self.updates(asker, after, None)?)),
+            Call::LiveUpdates { after, login } => {
+                return answer(json!(self.updates(asker, Some(after), Some(&login))?));
+            }
             Call::Members { room, after } => {
                 return answer(json!(self.members(asker, self.find_room(asker, &room)?, after)?));
             }

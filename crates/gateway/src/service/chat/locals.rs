@@ -29,7 +29,8 @@ impl Caller {
 
     /// One who has made no call yet gets their account now, so that they can be invited.
     pub async fn account_of(&self, user: Arc<User>) -> Result<AccountId, Refusal> {
-        let known = self.service.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
+        let known =
+            self.service.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
         let other = Self { service: self.service.clone(), user };
         match known {
             Some(account) => Ok(account),

@@ -51,6 +51,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub use call::Call;
 pub use names::{find, handle};
+pub use updates::Login;
 pub use words::lines;
 
 use super::session::REQUEST_COST;
@@ -204,9 +205,10 @@ impl Caller {
         let owner = user.name.clone();
         match call {
             Call::Updates { after: Some(after), wait: true } => {
-                let news = tokio::time::timeout(LONG_POLL, self.clone().await_updates(after)).await;
+                let call = |after| Call::Updates { after: Some(after), wait: false };
+                let news = tokio::time::timeout(LONG_POLL, self.await_updates(after, call)).await;
                 // A later cursor spares the next call what this one has looked through.
-                let none = || self.ask(Call::Updates { after: Some(after), wait: false });
+                let none = || self.ask(call(after));
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
             Call::SignUp { code, name } => service.sign_up(code, name).await,
@@ -269,13 +271,16 @@ impl Caller {
         _ = self.service.chat.bell(&self.user.key).subscribe().wait_for(|has_one| *has_one).await;
     }
 
-    /// Waits until there is news after the cursor `after`.
-    pub async fn await_updates(self, mut after: u64) -> Result<Updates, Refusal> {
+    /// Waits until there is news after the cursor `after`, asking with `call`.
+    pub async fn await_updates(
+        &self,
+        mut after: u64,
+        call: impl Fn(u64) -> Call,
+    ) -> Result<Updates, Refusal> {
         let mut bell = self.service.chat.bell(&self.user.key).subscribe();
         loop {
             bell.mark_unchanged();
-            let updates: Updates =
-                self.ask(Call::Updates { after: Some(after), wait: false }).await?;
+            let updates: Updates = self.ask(call(after)).await?;
             if !updates.is_empty() {
                 return Ok(updates);
             }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use base::Stamp;
 use client::{Code, Refusal};
 use rooms::record::Amendment;
-use rooms::{AccountId, RecordId};
+use rooms::{AccountId, Kind, RecordId, RoomId};
 
 use super::answer::{Deleted, Reacted, RoomUnread, Updates};
 use super::dispatch::{Asker, Failure};
@@ -19,8 +20,19 @@ const MAX_POSTS: usize = 500;
 /// The edits and reactions that an answer has told of. Each is told as it now stands, so once will do.
 type Told = BTreeSet<(RecordId, AccountId, Option<String>)>;
 
+/// When a client logged in, and which rooms it had then.
+pub struct Login {
+    pub at: Stamp,
+    pub rooms: BTreeSet<RoomId>,
+}
+
 impl Engine {
-    pub fn updates(&mut self, asker: &Asker, after: Option<u64>) -> Result<Updates, Failure> {
+    pub fn updates(
+        &mut self,
+        asker: &Asker,
+        after: Option<u64>,
+        login: Option<&Login>,
+    ) -> Result<Updates, Failure> {
         asker.may_read()?;
         let last = self.timeline.number();
         let after = after.unwrap_or(last);
@@ -55,8 +67,14 @@ impl Engine {
         }
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
-            bytes +=
-                self.tell(asker, after, &self.timeline.row(room, row)?, &mut told, &mut updates)?;
+            let kept = self.timeline.row(room, row)?;
+            if login.is_some_and(|login| self.precedes(asker, &kept, login)) {
+                let is_unread = kept.message.post.body.content.amendment().is_none()
+                    && kept.position > Some(self.account(asker).mark(room));
+                updates.left_out.extend(is_unread.then_some(room));
+                continue;
+            }
+            bytes += self.tell(asker, after, &kept, &mut told, &mut updates)?;
             if bytes >= MAX_BYTES {
                 updates.cursor = number;
                 break;
@@ -84,6 +102,17 @@ impl Engine {
             .all(is_read)
             .then_some(())
             .ok_or_else(|| Refusal::new(Code::Unavailable, problem))
+    }
+
+    /// Whether the post came with its room's history, and was sent before the `login`.
+    fn precedes(&self, asker: &Asker, kept: &Kept, login: &Login) -> bool {
+        // What came with a request is delivered as that is accepted.
+        let is_request = !login.rooms.contains(&kept.room)
+            && self.account(asker).rooms[&kept.room].address.kind == Kind::Direct;
+        kept.is_shown
+            && !is_request
+            && kept.number <= self.timeline.room(kept.room).history_number
+            && kept.message.sent_at < login.at
     }
 
     /// Adds what the post means for the account, and returns the size of that.

@@ -100,6 +100,8 @@ pub struct Room {
     time: Stamp,
     /// The last number that it has given out, or that of the start.
     pub number: u64,
+    /// The last that it has given to its history since the start.
+    pub history_number: u64,
     /// Rises whenever what it shows changes, other than at its end.
     pub revision: u64,
 }
@@ -139,7 +141,7 @@ impl Timeline {
             let dropped = unsigned(row, 6)?.unwrap_or(0);
             rooms.insert(
                 id,
-                Room { key, has_history, end, dropped, time, number: first, revision: 0 },
+                Room { key, has_history, end, dropped, time, number: first, ..Room::default() },
             );
             unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
             Ok(true)

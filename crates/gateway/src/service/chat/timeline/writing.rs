@@ -114,6 +114,7 @@ impl Timeline {
             self.database.all(sql, (self.room(id).key, integer(AWAITED)), |row| Ok(row.get(0)?))?
         {
             let number = self.number_in(id)?;
+            self.room_mut(id)?.history_number = number;
             self.set_number(row, number)?;
         }
         let sql = "SELECT rowid FROM posts INDEXED BY in_order
@@ -222,10 +223,15 @@ impl Timeline {
             .map(drop)
     }
 
-    fn number_in(&mut self, room: RoomId) -> Result<u64> {
-        self.room_mut(room)?.number = self.next_number();
-        self.news.insert(room);
-        Ok(self.number)
+    fn number_in(&mut self, id: RoomId) -> Result<u64> {
+        let number = self.next_number();
+        self.news.insert(id);
+        let room = self.room_mut(id)?;
+        room.number = number;
+        if !room.has_history {
+            room.history_number = number;
+        }
+        Ok(number)
     }
 
     /// Makes it if it is missing.
