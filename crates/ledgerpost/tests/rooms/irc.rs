@@ -1,8 +1,11 @@
 //! Rooms from an IRC client.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -227,7 +230,7 @@ async fn a_rooms_history_and_read_mark_are_the_same_in_irc_as_elsewhere() {
         irc.after(&format!("PRIVMSG {channel} :{digit}")).await;
         lines.extend(irc.heard.pop());
         // A timestamp names a whole millisecond.
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
     }
     for (kind, name) in [("msgid", "msgid"), ("timestamp", "time")] {
         let at = |index: usize| format!("{kind}={}", tag(&lines[index], name));
@@ -268,8 +271,6 @@ async fn a_private_message_goes_to_the_new_user_of_a_name_and_not_to_the_revoked
     let mut irc = Irc::log_in(&ada, "echo-message").await;
     irc.all("PRIVMSG bob :old").await;
     node.endpoint().revoke_user("bob").await.unwrap();
-    // Rooms would notice within half a second.
-    Person::admin(node).call("recover", json!({ "user": "bob" })).await;
     assert!(irc.all("PRIVMSG bob :nobody").await.concat().contains(" 401 "), "{:?}", irc.heard);
     let bob = Person::new(node, "bob").await;
     irc.all("PRIVMSG bob :new\nPRIVMSG bob :newer").await;
@@ -389,4 +390,68 @@ async fn no_later_message_overtakes_an_echo() {
             heard.iter().map(|id| order.iter().position(|it| it == id).unwrap()).collect();
         assert!(places.len() >= 40 && places.is_sorted_by(|a, b| a + 1 == *b), "{places:?}");
     }
+}
+
+#[tokio::test]
+async fn one_who_logs_in_while_a_room_is_first_read_is_told_of_its_history_and_not_sent_it() {
+    let (cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let room = text(&ada.call("create", json!({ "name": "Garden" })).await["room"]);
+    let old = ada.say(&room, "old").await;
+    ada.call("react", json!({ "room": room, "message": old, "emoji": "+1" })).await;
+    ada.call("edit", json!({ "room": room, "message": old, "text": "older" })).await;
+    let moved = Person::new(&cluster.nodes()[RELAYS[1]], "ada").await;
+    moved.me().await;
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    let client = client::Client::connect(moved.endpoint()).await.unwrap();
+    let probe = async || timeout(Duration::from_secs(2), client.publish("probe", "x")).await;
+    while matches!(probe().await, Ok(Ok(_))) {}
+    moved.call("import", ada.call("export", json!({})).await).await;
+    let mut irc = Irc::log_in(&moved, "sasl").await;
+    let channel = irc.after(" JOIN ").await;
+    ada.say(&room, "new").await;
+    cluster.manifest().heal().unwrap();
+    assert_eq!(irc.after(" PRIVMSG ").await, format!("{channel} :new"));
+    ada.say(&room, "newer").await;
+    assert_eq!(irc.after(" PRIVMSG ").await, format!("{channel} :newer"));
+    let advice =
+        irc.heard.iter().find_map(|it| it.split_once("them: /quote CHATHISTORY ")).unwrap();
+    let advice = advice.1.trim().to_owned();
+    assert!(irc.history(&advice).await.contains("oldernewnewer"), "{:?}", irc.heard);
+}
+
+#[tokio::test]
+async fn times_do_not_go_back_for_a_message_that_is_shown_again() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let who = bob.id().await;
+    ada.call("set_role", json!({ "room": room, "who": who, "role": "moderator" })).await;
+    let mut irc = Irc::log_in(&ada, "server-time").await;
+    irc.after(" JOIN ").await;
+    bob.call("delete", json!({ "room": room, "message": ada.say(&room, "first").await })).await;
+    irc.after("Messages deleted here").await;
+    ada.say(&room, "second").await;
+    ada.call("remove", json!({ "room": room, "who": who, "undo": true })).await;
+    ada.say(&room, "third").await;
+    irc.after(":third").await;
+    let posts = irc.heard.iter().filter(|it| it.contains(" PRIVMSG "));
+    assert!(posts.map(|it| tag(it, "time")).is_sorted(), "{:#?}", irc.heard);
+    assert!(irc.heard.concat().contains("/quote CHATHISTORY LATEST &garden"));
+}
+
+#[tokio::test]
+async fn messages_through_a_node_that_is_cut_off_do_not_each_wait_for_their_own_refusal() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, _) = pair(&cluster, "private").await;
+    let mut irc = Irc::log_in(&ada, "echo-message").await;
+    let line = format!("PRIVMSG {} :hi\n", irc.after(" JOIN ").await);
+    cluster.manifest().partition(&[RELAYS[0]]).unwrap();
+    let is_held_up = async || ada.me().await["rooms"][0]["held_up"].is_string();
+    eventually(true, is_held_up).await;
+    let answers = timeout(2 * mesh::DEADLINE, irc.all(&line.repeat(20))).await;
+    let answers = answers.expect("they wait one behind another");
+    assert_eq!(answers.iter().filter(|it| it.contains("FAIL PRIVMSG UNAVAILABLE")).count(), 20);
+    cluster.manifest().heal().unwrap();
+    eventually(false, is_held_up).await;
+    assert!(irc.all(&line).await.iter().any(|it| it.ends_with(":hi")), "{:?}", irc.heard);
 }

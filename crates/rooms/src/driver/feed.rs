@@ -57,6 +57,12 @@ impl<E: Clone> Feed<E> {
         self.whole.is_none() && self.failure.is_none()
     }
 
+    /// Why its last read failed, if it did.
+    pub fn last_failure(&self) -> Option<&E> {
+        let (failed, error) = self.failure.as_ref()?;
+        self.whole.is_none_or(|start| start.number < *failed).then_some(error)
+    }
+
     /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
     /// has failed since the request came fails the request.
     pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {

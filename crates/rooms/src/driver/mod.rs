@@ -28,7 +28,7 @@ use crate::{Account, AccountId, Address, Error, Kind, Link, MAX_ROOMS, Message, 
 use crate::{Room, RoomId, Scope};
 use api::Source;
 use backups::Backup;
-use feed::Feed;
+use feed::{Feed, Need};
 use jobs::Task;
 use refresh::Refresh;
 use space::Space;
@@ -205,6 +205,16 @@ impl<E: Clone> Driver<E> {
     /// Whether it has [read](Output::HasRead) the room since the start.
     pub fn has_read(&self, room: RoomId) -> bool {
         self.spaces.get(&room).is_some_and(|space| space.has_read)
+    }
+
+    /// Starts a read of a private room's log. If a send would wait for that, and the last one failed, says why.
+    pub fn probe(&mut self, room: RoomId) -> Option<E> {
+        let space =
+            self.spaces.get_mut(&room).filter(|it| it.room.address.kind == Kind::Private)?;
+        let (log, number) = (&mut space.log, self.cx.number());
+        _ = log.require(&mut self.cx, number, Need::New);
+        let is_fresh = log.require(&mut self.cx, number, Need::Within(FRESH)).ok()?;
+        log.last_failure().filter(|_| !is_fresh).cloned()
     }
 
     /// The accounts for whom the topic of `ticket` is read.

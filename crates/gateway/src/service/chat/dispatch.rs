@@ -106,6 +106,14 @@ impl Engine {
             Err(Failure::Missing(read, _)) if !is_fresh => (*read, true),
             Err(failure) => return self.answer(reply, Err(failure)),
         };
+        // A node that is cut off would otherwise take a read's whole deadline to refuse each message.
+        if let Request::In(room, Action::Send { .. }) = request
+            && self.uplink.hold_up(room).is_some()
+            && self.driver.room(asker.account, room).is_ok()
+            && let Some(refusal) = self.driver.probe(room)
+        {
+            return self.answer(reply, Err(refusal.into()));
+        }
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
         self.requests += 1;
         self.driver.request(clock::now(), self.requests, asker.account, request);
