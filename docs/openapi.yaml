@@ -773,6 +773,135 @@ paths:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/chat/notify:
+    post:
+      operationId: chatNotify
+      summary: Set which of a room's messages notify the user.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [room, level]
+              properties:
+                room: { $ref: "#/components/schemas/Named" }
+                level: { $ref: "#/components/schemas/Level" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/add_webhook:
+    post:
+      operationId: chatAddWebhook
+      summary: Have the user's notifications posted to a URL, as notifications.md describes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [url]
+              properties:
+                url: { type: string }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, secret]
+                properties:
+                  id: { $ref: "#/components/schemas/MessageId" }
+                  secret: { type: string, description: "For Standard Webhooks." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/push_key:
+    post:
+      operationId: chatPushKey
+      summary: Get the node's public key for Web Push.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [key]
+                properties:
+                  key: { type: string, description: "A browser's applicationServerKey." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/add_push:
+    post:
+      operationId: chatAddPush
+      summary: Have the user's notifications pushed to a browser.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [endpoint, p256dh, auth]
+              properties:
+                endpoint: { type: string }
+                p256dh: { type: string, description: "In base64url." }
+                auth: { type: string, description: "In base64url." }
+                site: { type: string, description: "The page's address, as a contact for the push service." }
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id]
+                properties:
+                  id: { $ref: "#/components/schemas/MessageId" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/subscriptions:
+    post:
+      operationId: chatSubscriptions
+      summary: List the user's webhooks and push subscriptions.
+      responses:
+        "200":
+          description: The answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [subscriptions]
+                properties:
+                  subscriptions: { type: array, items: { $ref: "#/components/schemas/NotificationSubscription" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/chat/remove_subscription:
+    post:
+      operationId: chatRemoveSubscription
+      summary: End a webhook or a push subscription.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [id]
+              properties:
+                id: { $ref: "#/components/schemas/Named" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/chat/devices:
     post:
       operationId: chatDevices
@@ -1474,6 +1603,7 @@ components:
     Name: { type: string, minLength: 1, maxLength: 64 }
     Emoji: { type: string, description: "One emoji, or a name such as heart." }
     Role: { enum: [owner, moderator, member] }
+    Level: { enum: [all, mentions, none] }
     RoomKind: { enum: [private, public, announcements, direct] }
 
     Me:
@@ -1494,7 +1624,7 @@ components:
     Room:
       type: object
       additionalProperties: false
-      required: [id, kind, name, description, open, peer, role, banned, held_up, read, unread, mentions]
+      required: [id, kind, name, description, open, peer, role, banned, held_up, notify, read, unread, mentions]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         kind: { $ref: "#/components/schemas/RoomKind" }
@@ -1505,6 +1635,7 @@ components:
         role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who was removed." }
         banned: { type: boolean }
         held_up: { type: [string, "null"] }
+        notify: { $ref: "#/components/schemas/Level" }
         read: { type: integer, description: "The position up to which the room has been read." }
         unread: { type: integer, minimum: 0, maximum: 999 }
         mentions: { type: integer, minimum: 0, maximum: 999 }
@@ -1539,6 +1670,17 @@ components:
         kind: { $ref: "#/components/schemas/RoomKind" }
         room: { $ref: "#/components/schemas/MessageId" }
         room_name: { type: string }
+
+    NotificationSubscription:
+      type: object
+      additionalProperties: false
+      required: [id, kind, url, device, problem]
+      properties:
+        id: { $ref: "#/components/schemas/MessageId" }
+        kind: { enum: [push, webhook] }
+        url: { type: string }
+        device: { type: [string, "null"] }
+        problem: { type: [string, "null"], description: "Why its last try failed." }
 
     Device:
       type: object

@@ -6,7 +6,7 @@ import { after, type TestContext } from "node:test";
 import { chromium, type BrowserContextOptions, type Page } from "playwright-core";
 import { PATIENCE_MS } from "./cluster.ts";
 
-const executablePath =
+export const executablePath =
   process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 export const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
 after(() => browser.close());

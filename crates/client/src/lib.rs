@@ -19,6 +19,7 @@ mod error;
 mod id;
 mod link;
 mod message;
+pub mod notifications;
 mod outbox;
 mod seen;
 mod subscription;

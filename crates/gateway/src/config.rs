@@ -59,6 +59,8 @@ pub struct Config {
     // public name, and the operator's consent to an authority's terms. Turn it on in place of `tls`
     // if port 443 of that name leads to `listen`. See journal/certificates-and-metrics.md.
     pub acme: Option<Acme>,
+    #[serde(skip_serializing_if = "Notifications::is_default")]
+    pub notifications: Notifications,
 }
 
 impl Default for Config {
@@ -85,6 +87,7 @@ impl Default for Config {
             blocked: Blocked::default(),
             tls: None,
             acme: None,
+            notifications: Notifications::default(),
         }
     }
 }
@@ -92,6 +95,7 @@ impl Default for Config {
 impl Config {
     /// An error starts with the key whose value cannot work.
     pub fn validate(&self) -> Result<(), String> {
+        self.notifications.validate()?;
         let amounts = [
             ("max_in_flight", self.max_in_flight.as_u64()),
             ("max_buffers", self.max_buffers.as_u64()),
@@ -138,6 +142,40 @@ pub struct Blocked {
     /// Accounts and single messages that are left out of rooms.
     pub accounts: BTreeSet<rooms::AccountId>,
     pub messages: BTreeSet<rooms::RecordId>,
+}
+
+/// Web Push and webhooks, for which the node calls addresses that its users name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Notifications {
+    pub enabled: bool,
+    // Empty by default. It lets webhooks reach a bot on the node's own network, over plain HTTP too. It
+    // is empty because every user could then post to every port there. List only addresses where that
+    // does no harm. See journal/notifications.md.
+    pub allowed_networks: Vec<ipnet::IpNet>,
+    /// How push services reach the operator. Without it they are given the chat page's site.
+    pub contact: Option<String>,
+}
+
+impl Default for Notifications {
+    fn default() -> Self {
+        Self { enabled: true, allowed_networks: Vec::new(), contact: None }
+    }
+}
+
+impl Notifications {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        match &self.contact {
+            Some(it) if !it.starts_with("mailto:") && !it.starts_with("https://") => {
+                Err("api.notifications.contact must be a mailto: or an https:// URL".into())
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// PEM files.

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 
-pub use config::{Acme, Blocked, Config, DefaultQuota, Tls, Token};
+pub use config::{Acme, Blocked, Config, DefaultQuota, Notifications, Tls, Token};
 pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 pub use reload::Reloader;

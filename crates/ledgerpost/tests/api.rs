@@ -35,7 +35,8 @@ async fn cluster_with(setting: Setting) -> (Cluster, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let binary = Path::new(env!("CARGO_BIN_EXE_ledgerpost"));
     let shape = Shape { seed: 1, ..Shape::new(6, RELAYS[0]) };
-    let mut cluster = Cluster::open(binary, dir.path(), &shape, &[setting]).unwrap();
+    let loopback = Setting::new("api.notifications.allowed_networks", vec!["127.0.0.1/32"]);
+    let mut cluster = Cluster::open(binary, dir.path(), &shape, &[setting, loopback]).unwrap();
     cluster.start().await.unwrap();
     (cluster, dir)
 }
@@ -197,6 +198,7 @@ async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
         (bob, "messages", with(json!({"around": message, "limit": 9}))),
         (bob, "search", json!({"text": "hello"})),
         (bob, "mark_read", with(none())),
+        (bob, "notify", with(json!({"level": "all"}))),
         (ada, "delete", with(json!({"message": reply}))),
         (bob, "updates", json!({"after": after})),
         (bob, "unreact", heart),
@@ -221,6 +223,16 @@ async fn use_rooms(spec: &mut Spec, node: &Member, other: &Member) {
     ] {
         call(caller, name, fields).await;
     }
+    // Bob is in no room by now, so nothing is sent there. Any public key will do for a browser's.
+    let mock = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/", mock.local_addr().unwrap());
+    let key = call(bob, "push_key", none()).await["key"].take();
+    let push =
+        call(bob, "add_push", json!({"endpoint": url, "p256dh": key, "auth": "A".repeat(22)}))
+            .await;
+    call(bob, "add_webhook", json!({"url": url})).await;
+    call(bob, "subscriptions", none()).await;
+    call(bob, "remove_subscription", push).await;
     let export = call(bob, "export", none()).await;
     call((other, &other.token), "import", export).await;
 }

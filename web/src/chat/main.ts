@@ -6,11 +6,13 @@ import type { Room } from "../client/rooms.ts";
 import { Dialog } from "../page/dialog.ts";
 import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
+import { onNotificationClick } from "../page/push.ts";
 import { HOME, isSignedIn } from "../page/session.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
 import { Account } from "../rooms/account.ts";
 import { roomList, unreadRooms } from "../rooms/list.ts";
+import { removePush } from "../rooms/notifications.ts";
 import { RoomPane } from "../rooms/pane.ts";
 import { showAddRoom } from "../rooms/settings.ts";
 import { signUp } from "../rooms/sign-up.ts";
@@ -102,7 +104,7 @@ const page = h(
       "footer",
       {},
       h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
-      signOutButton(hasUnsent),
+      signOutButton(hasUnsent, () => removePush(account)),
     ),
   ),
   channelPane,
@@ -115,10 +117,14 @@ addEventListener("beforeunload", (event) => {
   if (isSignedIn() && hasUnsent()) event.preventDefault();
 });
 draw();
+onNotificationClick((link) => void openMessage(link));
 if (roomLink) showAddRoom(account, roomLink);
-if (messageLink) {
+if (messageLink) await openMessage(messageLink);
+
+async function openMessage(link: string): Promise<void> {
   await account.ready;
-  if (!account.openLink(messageLink)) new Dialog("No such message", "It is in none of your rooms.");
+  showMenu(false);
+  if (!account.openLink(link)) new Dialog("No such message", "It is in none of your rooms.");
 }
 
 function hasUnsent(): boolean {

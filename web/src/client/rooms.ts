@@ -6,6 +6,9 @@ import type { Endpoint } from "./types.ts";
 export type RoomKind = "private" | "public" | "announcements" | "direct";
 export type Role = "owner" | "moderator" | "member";
 
+/** Which of a room's messages notify. */
+export type Level = "all" | "mentions" | "none";
+
 export interface Unread {
   /** The position up to which the room has been read. */
   read: number;
@@ -25,6 +28,7 @@ export interface Room extends Unread {
   banned: boolean;
   /** Why the network brings nothing new for now. */
   held_up: string | null;
+  notify: Level;
 }
 
 export interface RoomMessage {
@@ -129,6 +133,23 @@ export interface Device {
   expires_at: string | null;
 }
 
+export interface NotificationSubscription {
+  id: string;
+  kind: "push" | "webhook";
+  url: string;
+  /** Whose token made it, unless that is the user's own. */
+  device: string | null;
+  /** Why its last try failed. */
+  problem: string | null;
+}
+
+/** The body of a webhook's request, and of a push. */
+export interface RoomNotification {
+  type: "message" | "invitation";
+  timestamp: string;
+  data: Invitation & { text: string | null; file: string | null; mentions_me: boolean };
+}
+
 export interface Me {
   account: string;
   name: string;
@@ -196,6 +217,12 @@ export interface Calls {
   purge: [To, None];
   ignore: [{ who: string }, None];
   unignore: [{ who: string }, None];
+  notify: [In<{ level: Level }>, None];
+  add_webhook: [{ url: string }, { id: string; secret: string }];
+  push_key: [None, { key: string }];
+  add_push: [{ endpoint: string; p256dh: string; auth: string; site?: string }, { id: string }];
+  subscriptions: [None, { subscriptions: NotificationSubscription[] }];
+  remove_subscription: [{ id: string }, None];
   devices: [None, { devices: Device[] }];
   add_device: [
     { name: string; read_only?: boolean; rooms?: string[]; expires_in?: string },

@@ -4,6 +4,7 @@ import { hasCode, isTemporary } from "../client/error.ts";
 import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
+import { endPush } from "./push.ts";
 import { HOME, isSignedIn, SIGN_OUTS } from "./session.ts";
 import { closeVault, emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
 
@@ -11,6 +12,7 @@ import { closeVault, emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
 const PAGES = ["", "console"];
 const KEY = tokenKey(location.pathname.slice(HOME.pathname.length));
+const FAREWELL_MS = 2000;
 
 export const brand = (name: string) =>
   h("span", "brand", h("img", { src: "assets/icon.svg", alt: "", width: 22, height: 22 }), name);
@@ -94,10 +96,19 @@ function countSignOut(): boolean {
   }
 }
 
-export function signOutButton(hasUnsent = () => false): Element {
+/** A sign-out waits only briefly for a node or a push service, and succeeds without them. */
+const briefly = (work?: Promise<unknown>) =>
+  Promise.race([
+    work?.catch(() => undefined),
+    new Promise((done) => setTimeout(done, FAREWELL_MS)),
+  ]);
+
+export function signOutButton(hasUnsent = () => false, tellNode?: () => Promise<void>): Element {
   const signOut = async () => {
     const question = lossAtSignOut(hasUnsent());
     if (question && !confirm(question)) return;
+    await briefly(tellNode?.());
+    await briefly(endPush());
     await whenSealed();
     for (const page of PAGES) localStorage.removeItem(tokenKey(page));
     // The count goes first if it has room, or other tabs would seal their emptied vaults.

@@ -5,6 +5,7 @@ import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog
 import { h, type Child } from "../page/dom.ts";
 import { HOME } from "../page/session.ts";
 import type { Account } from "./account.ts";
+import { notifications } from "./notifications.ts";
 import { accountId } from "./people.ts";
 import { titleOf } from "./settings.ts";
 
@@ -30,6 +31,7 @@ export function showProfile(account: Account, me: Me): void {
     h(
       "div",
       "actions",
+      dialog.button("Notifications", () => notifications(dialog, account)),
       me.is_admin
         ? dialog.button("Sign-up links", () => signUps(dialog, account))
         : dialog.button("Devices", () => devices(dialog, account, me)),

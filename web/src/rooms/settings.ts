@@ -5,6 +5,7 @@ import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog
 import { h } from "../page/dom.ts";
 import { shortId } from "../page/format.ts";
 import type { Account } from "./account.ts";
+import { levelField } from "./notifications.ts";
 import { idInput, moderates, showInvite, showMembers } from "./people.ts";
 
 const KINDS: Record<RoomKind, string> = {
@@ -92,6 +93,7 @@ export function showRoom(account: Account, room: Room): void {
       room.role && (!isSecret || moderates(room)) && goTo("Invite people", showInvite),
       dialog.button("Leave", leave),
     ),
+    room.role && !account.me?.device?.read_only && levelField(dialog, account, room),
     room.role === "owner"
       ? dialog.form(
           "Save",

@@ -11,22 +11,27 @@ use axum::response::Redirect;
 use axum::routing::get;
 
 const HTML: &str = "text/html; charset=utf-8";
+const MANIFEST: &str = "application/manifest+json";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, type and contents.
-const FILES: [(&str, &str, &str); 6] = [
-    ("/", HTML, include_str!("../../pages/chat.html")),
-    ("/console", HTML, include_str!("../../pages/console.html")),
-    ("/assets/chat.js", SCRIPT, include_str!("../../pages/chat.js")),
-    ("/assets/console.js", SCRIPT, include_str!("../../pages/console.js")),
-    ("/assets/style.css", "text/css; charset=utf-8", include_str!("../../pages/style.css")),
-    ("/assets/icon.svg", "image/svg+xml", include_str!("../../pages/icon.svg")),
+const FILES: [(&str, &str, &[u8]); 9] = [
+    ("/", HTML, include_bytes!("../../pages/chat.html")),
+    ("/console", HTML, include_bytes!("../../pages/console.html")),
+    ("/assets/chat.js", SCRIPT, include_bytes!("../../pages/chat.js")),
+    ("/assets/console.js", SCRIPT, include_bytes!("../../pages/console.js")),
+    ("/assets/style.css", "text/css; charset=utf-8", include_bytes!("../../pages/style.css")),
+    ("/assets/icon.svg", "image/svg+xml", include_bytes!("../../pages/icon.svg")),
+    ("/assets/icon.png", "image/png", include_bytes!("../../pages/icon.png")),
+    ("/assets/chat.webmanifest", MANIFEST, include_bytes!("../../pages/chat.webmanifest")),
+    // A service worker serves only pages in its own folder.
+    ("/worker.js", SCRIPT, include_bytes!("../../pages/worker.js")),
 ];
 
-/// With no trusted type allowed, the browser refuses to turn any string into markup or script.
+/// The browser refuses to turn any string into markup or script. The one trusted type names `worker.js`.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+    img-src 'self' data:; connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types worker";
 
 const HEADERS: [(HeaderName, &str); 4] = [
     (CONTENT_SECURITY_POLICY, POLICY),

@@ -132,7 +132,7 @@ struct Usage {
 impl Service {
     /// Users share `connections` among them.
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
-        let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(&host));
+        let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(config, &host));
         let pools = Pools::new(config, connections);
         let trails = Trails::open(host.data.join(trails::FOLDER));
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE));

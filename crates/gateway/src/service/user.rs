@@ -20,6 +20,7 @@ pub struct User {
     pub(super) device: Option<Device>,
     /// See [`Account::key`].
     pub(super) key: String,
+    pub(super) token_hash: String,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
@@ -56,6 +57,7 @@ impl User {
             is_admin,
             device: None,
             key: account.key().to_owned(),
+            token_hash: account.token_hash.clone(),
             number: MADE.fetch_add(1, Relaxed) + 1,
             connections: share(&pools.connections, config.user_connections.get().max(rate)),
             rate: profile
@@ -75,12 +77,13 @@ impl User {
     }
 
     /// The same user, with the same shares, on a `device` that has a token of its own.
-    pub(super) fn on(&self, device: Device) -> Arc<Self> {
+    pub(super) fn on(&self, device: Device, token_hash: String) -> Arc<Self> {
         Arc::new(Self {
             name: self.name.clone(),
             is_admin: false,
             device: Some(device),
             key: self.key.clone(),
+            token_hash,
             number: self.number,
             connections: self.connections.clone(),
             rate: self.rate.clone(),

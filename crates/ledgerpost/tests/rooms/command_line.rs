@@ -5,6 +5,7 @@ use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
+use crate::receiver::{LOOPBACK, Receiver};
 use crate::support::*;
 
 fn command(person: &Person, words: &[&str]) -> Command {
@@ -83,4 +84,19 @@ async fn a_download_retries_its_first_call() {
     // This uses up the second's one call.
     let sent = ada.endpoint().send_file(&room, "plan.txt", b"rows", "", drop).await.unwrap();
     assert_eq!(run(&ada, &["download", &room, &text(&sent["id"]), "-"]).await, "rows");
+}
+
+#[tokio::test]
+async fn the_command_line_sets_a_level_and_adds_lists_and_removes_a_webhook() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::start().await;
+    hook.key = run(&bob, &["add-webhook", &hook.url]).await;
+    run(&bob, &["notify", &room[..8], "all"]).await;
+    ada.say(&room, "hello").await;
+    hook.gets(&["hello"]).await;
+    let line = run(&bob, &["subscriptions"]).await;
+    assert!(line.ends_with(&format!("webhook  {}", hook.url)), "{line}");
+    run(&bob, &["remove-subscription", &line[..8]]).await;
+    assert_eq!(run(&bob, &["subscriptions"]).await, "");
 }

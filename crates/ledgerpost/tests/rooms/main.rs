@@ -7,4 +7,6 @@ mod faults;
 mod files;
 mod http;
 mod irc;
+mod notifications;
+mod receiver;
 mod support;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use base::{NodeId, Stamp};
+use client::notifications::Level;
 use rooms::record::Role;
 use rooms::{AccountId, Kind, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct Room {
     pub banned: bool,
     /// Why the network brings nothing new for now. None of it will be lost.
     pub held_up: Option<String>,
+    /// Only a node of an earlier release has none.
+    pub notify: Option<Level>,
     #[serde(flatten)]
     pub counts: Unread,
 }

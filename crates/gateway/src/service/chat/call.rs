@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::notifications::Level;
 use client::{Code, Refusal};
 use rooms::Kind;
 use rooms::record::Role;
@@ -151,6 +152,22 @@ pub enum Call {
     Ignore { who: String },
     /// Shows them again.
     Unignore { who: String },
+    /// Sets which of a room's messages notify you: all, mentions or none.
+    Notify {
+        room: String,
+        #[arg(value_parser = word::<Level>)]
+        level: Level,
+    },
+    /// Has your notifications posted to a URL, and shows the secret that signs them.
+    AddWebhook { url: String },
+    /// Shows the key that a browser needs to subscribe to Web Push.
+    PushKey {},
+    /// Has your notifications pushed to such a subscription.
+    AddPush(Push),
+    /// Lists your webhooks and push subscriptions.
+    Subscriptions {},
+    /// Ends one of those.
+    RemoveSubscription { id: String },
     /// Lists your devices' tokens.
     Devices {},
     /// Makes a token for another device, and shows it once.
@@ -201,6 +218,24 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip)]
     LiveUpdates { after: u64, login: Arc<Login> },
+    /// What adding a webhook or a push subscription comes to, once its address has been judged.
+    #[command(skip)]
+    #[serde(skip)]
+    Subscribe(super::notifications::Target),
+}
+
+/// As a browser's `PushSubscription` has it.
+#[derive(Clone, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Push {
+    pub endpoint: String,
+    #[arg(allow_hyphen_values = true)]
+    pub p256dh: String,
+    #[arg(allow_hyphen_values = true)]
+    pub auth: String,
+    /// The page's address, which the push service gets unless the operator has named a contact.
+    #[arg(long)]
+    pub site: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize, clap::Args)]
@@ -290,9 +325,11 @@ impl Call {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
             LiveUpdates { .. } => true,
+            AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
+            Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.
             Devices {} | AddDevice { .. } | RevokeDevice { .. } | Export {} | Import { .. } => {
-                !device.read_only && device.rooms.is_none() && device.expires.is_none()
+                !device.is_limited()
             }
             Rename { .. }
             | Create { .. }
@@ -315,6 +352,7 @@ impl Call {
             | React { .. }
             | Unreact { .. }
             | MarkRead { .. }
+            | Notify { .. }
             | Describe { .. }
             | Invite { .. }
             | Link { .. }

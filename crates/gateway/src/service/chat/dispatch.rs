@@ -285,6 +285,9 @@ impl Engine {
             Call::Locate { room, message } => {
                 return answer(json!(self.find_position(open(&room)?, &message)?));
             }
+            Call::PushKey {} => return answer(json!({ "key": self.push_key()? })),
+            Call::Subscribe(target) => return answer(self.subscribe(asker, target)?),
+            Call::Subscriptions {} => return answer(json!(self.subscriptions(asker))),
             Call::Export {} => {
                 return answer(
                     json!({ "account": self.account(asker).export(self.driver.network()) }),
@@ -386,7 +389,13 @@ impl Engine {
                 self.driver.ignore(me, self.find_account(asker, &who)?, false)?
             }
             Call::Import { account } => self.import(asker, &account)?,
+            Call::Notify { room, level } => {
+                self.set_level(asker, self.find_room(asker, &room)?, level)?
+            }
+            Call::RemoveSubscription { id } => self.remove_subscription(asker, &id)?,
             Call::Devices {}
+            | Call::AddWebhook { .. }
+            | Call::AddPush(_)
             | Call::RevokeDevice { .. }
             | Call::SignUpLink { .. }
             | Call::CloseSignUps {}

@@ -19,6 +19,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
 
 use super::dispatch::Pending;
+use super::notifications::Notifier;
 use super::registry::{Owner, Registry};
 use super::shares::Shares;
 use super::timeline::Timeline;
@@ -54,6 +55,7 @@ pub struct Engine {
     pub account_changes: HashMap<AccountId, u64>,
     pub tallies: HashMap<AccountId, Tallies>,
     pub shares: Shares,
+    pub notifier: Notifier,
     /// The calls that the driver has yet to answer, and how many it has been given.
     pub pending: HashMap<u64, Pending>,
     pub requests: u64,
@@ -118,6 +120,7 @@ impl Engine {
             account_changes: HashMap::new(),
             tallies: HashMap::new(),
             shares: Shares::default(),
+            notifier: Notifier::default(),
             pending: HashMap::new(),
             requests: 0,
             answers: Vec::new(),
@@ -131,6 +134,7 @@ impl Engine {
                 engine.reinstate(account, owner)?;
             }
         }
+        engine.load_notifications()?;
         Ok(engine)
     }
 
@@ -166,6 +170,7 @@ impl Engine {
                 self.drain()?;
                 self.commit()?;
             }
+            self.notify()?;
             let mailbox = self.uplink.line.mailbox.clone();
             tokio::select! {
                 mail = mailbox.take() => self.read(mail?),
@@ -173,6 +178,7 @@ impl Engine {
                     return Ok(());
                 },
                 () = tokio::time::sleep_until(next_tick) => {}
+                () = self.notifier.schedule.wait() => {}
                 () = tokio::task::yield_now(), if !self.pages.is_empty() => {}
             }
         }
@@ -209,7 +215,8 @@ impl Engine {
         let crate::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
         self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
-        self.retire_orphans()
+        self.retire_orphans()?;
+        self.end_orphaned_subscriptions()
     }
 
     pub fn retire_orphans(&mut self) -> Result<()> {
@@ -345,12 +352,17 @@ impl Engine {
             }
             Output::AccountChanged(account) => {
                 self.tallies.remove(&account);
-                self.account_changes.insert(account, self.timeline.next_number());
-                self.accounts_with_news.insert(account);
+                self.note_change(account);
             }
             Output::Answer(call, result) => self.conclude(call, result)?,
         }
         Ok(())
+    }
+
+    /// Tells its devices that `me` is different.
+    pub fn note_change(&mut self, account: AccountId) {
+        self.account_changes.insert(account, self.timeline.next_number());
+        self.accounts_with_news.insert(account);
     }
 
     fn commit(&mut self) -> Result<()> {
@@ -367,6 +379,7 @@ impl Engine {
             if let Some((owner, _)) = self.owners.get(&account) {
                 self.service.chat.bell(&owner.key).send_replace(true);
             }
+            self.wake_subscriptions(account)?;
         }
         Ok(())
     }

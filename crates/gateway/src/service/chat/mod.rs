@@ -9,6 +9,7 @@
 //! | `engine` | the thread: feeds the driver, and carries out what that asks |
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
+//! | `notifications` | Web Push and webhooks |
 //! | `locals` | which accounts this node's users have |
 //! | `files`, `window` | the pieces of files, and how many are under way |
 //! | `shares` | how much of the thread's time an account's reads may take |
@@ -23,6 +24,7 @@ mod engine;
 mod files;
 mod locals;
 mod names;
+mod notifications;
 mod pages;
 mod posting;
 mod queries;
@@ -57,8 +59,9 @@ pub use words::lines;
 use super::session::REQUEST_COST;
 use super::users::Device;
 use super::{DEADLINE, Lease, Profile, Service, Session, User, Users, clock, invalid, too_late};
-use crate::{Host, Token};
+use crate::{Config, Host, Notifications, Token};
 use answer::Updates;
+use notifications::Target;
 use window::Window;
 
 /// The longest that `updates` waits for news.
@@ -71,6 +74,7 @@ const FIRST_DEVICE: &str = "first";
 pub struct Chat {
     registry: PathBuf,
     timeline: PathBuf,
+    notifications: Notifications,
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
@@ -93,10 +97,11 @@ struct Errand {
 type Reply = oneshot::Sender<Result<Value, Refusal>>;
 
 impl Chat {
-    pub(super) fn new(host: &Host) -> Self {
+    pub(super) fn new(config: &Config, host: &Host) -> Self {
         Self {
             registry: host.home.join(registry::FILE),
             timeline: host.data.join(timeline::FILE),
+            notifications: config.notifications.clone(),
             engine: Mutex::default(),
             bells: Mutex::default(),
             users: Mutex::default(),
@@ -219,6 +224,8 @@ impl Caller {
             Call::Download { .. } | Call::Preview { .. } => {
                 detached(self.download(call), memory).await
             }
+            Call::AddWebhook { url } => self.subscribe(Target::webhook(&url)?).await,
+            Call::AddPush(push) => self.subscribe(Target::push(&push)?).await,
             Call::Devices {} => {
                 let devices = service.with_users(move |users| users.devices(&owner)).await?;
                 Ok(

@@ -18,6 +18,15 @@ impl Asker {
         self.user.usage.add_shared(bytes, usize::MAX);
     }
 
+    /// Whether its token is for all rooms.
+    pub fn sees_all(&self) -> bool {
+        self.user.device.as_ref().is_none_or(|it| it.rooms.is_none())
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.user.device.as_ref().is_some_and(|it| it.is_limited())
+    }
+
     pub fn may_read(&self) -> Result<(), Refusal> {
         self.user.check().and_then(|()| self.user.usage.check(Kind::Read))
     }
@@ -50,7 +59,7 @@ impl Engine {
             rooms.push(self.summary(self.account(asker), room, counts));
         }
         let (account, device) = (self.account(asker), asker.user.device.as_ref());
-        let sees_all = device.is_none_or(|it| it.rooms.is_none());
+        let sees_all = asker.sees_all();
         let invitations = self.driver.invitations(asker.account).map(|(it, _)| Invitation {
             id: it.id,
             from: it.author,
@@ -72,7 +81,7 @@ impl Engine {
         })
     }
 
-    fn summary(&self, account: &Account, id: RoomId, counts: Unread) -> answer::Room {
+    pub fn summary(&self, account: &Account, id: RoomId, counts: Unread) -> answer::Room {
         let (me, joined) = (account.id(), &account.rooms[&id]);
         let (room, standing) = (self.driver.room(me, id).ok(), self.driver.standing(me, id));
         let about = room.and_then(|room| room.about());
@@ -99,6 +108,7 @@ impl Engine {
                 Some(Standing::Unknown) => Some(Error::<Refusal>::Unread.to_string()),
                 _ => self.uplink.hold_up(id).map(|reason| reason.to_string()),
             },
+            notify: Some(self.level(account, id)),
             counts,
         }
     }

@@ -57,14 +57,8 @@ impl Engine {
         let is_account_new = is_new(self.account_changes.get(&asker.account));
         updates.me = is_account_new || !updates.rooms.is_empty();
 
-        let mut found = Vec::new();
-        for &room in rooms.iter().filter(|room| self.timeline.room(**room).number > after) {
-            let numbers = self.timeline.since(room, after, updates.cursor, MAX_POSTS)?;
-            found.extend(numbers.into_iter().map(|(number, row)| (number, room, row)));
-            found.sort();
-            found.truncate(MAX_POSTS);
-            updates.cursor = found.get(MAX_POSTS - 1).map_or(last, |it| it.0);
-        }
+        let found;
+        (found, updates.cursor) = self.timeline.since_in(&rooms, after, last, MAX_POSTS)?;
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
             let kept = self.timeline.row(room, row)?;

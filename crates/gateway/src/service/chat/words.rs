@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use client::notifications::{Subscription, Subscriptions};
 use rooms::Kind;
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
@@ -36,11 +37,17 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
                 .map(device)
                 .collect());
         }
+        Call::Subscriptions {} => {
+            let Subscriptions { subscriptions } = from_value(answer)?;
+            return Ok(subscriptions.into_iter().map(subscription).collect());
+        }
         Call::Recover { .. } => return from_value(answer["accounts"].take()),
         Call::Create { .. } | Call::Join { .. } | Call::Accept { .. } | Call::Direct { .. } => {
             "room"
         }
-        Call::Send { .. } | Call::SendFile(_) => "id",
+        Call::Send { .. } | Call::SendFile(_) | Call::AddPush(_) => "id",
+        Call::AddWebhook { .. } => "secret",
+        Call::PushKey {} => "key",
         Call::Link { .. } => "link",
         Call::Export {} => "account",
         Call::AddDevice { .. } | Call::SignUp { .. } => "token",
@@ -100,6 +107,15 @@ fn members(Members { members, links, next }: Members) -> Vec<String> {
     people.chain(links).chain(next.map(|it| format!("More: --after {it}"))).collect()
 }
 
+fn subscription(Subscription { id, kind, url, device, problem }: Subscription) -> String {
+    let notes = [device.map(|it| format!("by {it}")), problem.map(|it| format!("failing: {it}"))];
+    [id.to_string(), kind, url]
+        .into_iter()
+        .chain(notes.into_iter().flatten())
+        .collect::<Vec<_>>()
+        .join("  ")
+}
+
 fn device(device: &Device) -> String {
     let rooms = device.rooms.iter().flatten().map(|room| format!("room {room}"));
     let parts =
@@ -108,7 +124,7 @@ fn device(device: &Device) -> String {
     parts.chain(rooms).chain(until).collect::<Vec<_>>().join("  ")
 }
 
-fn word(value: &impl Serialize) -> String {
+pub(super) fn word(value: &impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().into()
 }
 

@@ -36,6 +36,10 @@ impl Device {
         Self { name: name.into(), read_only: false, rooms: None, expires: None }
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.read_only || self.rooms.is_some() || self.expires.is_some()
+    }
+
     pub fn has_expired(&self) -> bool {
         self.expires.is_some_and(|at| at <= clock::wall_clock())
     }
@@ -108,6 +112,15 @@ impl Users {
         hindrance.map_or(Ok(()), |reason| Err(Refusal::new(Code::Unavailable, reason)))
     }
 
+    /// Otherwise a token that is admitted may have been revoked.
+    pub fn are_trusted(&self) -> bool {
+        self.suspension().or(self.doubt()).is_none()
+    }
+
+    pub fn by_hash(&self, token_hash: &str) -> Option<Arc<User>> {
+        self.by_token_hash.read().get(token_hash).cloned()
+    }
+
     /// Ends the sessions of devices whose time is up.
     pub async fn expire_devices(&self) {
         loop {
@@ -146,7 +159,7 @@ impl Users {
         let mut all = self.by_token_hash.write();
         let user = all[&account.token_hash].clone();
         for (hash, device) in account.devices.iter().filter(|(hash, _)| !file.is_revoked(hash)) {
-            all.entry(hash.clone()).or_insert_with(|| user.on(device.clone()));
+            all.entry(hash.clone()).or_insert_with(|| user.on(device.clone(), hash.clone()));
             self.expiring.lock().extend(device.expires.map(|at| (at, hash.clone())));
         }
     }

@@ -15,6 +15,9 @@ pub enum Direction {
     Newer,
 }
 
+/// A post's number, its room and its [row](Timeline::row).
+type Numbered = (u64, RoomId, i64);
+
 impl Timeline {
     /// Whether or not it is shown.
     pub fn post(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
@@ -91,6 +94,25 @@ impl Timeline {
             ORDER BY number LIMIT ?";
         let range = (self.room(room).key, integer(after), integer(through), most as i64);
         self.database.all(sql, range, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+    }
+
+    /// The same for several rooms, and the number up to which that is all.
+    pub fn since_in(
+        &self,
+        rooms: &[RoomId],
+        after: u64,
+        mut through: u64,
+        most: usize,
+    ) -> Result<(Vec<Numbered>, u64)> {
+        let mut found = Vec::new();
+        for &room in rooms.iter().filter(|room| self.room(**room).number > after) {
+            let numbers = self.since(room, after, through, most)?;
+            found.extend(numbers.into_iter().map(|(number, row)| (number, room, row)));
+            found.sort();
+            found.truncate(most);
+            through = found.get(most - 1).map_or(through, |it| it.0);
+        }
+        Ok((found, through))
     }
 
     /// The edit of `message` by `author` that holds, or their reaction with `emoji`.

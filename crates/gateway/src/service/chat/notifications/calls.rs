@@ -1,0 +1,148 @@
+//! The calls that set levels, and add, list and remove subscriptions.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use client::notifications::{self, Level, SubscriptionId, Subscriptions, Webhook};
+use client::{Code, Id, Refusal};
+use rooms::RoomId;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use super::tables::{FLOORS, LEVELS, SUBSCRIPTIONS};
+use super::target::random;
+use super::{Active, Subscription, Target, sender};
+use crate::service::chat::dispatch::{Asker, Failure};
+use crate::service::chat::engine::Engine;
+use crate::service::chat::{Call, Caller, find};
+use crate::service::invalid;
+
+/// An account's, and those of one token that has limits.
+const MAX_SUBSCRIPTIONS: usize = 32;
+const MAX_LIMITED: usize = 4;
+/// Names are looked up for so many calls at once, and for so long.
+static LOOKUPS: Semaphore = Semaphore::const_new(8);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Caller {
+    /// The address is judged again at each try. This tells the user at once.
+    pub(crate) async fn subscribe(&self, target: Target) -> Result<Value, Refusal> {
+        let (url, config) = (target.url.clone(), self.service.chat.notifications.clone());
+        if !config.enabled {
+            return Err(turned_off());
+        }
+        let lookup = async {
+            let turn = LOOKUPS.acquire().await;
+            tokio::task::spawn_blocking(move || {
+                (sender::resolve(&url, &config.allowed_networks), turn)
+            })
+            .await
+        };
+        let Ok(Ok((addresses, _))) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await else {
+            return Err(Refusal::new(Code::Unavailable, "that host was not found in time; retry"));
+        };
+        addresses?;
+        self.ask(Call::Subscribe(target)).await
+    }
+}
+
+fn turned_off() -> Refusal {
+    Refusal::new(Code::Forbidden, "this node's operator has turned notifications off")
+}
+
+impl Engine {
+    pub fn set_level(&mut self, asker: &Asker, room: RoomId, level: Level) -> Result<()> {
+        // What came while the room was quieter stays quiet.
+        if level > self.level(self.account(asker), room)
+            && let Some(subscriber) = self.notifier.subscribers.get_mut(&asker.account)
+        {
+            let end = self.timeline.room(room).end;
+            subscriber.floors.entry(room).and_modify(|floor| *floor = end.max(*floor));
+            FLOORS.put(&self.timeline.database, &asker.account, &subscriber.floors)?;
+        }
+        let mut levels = self.notifier.levels.remove(&asker.account).unwrap_or_default();
+        levels.insert(room, level);
+        levels.retain(|room, _| self.account(asker).rooms.contains_key(room));
+        LEVELS.put(&self.registry.0, &asker.account, &levels)?;
+        self.notifier.levels.insert(asker.account, levels);
+        self.note_change(asker.account);
+        Ok(())
+    }
+
+    pub fn push_key(&mut self) -> Result<String, Failure> {
+        self.service.chat.notifications.enabled.then_some(()).ok_or_else(turned_off)?;
+        Ok(self.vapid()?.public_key())
+    }
+
+    /// A token has one subscription of each kind for a URL, so that the call can be repeated.
+    pub fn subscribe(&mut self, asker: &Asker, target: Target) -> Result<Value, Failure> {
+        let token_hash = asker.user.token_hash.clone();
+        let is_same = |(_, Active { subscription: it, .. }): &(_, &Active)| {
+            (&it.token_hash, &it.target.url, it.target.is_push())
+                == (&token_hash, &target.url, target.is_push())
+        };
+        let known = self.subscriptions_of(asker).find(is_same).map(|it| it.0);
+        let id = known.unwrap_or_else(|| Id(random()));
+        match self.notifier.active.get_mut(&id) {
+            Some(it) if target.is_push() => it.subscription.target = target,
+            Some(_) => {}
+            None => {
+                self.check_room_for_one(asker)?;
+                let subscription = Subscription { account: asker.account, token_hash, target };
+                self.activate(id, subscription, asker.user.clone(), self.present(asker.account))?;
+                self.set_floors(asker.account)?;
+            }
+        }
+        let subscription = &self.notifier.active[&id].subscription;
+        SUBSCRIPTIONS.put(&self.registry.0, &id, subscription)?;
+        Ok(subscription
+            .target
+            .secret()
+            .map_or(json!({ "id": id }), |secret| json!(Webhook { id, secret })))
+    }
+
+    fn check_room_for_one(&self, asker: &Asker) -> Result<(), Refusal> {
+        let (who, most) = if self.live_subscriptions(asker).count() >= MAX_SUBSCRIPTIONS {
+            ("an account", MAX_SUBSCRIPTIONS)
+        } else if asker.is_limited() && self.subscriptions_of(asker).count() >= MAX_LIMITED {
+            ("a token with limits", MAX_LIMITED)
+        } else {
+            return Ok(());
+        };
+        Err(invalid(format!(
+            "{who} has at most {most} webhooks and push subscriptions; remove one"
+        )))
+    }
+
+    pub fn subscriptions(&self, asker: &Asker) -> Subscriptions {
+        let describe = |(id, it): (_, &Active)| notifications::Subscription {
+            id,
+            kind: if it.subscription.target.is_push() { "push" } else { "webhook" }.into(),
+            url: it.subscription.target.url.to_string(),
+            device: it.user.device.as_ref().map(|it| it.name.clone()),
+            problem: it.problem.clone(),
+        };
+        Subscriptions { subscriptions: self.subscriptions_of(asker).map(describe).collect() }
+    }
+
+    pub fn remove_subscription(&mut self, asker: &Asker, name: &str) -> Result<(), Failure> {
+        let id = find("subscription", name, self.subscriptions_of(asker).map(|it| it.0))?;
+        Ok(self.end_subscription(id)?)
+    }
+
+    /// A URL may be a secret, so a token with limits has only its own.
+    fn subscriptions_of(&self, asker: &Asker) -> impl Iterator<Item = (SubscriptionId, &Active)> {
+        self.live_subscriptions(asker)
+            .filter(|(_, it)| !asker.is_limited() || it.user.token_hash == asker.user.token_hash)
+    }
+
+    fn live_subscriptions(&self, asker: &Asker) -> impl Iterator<Item = (SubscriptionId, &Active)> {
+        let ids = self
+            .notifier
+            .subscribers
+            .get(&asker.account)
+            .into_iter()
+            .flat_map(|it| &it.subscriptions);
+        ids.map(|id| (*id, &self.notifier.active[id])).filter(|(_, it)| !self.is_orphan(it))
+    }
+}

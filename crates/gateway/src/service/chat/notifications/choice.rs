@@ -1,0 +1,163 @@
+//! What notifies. It is asked anew before each try, so a retry sends nothing that has been deleted or read.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Stamp;
+use client::Id;
+use client::notifications::{Level, Notification, Subject};
+use rooms::{Account, AccountId, Kind, RecordId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use super::tables::FLOORS;
+use crate::service::chat::answer::{self, Unread};
+use crate::service::chat::dispatch::Asker;
+use crate::service::chat::engine::Engine;
+use crate::service::chat::timeline::Kept;
+use crate::service::chat::words::word;
+use crate::service::clock;
+
+/// Nothing older notifies, and a push service keeps a push as long.
+pub const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
+/// One look reads so many posts.
+const MAX_POSTS: usize = 32;
+
+/// How far a subscription has been served.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    /// The timeline's number.
+    pub cursor: u64,
+    /// The open ones that it has had, or that were there before it.
+    invitations: BTreeSet<RecordId>,
+    began: Stamp,
+    /// The tries that have failed in a row.
+    pub failures: u32,
+}
+
+impl Engine {
+    pub fn level(&self, account: &Account, room: RoomId) -> Level {
+        let is_direct = account.rooms.get(&room).is_some_and(|it| it.address.kind == Kind::Direct);
+        let chosen = self.notifier.levels.get(&account.id()).and_then(|it| it.get(&room));
+        chosen.copied().unwrap_or(if is_direct { Level::All } else { Level::Mentions })
+    }
+
+    /// That of a subscription to which nothing so far is news.
+    pub(super) fn present(&self, account: AccountId) -> Progress {
+        let invitations = self.driver.invitations(account).map(|(it, _)| it.id).collect();
+        Progress {
+            cursor: self.timeline.number(),
+            invitations,
+            began: clock::wall_clock(),
+            failures: 0,
+        }
+    }
+
+    /// Gives each new room of a subscriber its floor. History is placed by its times, so whatever of it
+    /// the node has yet to read lies below the present.
+    pub(super) fn set_floors(&mut self, id: AccountId) -> Result<()> {
+        let subscriber = self.notifier.subscribers.get_mut(&id);
+        let Some((subscriber, account)) = subscriber.zip(self.driver.account(id)) else {
+            return Ok(());
+        };
+        if subscriber.floors.keys().eq(account.rooms.keys()) {
+            return Ok(());
+        }
+        let floor = |id: &RoomId| {
+            let room = self.timeline.room(*id);
+            let end = if room.has_history { room.end } else { clock::wall_clock().0 };
+            (*id, subscriber.floors.get(id).copied().unwrap_or(end))
+        };
+        subscriber.floors = account.rooms.keys().map(floor).collect();
+        FLOORS.put(&self.timeline.database, &id, &subscriber.floors)
+    }
+
+    /// Moves `progress` past the next notification, or some of the way to the number `through`.
+    pub(super) fn next_notification(
+        &self,
+        asker: &Asker,
+        progress: &mut Progress,
+        through: u64,
+    ) -> Result<Option<Notification>> {
+        if let Some(invitation) = self.next_invitation(asker, progress) {
+            return Ok(Some(invitation));
+        }
+        let is_heard = |room: &RoomId| {
+            self.timeline.room(*room).number > progress.cursor
+                && self.driver.room(asker.account, *room).is_ok()
+                && self.level(self.account(asker), *room) != Level::None
+        };
+        let rooms: Vec<_> = self.rooms_of(asker).filter(is_heard).collect();
+        let (posts, end) = self.timeline.since_in(&rooms, progress.cursor, through, MAX_POSTS)?;
+        for (number, room, row) in posts {
+            if let Some(message) = self.notification(asker, &self.timeline.row(room, row)?)? {
+                progress.cursor = number;
+                return Ok(Some(message));
+            }
+        }
+        progress.cursor = end;
+        Ok(None)
+    }
+
+    fn next_invitation(&self, asker: &Asker, progress: &mut Progress) -> Option<Notification> {
+        if !asker.sees_all() {
+            return None;
+        }
+        let open: Vec<_> = self.driver.invitations(asker.account).collect();
+        progress.invitations.retain(|id| open.iter().any(|(it, _)| it.id == *id));
+        let oldest = (clock::wall_clock() - MAX_AGE).max(progress.began - clock::MAX_AHEAD);
+        let (invitation, invited) = open
+            .into_iter()
+            .filter(|(it, invited)| {
+                invited.sent_at > oldest && !progress.invitations.contains(&it.id)
+            })
+            .min_by_key(|(_, invited)| invited.sent_at)?;
+        progress.invitations.insert(invitation.id);
+        let data = Subject {
+            id: Id(invitation.id.0.0),
+            room: Id(invitation.body.address.id().0.0),
+            kind: word(&invitation.body.address.kind),
+            room_name: invitation.body.room_name,
+            from: Id(invitation.author.0.0),
+            from_name: invitation.body.from_name,
+            text: None,
+            file: None,
+            mentions_me: false,
+        };
+        Some(Notification {
+            r#type: "invitation".into(),
+            timestamp: answer::time(invited.sent_at),
+            data,
+        })
+    }
+
+    fn notification(&self, asker: &Asker, kept: &Kept) -> Result<Option<Notification>> {
+        let (account, author) = (self.account(asker), kept.message.post.author);
+        let floor = self.notifier.subscribers[&asker.account].floors.get(&kept.room);
+        let is_unread = kept.is_shown
+            && kept.is_placed()
+            && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
+            && author != asker.account
+            && !account.ignored.contains(&author);
+        if !is_unread || kept.message.sent_at + MAX_AGE < clock::wall_clock() {
+            return Ok(None);
+        }
+        let message = self.view(asker, kept)?;
+        if !message.mentions_me && self.level(account, kept.room) != Level::All {
+            return Ok(None);
+        }
+        let room = self.summary(account, kept.room, Unread::default());
+        let data = Subject {
+            id: Id(message.id.0.0),
+            room: Id(room.id.0.0),
+            room_name: room.name,
+            kind: word(&room.kind),
+            from: Id(author.0.0),
+            from_name: message.name,
+            text: message.text,
+            file: message.file.map(|it| it.name),
+            mentions_me: message.mentions_me,
+        };
+        Ok(Some(Notification { r#type: "message".into(), timestamp: message.sent_at, data }))
+    }
+}

@@ -1,0 +1,283 @@
+//! When each subscription is served. The engine only chooses what to send. Another thread, which starts
+//! with the first request, encrypts it and waits for the answer.
+
+use std::collections::BTreeSet;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::MessageId;
+use client::notifications::{Notification, SubscriptionId};
+use rooms::{AccountId, RoomId};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
+
+use super::Active;
+use super::choice::Progress;
+use super::tables::PROGRESS;
+use super::target::{Delivery, Outcome};
+use crate::service::chat::dispatch::Asker;
+use crate::service::chat::engine::Engine;
+use crate::service::clock;
+use crate::service::limits::RateLimit;
+
+/// A push waits so long, so that a message which is read on one device does not ring on another.
+const GRACE: Duration = Duration::from_secs(2);
+/// The pauses between a notification's tries, in seconds.
+const PAUSES: [u64; 7] = [1, 4, 15, 60, 240, 900, 3600];
+/// The requests under way. Those to receivers whose last try was slow or failed have as many of their own.
+const MAX_REQUESTS: usize = 64;
+/// One account's, of each of those two sorts.
+const MAX_ACCOUNT_REQUESTS: usize = 8;
+const SLOW: Duration = Duration::from_secs(2);
+/// An account's requests a second, and at once.
+const RATE: NonZero<u32> = NonZero::new(20).unwrap();
+const BURST: NonZero<u32> = NonZero::new(200).unwrap();
+/// A subscription that is held up by any limit looks again after this.
+const RECHECK: Duration = Duration::from_millis(100);
+/// The engine works on notifications for this long at a time, and then for thrice as long on chat alone.
+const SLICE: Duration = Duration::from_millis(1);
+/// After a start, a message waits at most this long for its room to be read, which may delete it.
+const CATCH_UP: Duration = Duration::from_secs(30);
+/// A cursor that has only passed what does not notify is saved once it has moved so far.
+const UNSAVED: Duration = Duration::from_secs(60);
+
+pub(super) enum State {
+    Idle,
+    Due,
+    Sending(AbortHandle),
+}
+
+pub struct Schedule {
+    due: BTreeSet<(Instant, SubscriptionId)>,
+    started: Instant,
+    rests_until: Instant,
+    runtime: Option<Runtime>,
+    requests: JoinSet<Report>,
+    reports: Vec<Report>,
+    /// For the quick, and for the slow.
+    slots: [Arc<Semaphore>; 2],
+}
+
+struct Report {
+    id: SubscriptionId,
+    outcome: Outcome,
+    took: Duration,
+    /// With the notification behind it.
+    progress: Progress,
+}
+
+pub fn rate() -> RateLimit {
+    RateLimit::new(RATE, BURST)
+}
+
+/// The pause after so many `failures` in a row, unless the notification is given up.
+fn pause(failures: u32, asked: Duration) -> Option<Duration> {
+    let longest = Duration::from_secs(PAUSES[PAUSES.len() - 1]);
+    PAUSES.get(failures as usize - 1).map(|it| asked.clamp(Duration::from_secs(*it), longest))
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        let (due, runtime, requests, reports) = Default::default();
+        let (now, slots) = (Instant::now(), [(); 2].map(|()| Semaphore::new(MAX_REQUESTS).into()));
+        Self { due, started: now, rests_until: now, runtime, requests, reports, slots }
+    }
+}
+
+impl Drop for Schedule {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Schedule {
+    /// Returns once [`Engine::notify`] has work.
+    pub async fn wait(&mut self) {
+        let next = self.due.first().map(|it| it.0.max(self.rests_until));
+        tokio::select! {
+            Some(report) = self.requests.join_next() => self.reports.extend(report),
+            () = sleep_until(next.unwrap_or(self.started)), if next.is_some() => {}
+            else => std::future::pending().await,
+        }
+    }
+
+    fn spawn(
+        &mut self,
+        request: impl Future<Output = Report> + Send + 'static,
+    ) -> Result<AbortHandle> {
+        let runtime = match self.runtime.take() {
+            Some(runtime) => runtime,
+            None => Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("notifications")
+                .enable_all()
+                .build()?,
+        };
+        Ok(self.requests.spawn_on(request, self.runtime.insert(runtime).handle()))
+    }
+}
+
+impl Engine {
+    /// The account may have news.
+    pub fn wake_subscriptions(&mut self, account: AccountId) -> Result<()> {
+        let Some(subscriber) = self.notifier.subscribers.get(&account) else { return Ok(()) };
+        let is_idle = |id: &_| matches!(self.notifier.active[id].state, State::Idle);
+        let idle: Vec<_> = subscriber.subscriptions.iter().copied().filter(is_idle).collect();
+        idle.into_iter().for_each(|id| self.go_on(id));
+        self.set_floors(account)
+    }
+
+    /// Takes in the answers, and serves the subscriptions that are due.
+    pub fn notify(&mut self) -> Result<()> {
+        while let Some(report) = self.notifier.schedule.requests.try_join_next() {
+            self.notifier.schedule.reports.extend(report);
+        }
+        let Schedule { due, reports, .. } = &mut self.notifier.schedule;
+        if due.is_empty() && reports.is_empty() {
+            return Ok(());
+        }
+        let start = Instant::now();
+        std::mem::take(reports).into_iter().try_for_each(|it| self.on_report(it))?;
+        while self.notifier.schedule.rests_until <= start
+            && start.elapsed() < SLICE
+            && let Some(&(at, id)) = self.notifier.schedule.due.first()
+            && at <= start
+        {
+            self.notifier.schedule.due.pop_first();
+            self.serve(id)?;
+        }
+        self.registry.0.commit()?;
+        self.timeline.commit()?;
+        let rests_until = &mut self.notifier.schedule.rests_until;
+        *rests_until = start.max(*rests_until) + 4 * start.elapsed();
+        Ok(())
+    }
+
+    fn active(&mut self, id: SubscriptionId) -> &mut Active {
+        self.notifier.active.get_mut(&id).expect("it has been looked up")
+    }
+
+    fn serve_in(&mut self, id: SubscriptionId, wait: Duration) {
+        self.active(id).state = State::Due;
+        self.notifier.schedule.due.insert((Instant::now() + wait, id));
+    }
+
+    /// Ends what it is being served, and then takes on all that has come since.
+    fn go_on(&mut self, id: SubscriptionId) {
+        let (last, it) = (self.timeline.number(), self.active(id));
+        if it.progress.cursor < it.through {
+            self.serve_in(id, Duration::ZERO);
+        } else if std::mem::replace(&mut it.through, last) < last {
+            let wait = if it.subscription.target.is_push() { GRACE } else { Duration::ZERO };
+            self.serve_in(id, wait);
+        } else {
+            it.state = State::Idle;
+        }
+    }
+
+    fn serve(&mut self, id: SubscriptionId) -> Result<()> {
+        let Some(it) = self.notifier.active.get(&id) else { return Ok(()) };
+        if self.is_orphan(it) {
+            return self.end_subscription(id);
+        }
+        let asker = Asker { user: it.user.clone(), account: it.subscription.account };
+        if !self.service.chat.notifications.enabled
+            || self.service.blocked.load().accounts.contains(&asker.account)
+            || asker.may_read().is_err()
+        {
+            return self.pass(id, self.present(asker.account));
+        }
+        let Some(slot) = self.slot(it).filter(|_| self.service.users.are_trusted()) else {
+            self.serve_in(id, RECHECK);
+            return Ok(());
+        };
+        let mut progress = it.progress.clone();
+        let Some(notification) = self.next_notification(&asker, &mut progress, it.through)? else {
+            return self.pass(id, progress);
+        };
+        let (rate, now) = (&self.notifier.subscribers[&asker.account].rate, clock::now().instant);
+        if self.awaits_room(&notification) || !rate.allow(now, 1) {
+            self.serve_in(id, RECHECK);
+            return Ok(());
+        }
+        asker.charge(crate::service::chat::view::size(&notification));
+        let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
+        let delivery = Delivery {
+            target: it.subscription.target.clone(),
+            id: format!("msg_{:.32}", name.to_hex()),
+            notification,
+            config: self.service.chat.notifications.clone(),
+            vapid: self.vapid()?,
+        };
+        let request = async move {
+            let (_slot, start) = (slot, Instant::now());
+            Report { id, outcome: delivery.send().await, took: start.elapsed(), progress }
+        };
+        self.active(id).state = State::Sending(self.notifier.schedule.spawn(request)?);
+        Ok(())
+    }
+
+    fn slot(&self, it: &Active) -> Option<OwnedSemaphorePermit> {
+        let own = self.notifier.subscribers[&it.subscription.account].subscriptions.iter();
+        let rivals = own.map(|id| &self.notifier.active[id]).filter(|other| {
+            matches!(other.state, State::Sending(_)) && other.was_slow == it.was_slow
+        });
+        let slots = &self.notifier.schedule.slots[usize::from(it.was_slow)];
+        slots.clone().try_acquire_owned().ok().filter(|_| rivals.count() < MAX_ACCOUNT_REQUESTS)
+    }
+
+    fn awaits_room(&self, notification: &Notification) -> bool {
+        notification.r#type == "message"
+            && self.notifier.schedule.started.elapsed() < CATCH_UP
+            && !self.driver.has_read(RoomId(MessageId(notification.data.room.0)))
+    }
+
+    /// Nothing up to `progress` notifies. A restart would find the same, unless the account has changed.
+    fn pass(&mut self, id: SubscriptionId, progress: Progress) -> Result<()> {
+        let Active { saved, subscription, .. } = &self.notifier.active[&id];
+        let is_stale = progress.cursor > saved + UNSAVED.as_micros() as u64
+            || self.account_changes.get(&subscription.account) > Some(saved);
+        self.active(id).progress = progress;
+        self.go_on(id);
+        if is_stale { self.save_progress(id) } else { Ok(()) }
+    }
+
+    fn save_progress(&mut self, id: SubscriptionId) -> Result<()> {
+        self.active(id).saved = self.active(id).progress.cursor;
+        PROGRESS.put(&self.timeline.database, &id, &self.notifier.active[&id].progress)
+    }
+
+    fn on_report(&mut self, Report { id, outcome, took, progress }: Report) -> Result<()> {
+        let Some(it) = self.notifier.active.get_mut(&id) else { return Ok(()) };
+        let retry;
+        (it.problem, retry) = match outcome {
+            Outcome::Gone => return self.end_subscription(id),
+            Outcome::Delivered => (None, None),
+            Outcome::Rejected(problem) => (Some(problem), None),
+            Outcome::Failed(problem, asked) => (Some(problem), pause(progress.failures + 1, asked)),
+        };
+        it.was_slow = it.problem.is_some() || took > SLOW;
+        match retry {
+            Some(_) => it.progress.failures += 1,
+            None => (it.progress, it.progress.failures) = (progress, 0),
+        }
+        self.serve_in(id, retry.unwrap_or_default());
+        self.save_progress(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notification_is_given_up_after_eight_tries_and_no_pause_is_over_an_hour() {
+        let pauses = |asked| (1..).map_while(move |it| pause(it, asked)).map(|it| it.as_secs());
+        assert!(pauses(Duration::from_secs(30)).eq([30, 30, 30, 60, 240, 900, 3600]));
+        assert!(pauses(Duration::MAX).eq([3600; 7]));
+    }
+}

@@ -1,0 +1,192 @@
+//! What Web Push (RFC 8030, 8291 and 8292) and Standard Webhooks send, and what their answers mean.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use aws_lc_rs::hmac;
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD as BASE64_URL, Engine};
+use bytes::Bytes;
+use client::Refusal;
+use client::notifications::Notification;
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
+use hyper::{Method, Request};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use url::Url;
+use web_push_native::p256::PublicKey;
+
+use super::sender;
+use crate::Notifications;
+use crate::service::chat::answer::excerpt;
+use crate::service::chat::call::Push;
+use crate::service::{clock, invalid};
+
+/// The characters of text in a push. With each escaped, it still fits [`MAX_PUSH`] bytes.
+const PUSHED: usize = 300;
+const MAX_PUSH: u32 = 4096;
+/// In a push's header. RFC 8291 wants it above the record's length, and the library writes just that length.
+const RECORD_SIZE: std::ops::Range<usize> = 16..20;
+const VAPID_LIFE: Duration = Duration::from_secs(12 * 3600);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Target {
+    pub url: Url,
+    pub keys: Keys,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Keys {
+    Push { p256dh: Vec<u8>, auth: [u8; 16], site: Option<String> },
+    Webhook { secret: [u8; 32] },
+}
+
+pub enum Outcome {
+    Delivered,
+    /// The receiver wants nothing more.
+    Gone,
+    /// It will never take this notification.
+    Rejected(String),
+    /// With how long it has asked the node to wait.
+    Failed(String, Duration),
+}
+
+/// The key by which push services know this node.
+pub struct Vapid(EcdsaKeyPair);
+
+/// One try.
+pub struct Delivery {
+    pub target: Target,
+    /// The same in each try.
+    pub id: String,
+    pub notification: Notification,
+    pub vapid: Arc<Vapid>,
+    pub config: Notifications,
+}
+
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies randomness");
+    bytes
+}
+
+impl Target {
+    pub fn webhook(url: &str) -> Result<Self, Refusal> {
+        Ok(Self { url: sender::parse(url)?, keys: Keys::Webhook { secret: random() } })
+    }
+
+    pub fn push(Push { endpoint, p256dh, auth, site }: &Push) -> Result<Self, Refusal> {
+        let decode = |text: &str| BASE64_URL.decode(text.trim_end_matches('=')).ok();
+        let p256dh = decode(p256dh).filter(|it| PublicKey::from_sec1_bytes(it).is_ok());
+        let (p256dh, auth) = p256dh
+            .zip(decode(auth).and_then(|it| it.try_into().ok()))
+            .ok_or_else(|| invalid("give p256dh and auth in base64url, as the browser does"))?;
+        let site = site.as_deref().map(sender::parse).transpose()?;
+        let site = site.filter(|it| it.scheme() == "https").map(|it| origin(&it));
+        Ok(Self { url: sender::parse(endpoint)?, keys: Keys::Push { p256dh, auth, site } })
+    }
+
+    pub fn is_push(&self) -> bool {
+        matches!(self.keys, Keys::Push { .. })
+    }
+
+    /// A webhook's, as its user is shown it.
+    pub fn secret(&self) -> Option<String> {
+        let Keys::Webhook { secret } = &self.keys else { return None };
+        Some(format!("whsec_{}", BASE64_STANDARD.encode(secret)))
+    }
+}
+
+impl Vapid {
+    /// In PKCS #8.
+    pub fn generate() -> Result<Vec<u8>> {
+        Ok(EcdsaKeyPair::generate(&ES256)?.to_pkcs8v1()?.as_ref().into())
+    }
+
+    pub fn load(pkcs8: &[u8]) -> Result<Self> {
+        Ok(Self(EcdsaKeyPair::from_pkcs8(&ES256, pkcs8)?))
+    }
+
+    pub fn public_key(&self) -> String {
+        BASE64_URL.encode(self.0.public_key())
+    }
+
+    fn authorization(&self, url: &Url, contact: Option<&String>, now: u64) -> Result<String> {
+        let mut claims = json!({ "aud": origin(url), "exp": now + VAPID_LIFE.as_secs() });
+        contact.into_iter().for_each(|it| claims["sub"] = json!(it));
+        let parts = [json!({ "typ": "JWT", "alg": "ES256" }), claims];
+        let token = parts.map(|it| BASE64_URL.encode(it.to_string())).join(".");
+        let signature = BASE64_URL.encode(self.0.sign(&SystemRandom::new(), token.as_bytes())?);
+        Ok(format!("vapid t={token}.{signature}, k={}", self.public_key()))
+    }
+}
+
+impl Delivery {
+    pub async fn send(self) -> Outcome {
+        let allowed = self.config.allowed_networks.clone();
+        let head =
+            match async { sender::post(&self.target.url, self.request()?, allowed).await }.await {
+                Ok(head) => head,
+                Err(error) => return Outcome::Failed(format!("{error:#}"), Duration::ZERO),
+            };
+        let problem = format!("it answered {}", head.status);
+        let wait = head.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+        match head.status.as_u16() {
+            200..300 => Outcome::Delivered,
+            410 => Outcome::Gone,
+            // A webhook's server says this too while it is being deployed.
+            404 if self.target.is_push() => Outcome::Gone,
+            400 | 413 | 422 => Outcome::Rejected(problem),
+            _ => Outcome::Failed(problem, Duration::from_secs(wait.unwrap_or(0))),
+        }
+    }
+
+    fn request(&self) -> Result<Request<Bytes>> {
+        let (request, now) =
+            (Request::builder().method(Method::POST), clock::wall_clock().0 / 1_000_000);
+        Ok(match &self.target.keys {
+            Keys::Webhook { secret } => {
+                let body = crate::json::encode(&self.notification);
+                let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+                let signature = hmac::sign(&key, format!("{}.{now}.{body}", self.id).as_bytes());
+                request
+                    .header(CONTENT_TYPE, "application/json")
+                    .header("webhook-id", &self.id)
+                    .header("webhook-timestamp", now)
+                    .header(
+                        "webhook-signature",
+                        format!("v1,{}", BASE64_STANDARD.encode(signature)),
+                    )
+                    .body(body.into())?
+            }
+            Keys::Push { p256dh, auth, site } => {
+                let mut short = self.notification.clone();
+                short.data.text = short.data.text.map(|it| excerpt(&it, PUSHED));
+                let key = PublicKey::from_sec1_bytes(p256dh)?;
+                let mut body = web_push_native::encrypt(serde_json::to_vec(&short)?, &key, auth)?;
+                body[RECORD_SIZE].copy_from_slice(&MAX_PUSH.to_be_bytes());
+                // A device that is off gets only each room's latest. The service learns no room's id.
+                let topic = blake3::hash(&[*auth, short.data.room.0].concat());
+                let contact = self.config.contact.as_ref().or(site.as_ref());
+                request
+                    .header(
+                        AUTHORIZATION,
+                        self.vapid.authorization(&self.target.url, contact, now)?,
+                    )
+                    .header(CONTENT_TYPE, "application/octet-stream")
+                    .header(CONTENT_ENCODING, "aes128gcm")
+                    .header("ttl", super::choice::MAX_AGE.as_secs())
+                    .header("urgency", "high")
+                    .header("topic", &topic.to_hex()[..32])
+                    .body(body.into())?
+            }
+        })
+    }
+}
+
+fn origin(url: &Url) -> String {
+    url.origin().ascii_serialization()
+}

@@ -1,0 +1,250 @@
+//! Web Push and webhooks. Ada writes on one node, and Bob is notified by another.
+
+use std::time::{Duration, Instant};
+
+use client::Code;
+use client::notifications::Level;
+use serde_json::json;
+
+use crate::receiver::*;
+use crate::support::*;
+
+/// Longer than a push waits for its message to be read.
+const QUIET: Duration = Duration::from_secs(3);
+
+async fn urls(person: &Person) -> Vec<String> {
+    each(&person.call("subscriptions", json!({})).await["subscriptions"], "url")
+}
+
+#[tokio::test]
+async fn mentions_invitations_and_direct_messages_notify_by_default_and_other_messages_do_not() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    ada.say(&room, "@bob before").await;
+    bob.sees(&room, &["@bob before"]).await;
+    let mut receivers = [Receiver::webhook(&bob).await, Receiver::push(&bob).await];
+    ada.say(&room, "for nobody").await;
+    let id = ada.say(&room, "@bob hello").await;
+    for it in &mut receivers {
+        let expected = json!({
+            "id": id, "room": room, "room_name": "Garden", "kind": "private", "from": ada.id().await,
+            "from_name": "ada", "text": "@bob hello", "file": null, "mentions_me": true
+        });
+        assert_eq!(json!(it.next().await.data), expected);
+    }
+
+    let direct = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    ada.say(&direct, "history").await;
+    for it in &mut receivers {
+        let request = it.next().await;
+        assert_eq!((&*request.r#type, &*request.data.kind), ("invitation", "direct"));
+        assert_eq!(each(&bob.me().await["invitations"], "id"), [request.data.id.to_string()]);
+    }
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    let long = "\u{1}".repeat(5000);
+    ada.say(&direct, &long).await;
+    receivers[0].gets(&[&long]).await;
+    receivers[1].gets(&[&format!("{}…", &long[..300])]).await;
+}
+
+#[tokio::test]
+async fn devices_share_a_rooms_level_and_own_or_ignored_messages_never_notify() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let cy = Person::new(&ada.node, "cy").await;
+    cy.call("join", ada.call("link", json!({ "room": room })).await).await;
+    let phone = bob.device(json!({ "name": "phone" })).await;
+    let mut hook = Receiver::webhook(&phone).await;
+    bob.call("ignore", json!({ "who": cy.id().await })).await;
+    bob.endpoint().notify(&room, Level::None).await.unwrap();
+    ada.say(&room, "@bob muted").await;
+    bob.sees(&room, &["@bob muted"]).await;
+    bob.endpoint().notify(&room, Level::All).await.unwrap();
+    assert_eq!(each(&phone.me().await["rooms"], "notify"), ["all"]);
+    bob.say(&room, "own").await;
+    cy.call("direct", json!({ "who": bob.id().await })).await;
+    cy.say(&room, "@bob ignored").await;
+    let id = ada.say(&room, "plain").await;
+    hook.gets(&["plain"]).await;
+    ada.call("edit", json!({ "room": room, "message": id, "text": "edited" })).await;
+    ada.call("react", json!({ "room": room, "message": id, "emoji": "heart" })).await;
+    ada.say(&room, "last").await;
+    hook.gets(&["last"]).await;
+}
+
+#[tokio::test]
+async fn a_retry_leaves_out_what_was_deleted_or_read_and_a_room_that_was_lost() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let lost = text(&ada.call("create", json!({ "name": "Lost" })).await["room"]);
+    // Bob's node goes on reading it for Cy.
+    for person in [&bob, &Person::new(&bob.node, "cy").await] {
+        person.call("join", ada.call("link", json!({ "room": lost })).await).await;
+    }
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[SILENCE]);
+    let read = ada.say(&room, "@bob read").await;
+    hook.gets(&["@bob read"]).await;
+    let deleted = ada.say(&room, "@bob deleted").await;
+    bob.sees(&room, &["@bob read", "@bob deleted"]).await;
+    ada.call("delete", json!({ "room": room, "message": deleted })).await;
+    bob.call("mark_read", json!({ "room": room, "message": read })).await;
+    ada.say(&lost, "@bob goodbye").await;
+    ada.call("remove", json!({ "room": lost, "who": bob.id().await })).await;
+    ada.say(&lost, "@bob secret").await;
+    ada.say(&room, "@bob stays").await;
+    hook.gets(&["@bob stays"]).await;
+}
+
+#[tokio::test]
+async fn a_retry_outlasts_a_kill_with_its_id_and_blocked_or_rebuilt_messages_do_not_notify() {
+    let (mut cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    bob.endpoint().notify(&room, Level::All).await.unwrap();
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[307, SILENCE]);
+    ada.say(&room, "retried").await;
+    hook.gets(&["retried"]).await;
+    let id = hook.last_id.clone();
+    hook.gets(&["retried"]).await;
+    let problem = bob.endpoint().subscriptions().await.unwrap().remove(0).problem;
+    assert_eq!(problem.unwrap(), "it answered 307 Temporary Redirect");
+
+    cluster.kill(RELAYS[1]);
+    let blocked = format!("api.blocked.messages=[\"{}\"]", ada.say(&room, "blocked").await);
+    ada.call("delete", json!({ "room": room, "message": ada.say(&room, "deleted").await })).await;
+    ada.say(&room, "meanwhile").await;
+    cluster.configure(RELAYS[1], &[blocked.parse().unwrap()]).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    hook.gets(&["retried"]).await;
+    assert_eq!(hook.last_id, id);
+    hook.gets(&["meanwhile"]).await;
+    assert_ne!(hook.last_id, id);
+
+    let mut push = Receiver::push(&bob).await;
+    cluster.wipe(RELAYS[1]).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    bob.sees(&room, &["retried", "meanwhile"]).await;
+    ada.say(&room, "new").await;
+    hook.gets(&["new"]).await;
+    push.gets(&["new"]).await;
+}
+
+#[tokio::test]
+async fn a_subscription_has_its_tokens_limits_and_ends_with_the_token() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let bot = bob.device(json!({ "name": "bot", "rooms": [room], "read_only": true })).await;
+    let (mut own, mut limited) = (Receiver::webhook(&bob).await, Receiver::webhook(&bot).await);
+    let direct = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    bob.call("accept", json!({ "invitation": own.next().await.data.id })).await;
+    ada.say(&direct, "elsewhere").await;
+    own.gets(&["elsewhere"]).await;
+    ada.say(&room, "@bob here").await;
+    limited.gets(&["@bob here"]).await;
+    assert_eq!(urls(&bot).await, [&*limited.url]);
+    let id = bob.endpoint().add_webhook(&own.url).await.unwrap().id;
+    assert_eq!(code(bot.endpoint().remove_subscription(id).await), Some(Code::NotFound));
+    assert_eq!(code(bot.endpoint().notify(&room, Level::None).await), Some(Code::Forbidden));
+
+    let expired =
+        Receiver::push(&bob.device(json!({ "name": "brief", "expires_in": "5s" })).await).await;
+    bob.call("revoke_device", json!({ "name": "bot" })).await;
+    eventually([own.url.clone()], async || urls(&bob).await).await;
+    ada.say(&room, "@bob later").await;
+    own.gets(&["@bob here", "@bob later"]).await;
+    tokio::time::sleep(QUIET).await;
+    bob.node.endpoint().revoke_user("bob").await.unwrap();
+    ada.say(&room, "@bob revoked").await;
+    tokio::time::sleep(QUIET).await;
+    assert!([own, limited, expired].iter().all(Receiver::has_no_more));
+}
+
+#[tokio::test]
+async fn a_push_ends_at_404_or_410_and_a_webhook_only_at_410() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    for status in [404, 410] {
+        Receiver::push(&bob).await.will_answer(&[status]);
+    }
+    Receiver::webhook(&bob).await.will_answer(&[410]);
+    let mut stays = Receiver::webhook(&bob).await;
+    stays.will_answer(&[404, 413]);
+    for words in ["@bob 1", "@bob 2"] {
+        ada.say(&room, words).await;
+    }
+    stays.gets(&["@bob 1", "@bob 1", "@bob 2"]).await;
+    eventually([&*stays.url], async || urls(&bob).await).await;
+}
+
+#[tokio::test]
+async fn accounts_with_the_most_silent_webhooks_hold_up_no_other_and_get_no_more() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut silent = Receiver::start().await;
+    silent.will_answer(&[SILENCE; 1000]);
+    for name in ["cy", "di", "ed"] {
+        let person = Person::new(&bob.node, name).await;
+        person.call("join", ada.call("link", json!({ "room": room })).await).await;
+        let guest = person.device(json!({ "name": "guest", "read_only": true })).await;
+        for (caller, most) in [(guest, 4), (person, 28)] {
+            for count in 0..=most {
+                silent.url.push('x');
+                let refusal = code(caller.endpoint().add_webhook(&silent.url).await);
+                assert_eq!(refusal, (count == most).then_some(Code::Invalid));
+            }
+        }
+    }
+    let mut hook = Receiver::webhook(&bob).await;
+    let start = Instant::now();
+    ada.say(&room, "@cy @di @ed").await;
+    eventually(false, async || silent.has_no_more()).await;
+    ada.say(&room, "@bob").await;
+    hook.gets(&["@bob"]).await;
+    assert!(start.elapsed() < Duration::from_secs(10), "it waited for the others' timeout");
+}
+
+#[tokio::test]
+async fn loopback_is_refused_in_any_spelling_and_not_dialled_once_it_is_no_longer_allowed() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::start().await;
+    for host in ["127.0.0.1", "localhost", "[::ffff:127.0.0.1]", "2130706433", "0x7f.1"] {
+        for scheme in ["http", "https"] {
+            let url = hook.url.replace("http://127.0.0.1", &format!("{scheme}://{host}"));
+            for (name, fields) in
+                [("add_webhook", json!({ "url": url })), ("add_push", push_to(&url))]
+            {
+                assert_eq!(bob.refusal(name, fields).await, Some(Code::Forbidden), "{url}");
+            }
+        }
+    }
+    let bad_key = json!({ "endpoint": hook.url, "p256dh": "AAAA", "auth": "AAAA" });
+    assert_eq!(bob.refusal("add_push", bad_key).await, Some(Code::Invalid));
+    for start in ["", "ftp://", "http://user@"] {
+        let url = hook.url.replace("http://", start);
+        assert_eq!(bob.refusal("add_webhook", json!({ "url": url })).await, Some(Code::Invalid));
+    }
+
+    let mut restart_with = |setting: &str| {
+        cluster.configure(RELAYS[1], &[setting.parse().unwrap()]).unwrap();
+        cluster.restart(RELAYS[1]).unwrap();
+    };
+    restart_with(LOOPBACK);
+    let by_name = json!({ "url": hook.url.replace("127.0.0.1", "localhost") });
+    hook.key = text(&bob.call("add_webhook", by_name.clone()).await["secret"]);
+    ada.say(&room, "@bob allowed").await;
+    hook.gets(&["@bob allowed"]).await;
+    restart_with("api.notifications.allowed_networks=[]");
+    ada.say(&room, "@bob refused").await;
+    let list = async || bob.call("subscriptions", json!({})).await.to_string();
+    eventually(true, async || list().await.contains("allowed_networks")).await;
+    assert!(hook.has_no_more());
+
+    restart_with("api.notifications.enabled=false");
+    restart_with(LOOPBACK);
+    assert_eq!(bob.refusal("add_webhook", by_name).await, Some(Code::Forbidden));
+    ada.say(&room, "@bob off").await;
+    tokio::time::sleep(QUIET).await;
+    assert!(hook.has_no_more());
+}
