@@ -339,6 +339,11 @@ impl Usage {
         fresh != [0; METERS] || !ahead.is_empty()
     }
 
+    /// Today, and any later days that a wrong clock has left.
+    pub fn days_from(&self, now: Stamp) -> Days {
+        self.days.lock().range(hour_of(now) / 24..).map(|(day, used)| (*day, *used)).collect()
+    }
+
     pub fn days(&self) -> Days {
         self.days.lock().clone()
     }

@@ -1,13 +1,15 @@
 //! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
 
 mod devices;
+#[cfg(test)]
+mod tests;
+mod usage_files;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use devices::Device;
+use usage_files::UsageFiles;
 
 use super::admin_marks::AdminMarks;
 use super::continuity::Continuity;
@@ -27,12 +30,8 @@ use super::revoked_tokens::Admin;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
 use super::{User, clock, invalid};
-use crate::{Config, Token, json};
+use crate::{Config, Token};
 
-const USAGE_FILE: &str = "usage.json";
-const FOCUS_FILE: &str = "usage-by-place.json";
-/// Usage is saved no faster than this many bytes a second, and when the node stops.
-const USAGE_PACE: u64 = 1000;
 const MAX_USERS: usize = 1_000_000;
 /// The most users in one answer.
 const MAX_LISTED: usize = 100_000;
@@ -69,7 +68,6 @@ pub struct Users {
     pub(super) commons: Arc<Commons>,
     pools: Pools,
     home: PathBuf,
-    usage_path: PathBuf,
     continuity: Continuity,
     /// No node has run with this key, so the network has no revocation of its.
     pub(super) is_first_start: bool,
@@ -88,9 +86,7 @@ struct State {
     config: Config,
     file: UserFile,
     admin_hash: String,
-    usage_changed: bool,
-    next_usage_save: Instant,
-    next_focus_save: Instant,
+    usage_files: UsageFiles,
 }
 
 impl Users {
@@ -109,9 +105,10 @@ impl Users {
         let node = identity.id();
         let is_free = file.get(&config.admin_name).is_none();
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
-        let (usage_path, commons) = (data.join(USAGE_FILE), Arc::new(Commons::default()));
+        let commons = Arc::new(Commons::default());
         commons.set_default_quota(config.user_quota.amounts());
-        let (mut days, mut places) = (load_usage(&usage_path), load_usage(&data.join(FOCUS_FILE)));
+        let usage_files = UsageFiles::new(data);
+        let (mut days, mut places) = usage_files.load();
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
         let metrics_token = MetricsToken::new(identity, &admin_hash);
         let admin = admin(&config.admin_name, &admin_hash);
@@ -126,24 +123,14 @@ impl Users {
         let users: Vec<_> = file.accounts().chain([&admin]).map(user).collect();
         commons.gather(users.iter().map(|(_, user)| &*user.usage));
         let by_token_hash = RwLock::new(users.into_iter().collect());
-        let (config, restored, next_usage_save) =
-            (config.clone(), file.is_restored().into(), Instant::now());
+        let (config, restored) = (config.clone(), file.is_restored().into());
         let suspended = file.is_suspended().into();
-        let state = Mutex::new(State {
-            node,
-            config,
-            file,
-            admin_hash,
-            usage_changed: false,
-            next_usage_save,
-            next_focus_save: next_usage_save,
-        });
+        let state = Mutex::new(State { node, config, file, admin_hash, usage_files });
         let users = Self {
             metrics_token,
             commons,
             pools,
             home: home.into(),
-            usage_path,
             continuity,
             is_first_start,
             revocations: watch::Sender::new(0),
@@ -373,36 +360,16 @@ impl Users {
         compacted.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
     }
 
-    /// Lets old use lapse, and saves the rest if it is time, or the `last` chance. Waits for the disk.
+    /// Lets old use lapse, and saves the rest: all of it, if this is the `last` chance. Waits for the disk.
     pub(super) fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
         let is_own = |user: &&Arc<User>| user.device.is_none();
         let users: Vec<_> = self.by_token_hash.read().values().filter(is_own).cloned().collect();
         let now = clock::wall_clock();
-        users.iter().for_each(|user| state.usage_changed |= user.usage.roll(now));
+        let active: Vec<_> = users.iter().filter(|user| user.usage.roll(now)).cloned().collect();
         self.commons.gather(users.iter().map(|user| &*user.usage));
-        if !last && (!state.usage_changed || Instant::now() < state.next_usage_save) {
-            return;
-        }
-        let days = users.iter().map(|user| (&user.key, user.usage.days()));
-        let text =
-            json::encode(&days.filter(|(_, days)| !days.is_empty()).collect::<BTreeMap<_, _>>());
-        let places = users.iter().map(|user| (&user.key, user.usage.focus.lock().clone()));
-        let places =
-            json::encode(&places.filter(|(_, it)| !it.is_empty()).collect::<BTreeMap<_, _>>());
-        state.next_usage_save =
-            Instant::now() + Duration::from_secs(text.len() as u64 / USAGE_PACE);
-        let mut written = durable::write_private(&self.usage_path, text.as_bytes());
-        if last || Instant::now() >= state.next_focus_save {
-            state.next_focus_save =
-                Instant::now() + Duration::from_secs(places.len() as u64 / USAGE_PACE);
-            let path = self.usage_path.with_file_name(FOCUS_FILE);
-            written = written.and(durable::write_private(&path, places.as_bytes()));
-        }
-        match written {
-            Ok(()) => state.usage_changed = false,
-            Err(error) => tracing::warn!(%error, "cannot write {USAGE_FILE}"),
-        }
+        let saved = state.usage_files.save(now, &users, &active, last);
+        saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot save the users' usage"));
     }
 }
 
@@ -470,14 +437,6 @@ fn read_or_create(path: &Path) -> io::Result<Token> {
         durable::write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
     }
     Ok(Token(durable::read_text(path)?.trim().to_owned()))
-}
-
-/// By [`Account::key`]. Without the file, everyone starts from nothing.
-fn load_usage<T: serde::de::DeserializeOwned>(path: &Path) -> HashMap<String, T> {
-    let Ok(bytes) = fs::read(path) else { return HashMap::new() };
-    let warn =
-        |error: &_| tracing::warn!(%error, "{} is damaged; counting from nothing", path.display());
-    serde_json::from_slice(&bytes).inspect_err(warn).unwrap_or_default()
 }
 
 fn named(file: &UserFile, name: &str) -> Result<Account, Refusal> {
