@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 use futures_util::SinkExt;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::{Socket, send, texts};
@@ -157,14 +159,29 @@ async fn a_retry_that_is_stamped_by_the_topics_time_is_taken_after_a_restart() {
     assert_eq!(Socket::of(&node, TOKEN).await.ask(&request).await, first);
 }
 
-#[tokio::test]
-async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() {
-    let (mut node, replied) = replied_ahead().await;
+fn crash_and_restart(node: &mut Node) {
     let file = node.home.path().join("data/topic-times");
     let before_the_stop = std::fs::read(&file).unwrap_or_default();
     node.stop();
     std::fs::write(file, before_the_stop).unwrap();
     node.restart();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the reply stands first")]
+async fn a_reply_follows_a_question_from_a_clock_that_is_ahead_though_its_node_crashes_between() {
+    let mut node = Node::start();
+    let client = node.client().await;
+    let asked = from_ahead(&node, "a", 9);
+    client.history("a", client::Start::Latest, 1).await.unwrap();
+    crash_and_restart(&mut node);
+    assert!(next_time(&node, "a").await > asked, "the reply stands first");
+}
+
+#[tokio::test]
+async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() {
+    let (mut node, replied) = replied_ahead().await;
+    crash_and_restart(&mut node);
     assert!(next_time(&node, "a").await > replied, "the later message stands first");
 }
 
@@ -172,6 +189,34 @@ async fn a_sender_keeps_its_order_over_a_crash_while_the_topics_time_is_ahead() 
 async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_that_is_ahead() {
     let (node, replied) = replied_ahead().await;
     let next = reply_times(&node, &node.client().await, "a").await[0];
+    assert!(next > replied, "the later message stands first");
+}
+
+/// The client cannot know that its first try was not stored, and so keeps the stamp.
+#[tokio::test]
+#[should_panic(expected = "the later message stands first")]
+async fn a_sender_keeps_its_order_through_a_new_client_whose_first_try_gets_no_answer() {
+    const TEXT: usize = 10_000;
+    let (node, replied) = replied_ahead().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, address) = (format!("http://{}", listener.local_addr().unwrap()), node.config.listen);
+    tokio::spawn(async move {
+        // The first connection breaks in the middle of the publish.
+        for limit in [TEXT as u64, u64::MAX] {
+            let (asks, mut answers) = listener.accept().await.unwrap().0.into_split();
+            let (mut far_answers, mut far_asks) =
+                TcpStream::connect(address).await.unwrap().into_split();
+            let mut asks = asks.take(limit);
+            tokio::select! {
+                _ = tokio::io::copy(&mut asks, &mut far_asks) => {}
+                _ = tokio::io::copy(&mut far_answers, &mut answers) => {}
+            }
+        }
+    });
+    let client =
+        client::Client::connect(client::Endpoint::new(&url, TOKEN).unwrap()).await.unwrap();
+    let sent_at = client.publish("a", "x".repeat(TEXT)).await.unwrap().sent_at;
+    let next = SystemTime::UNIX_EPOCH + Duration::from_micros(sent_at);
     assert!(next > replied, "the later message stands first");
 }
 

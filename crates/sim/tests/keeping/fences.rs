@@ -36,3 +36,19 @@ fn a_keeper_that_returns_to_two_fellows_takes_publishes_just_where_it_was_not_ex
         assert_eq!(world.publish(relay, &other, b"m").err(), Some(Refusal::Stranded));
     }
 }
+
+/// The first to lose power was excused, so the two that ran on hold everything.
+#[test]
+#[should_panic(expected = "four running keepers wait")]
+fn four_keepers_serve_though_two_are_back_from_power_cuts_and_the_fifth_is_down() {
+    let mut world = World::running(Settings::default());
+    let (relay, stores) = (world.relays()[0], world.stores());
+    for &store in &stores[..3] {
+        world.publish(relay, &topic(0), b"m").unwrap();
+        world.power_cut(store);
+        world.run_for(30 * SECOND);
+    }
+    stores[..2].iter().for_each(|&store| world.start(store));
+    world.run_for(60 * SECOND);
+    assert_eq!(world.publish(relay, &topic(0), b"m").err(), None, "four running keepers wait");
+}

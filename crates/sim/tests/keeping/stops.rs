@@ -42,3 +42,17 @@ fn a_store_that_is_stopped_and_started_beside_two_dead_ones_serves_within_a_seco
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it waits for the dead store")]
+fn a_store_of_three_that_is_stopped_and_started_beside_a_dead_one_serves_pages() {
+    let mut world = World::running(Settings { stores: 3, relays: 0, ..Settings::default() });
+    world.publish(Node(0), &topic(0), b"before").unwrap();
+    world.power_cut(Node(2));
+    world.run_for(30 * SECOND);
+    world.history(Node(0), &topic(0)).unwrap();
+    world.stop(Node(1));
+    world.start(Node(1));
+    world.run_for(60 * SECOND);
+    assert_eq!(world.history(Node(0), &topic(0)).err(), None, "it waits for the dead store");
+}

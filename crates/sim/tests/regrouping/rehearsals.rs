@@ -25,6 +25,7 @@ enum Change {
     Grow,
     Leave,
     Vote,
+    Revoke,
     TwoLeave,
     TwoDisplace,
 }
@@ -87,6 +88,10 @@ impl Run {
             match change {
                 Change::Leave | Change::TwoLeave => _ = world.command(store, Command::Leave),
                 Change::Vote => world.kill(store),
+                Change::Revoke => {
+                    let revocation = mint.founder(0).revoke(operator.chain()).unwrap();
+                    world.command(world.relays()[0], Command::Revoke(Box::new(revocation)));
+                }
                 Change::Grow => {
                     world.kill(store);
                     world.log_mut(store).max_bytes *= 4;
@@ -157,7 +162,7 @@ impl Run {
             match self.change {
                 Change::Join | Change::Displace | Change::TwoDisplace => places > 0,
                 Change::Grow => places > 1,
-                Change::Leave | Change::TwoLeave | Change::Vote => places == 0,
+                Change::Leave | Change::TwoLeave | Change::Vote | Change::Revoke => places == 0,
             }
         })
     }
@@ -254,6 +259,44 @@ fn nothing_is_refused_while_two_stores_leave_at_once() {
 #[test]
 fn nothing_is_refused_while_two_stores_take_others_places_at_once() {
     assert_no_outage(Change::TwoDisplace);
+}
+
+#[test]
+#[should_panic(expected = "requests are refused")]
+fn nothing_is_refused_while_a_store_is_revoked() {
+    let mut run = Run::begin(0, Change::Revoke, MESSAGES);
+    run.until_switched();
+    (0..400).for_each(|_| run.step());
+    assert_eq!(run.refused, 0, "requests are refused");
+}
+
+/// Nobody has noticed the death by the switch, which then compares everything.
+#[test]
+#[should_panic(expected = "requests are refused")]
+fn nothing_is_refused_though_a_future_keeper_dies_just_before_the_switch() {
+    let [mut clean, mut run] = [(); 2].map(|()| Run::begin(0, Change::Leave, MESSAGES));
+    clean.until_switched();
+    while run.steps + 10 < clean.steps {
+        assert!(!run.has_switched());
+        run.step();
+    }
+    run.world.power_cut(Node(3));
+    run.until_switched();
+    (0..400).for_each(|_| run.step());
+    assert_eq!(run.refused, 0, "requests are refused");
+}
+
+#[test]
+#[should_panic(expected = "the switch refuses requests")]
+fn nothing_is_refused_at_the_switch_of_a_leave_among_stores_that_are_short_of_cpu() {
+    let mut run = Run::begin(0, Change::Leave, MESSAGES);
+    for store in run.world.stores() {
+        run.world.set_frame_time(store, Duration::from_millis(6));
+    }
+    run.until_switched();
+    let before = run.refused;
+    (0..400).for_each(|_| run.step());
+    assert_eq!(run.refused, before, "the switch refuses requests");
 }
 
 #[test]

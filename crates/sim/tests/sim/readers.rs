@@ -18,7 +18,7 @@ use sim::{Lie, Node, Settings, World};
 use crate::{SECOND, ids, topic};
 
 /// The first topic's homes, and then its spares.
-fn keepers(world: &World) -> [Node; 5] {
+pub fn keepers(world: &World) -> [Node; 5] {
     let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
     std::array::from_fn(|rank| world.node(group.keepers[rank]).unwrap())
 }

@@ -3,6 +3,7 @@
 mod chatter;
 mod cold;
 mod deaths;
+mod delayed;
 mod hot;
 mod laps;
 mod losses;

@@ -250,6 +250,32 @@ fn a_store_that_moves_with_one_observer_up_says_so_and_follows_once_a_second_is_
 }
 
 #[test]
+#[should_panic(expected = "it keeps its old address")]
+fn a_store_that_moves_while_only_one_other_is_up_follows() {
+    let (mut world, routers) = with_homes(1, 2, 1);
+    world.kill(Node(1));
+    routers[0].lock().unwrap().address = outside(50);
+    world.run_for(120 * SECOND);
+    assert_eq!(world.status(Node(2)).address.given_out, [outside(50)], "it keeps its old address");
+}
+
+/// The third store then seems to be behind the same router, and so is not needed as an observer.
+#[test]
+#[should_panic(expected = "it lists a false address")]
+fn a_lone_observer_cannot_give_a_store_the_address_of_the_only_other() {
+    let (mut world, routers) = with_homes(1, 1, 2);
+    routers[1].lock().unwrap().address = SocketAddr::new(LIE.ip(), LIE.port() + 1);
+    world.run_for(60 * SECOND);
+    assert_has_followed(&mut world, &routers[1]);
+    world.kill(Node(2));
+    let lied_to = Router::new(Node(1), outside(1));
+    *routers[0].lock().unwrap() = Router { forwards: false, liars: vec![Node(0)], ..lied_to };
+    world.command(Node(1), Command::TestAddress);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.status(Node(1)).address.given_out, [outside(1)], "it lists a false address");
+}
+
+#[test]
 fn a_store_with_no_observer_left_does_not_say_that_it_is_reachable() {
     let (mut world, routers) = with_homes(1, 2, 1);
     [Node(0), Node(1)].into_iter().for_each(|server| world.kill(server));

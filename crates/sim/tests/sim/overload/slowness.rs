@@ -8,6 +8,7 @@ use base::{Instant, Now, Refusal};
 use mesh::{Command, Core, Input, Machine, Output, Reply, Start};
 use sim::{Node, World};
 
+use crate::readers::keepers;
 use crate::{SECOND, lossy, topic};
 
 const ONSET: Instant = Instant(40_000_000);
@@ -15,7 +16,7 @@ const USER: Node = Node(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Cause {
-    /// The user's node sees that all its round trips are late.
+    /// The node sees that all its round trips are late.
     Line,
     /// They are as short as they can be.
     Path,
@@ -57,9 +58,18 @@ impl Machine for Slow {
 }
 
 fn slowed(cause: Cause, millis: u64) -> World {
-    let (mut world, delay) = (World::new(lossy(1, 5, 1)), Duration::from_millis(millis));
+    slowed_at(|_, node| (node == USER) != (cause == Cause::Sync), 1, cause, millis)
+}
+
+fn slowed_at(
+    is_slow: impl Fn(&World, Node) -> bool,
+    relays: usize,
+    cause: Cause,
+    millis: u64,
+) -> World {
+    let (mut world, delay) = (World::new(lossy(1, 5, relays)), Duration::from_millis(millis));
     for node in world.nodes() {
-        if (node == USER) != (cause == Cause::Sync) {
+        if is_slow(&world, node) {
             let slow = move |core| Slow { core, cause, delay, held: VecDeque::new() };
             world.set_build(node, Arc::new(move |it, now| Box::new(slow(Core::new(it, now)))));
         }
@@ -141,4 +151,39 @@ fn a_steady_load_of_many_users_is_not_refused_for_delay_that_it_does_not_cause()
         }
         1500
     });
+}
+
+#[test]
+#[should_panic(expected = "the load is cut")]
+fn a_load_that_begins_while_others_fill_the_line_is_not_refused() {
+    let mut world = slowed(Cause::Line, 300);
+    for _ in 0..45 {
+        read(&mut world, 0);
+        world.run_for(SECOND);
+    }
+    crate::offer(&mut world, &[USER], 20, 30 * SECOND);
+    assert_eq!(refusals(&mut world, 45 + 600).len(), 0, "the load is cut");
+}
+
+/// The topic's first home gets to each frame 800 ms late, and knows it. The other four are idle.
+#[test]
+#[should_panic(expected = "streams stay with the slow store")]
+fn a_crowd_of_streams_moves_off_a_store_that_is_behind() {
+    let mut world = slowed_at(|world, node| node == keepers(world)[0], 20, Cause::Line, 800);
+    let subscribe = |relay| world.subscribe(relay, &topic(0), None).unwrap();
+    let streams: Vec<_> = (6..25).map(Node).map(subscribe).collect();
+    let late_at = |world: &mut World, end: Instant| {
+        while world.now() < end {
+            world.publish(USER, &topic(0), b"chat").unwrap();
+            world.run_for(SECOND / 2);
+        }
+        let (_, id) = world.send(USER, &topic(0), b"timed");
+        world.run_for(Duration::from_millis(600));
+        streams
+            .iter()
+            .filter(|it| world.events(**it).iter().all(|it| it.message.key.id != id))
+            .count()
+    };
+    assert_eq!(late_at(&mut world, ONSET - 5 * SECOND), 0);
+    assert_eq!(late_at(&mut world, ONSET + 30 * SECOND), 0, "streams stay with the slow store");
 }

@@ -1,8 +1,9 @@
-//! A shared stream passes a retry on, for those who have joined it since the first try.
+//! A retry reaches those who have subscribed since the first try.
 
 use mesh::{Call, Command, Input, Reply};
 use sim::{Blocks, SHARED, World};
 
+use crate::readers::keepers;
 use crate::{SECOND, lossy, topic};
 
 /// The `since` of each repeat, where so many `others` come between the tries.
@@ -39,4 +40,38 @@ fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
             assert_eq!(repeats(others, pause_s, is_cut_off), [others as u32], "{case}");
         }
     }
+}
+
+/// Three keepers refuse the first try for its time. The two that took it give the retry no new arrival.
+fn assert_that_a_stream_between_two_tries_gets_the_retry(pause_s: u32) {
+    for takers in [[0, 1], [0, 4], [3, 4]] {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+        let others = (0..5).filter(|rank| !takers.contains(rank));
+        others.for_each(|rank| world.set_clock(keepers[rank], -3_600_000));
+        let record = world.seal(writer, world.now(), &topic(0), b"twice");
+        let first = world.command(writer, Command::Publish(record.clone()));
+        assert!(matches!(world.wait(first), Reply::Published(Err(_))));
+        keepers.into_iter().for_each(|keeper| world.set_clock(keeper, 0));
+        world.run_for(SECOND / 2);
+        assert!(takers.iter().all(|&it| world.disk(keepers[it]).messages().contains(&record.id())));
+
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        world.run_for(pause_s * SECOND);
+        let retry = world.command(writer, Command::Publish(record));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        assert!(!world.events(stream).is_empty(), "the stream misses the retry: {takers:?}");
+    }
+}
+
+#[test]
+fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_six_seconds_later() {
+    assert_that_a_stream_between_two_tries_gets_the_retry(6);
+}
+
+#[test]
+#[should_panic(expected = "the stream misses the retry")]
+fn a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry() {
+    assert_that_a_stream_between_two_tries_gets_the_retry(0);
 }
