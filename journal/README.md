@@ -356,6 +356,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A second checker shares no code with the nodes](checking-from-outside.md)
 - [That checker excuses only the faults that were noted](a-hang-excused-itself.md)
 - [Three of its false alarms, and their replacements](false-alarms-of-the-outside-check.md)
+- [The bench and the trials judge by one set of rules](one-set-of-rules.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 

@@ -15,7 +15,7 @@ departures by place. The list only grows: a place that could be dropped would br
 A store is linked to every node of each cell that it keeps topics in, 625 at the full size. So its places stay within about five cells. A narrower reach, of eight stores for each place, was tried first and
 left whole regions uneven (67% against 74% at the time, for 600 stores of the second mix below, without trims).
 
-**Modelled.** How full the network is when some group first lacks three keepers below 90%, under even traffic and without chapters. Here the stores took their places in turn. `cargo run --release -p ledgerpost-membership --example figures sizes` has them do so by gossip, so its figures differ. One seed:
+**Modelled.** How full the network is when some group first lacks three keepers below 90%, under even traffic and without chapters. Here the stores took their places in turn. `cargo run --release -p ledgerpost-membership --example figures sizes` has 30 stores do so by gossip, so its figures differ. It leaves out the 600: any new place makes each store wait again, and in its 400 s those of mixed sizes reached only 864 places and 31% to 39%. One seed:
 
 | sizes | stores | one place | by size | and three trims |
 |---|---|---|---|---|

@@ -64,13 +64,11 @@ fn snapshot() {
 fn sizes() {
     println!("How full a network gets before a group refuses, without trims and with them.");
     let lopsided = [20, 20, 20, 20, 20, 20, 20, 20, 20, 5, 200];
-    for count in [30, 600] {
-        for mix in [&[20][..], &MIXED, &lopsided, &[10, 12, 15, 20, 25, 30, 40]] {
-            let sizes: Vec<_> = mix.iter().copied().cycle().take(count).collect();
-            let networks = [false, true].map(|fills| grown(&sizes, fills));
-            let fills = networks.each_ref().map(|it| first_refusal(it.directory(0)));
-            let places = networks[1].directory(0).groups().len();
-            println!("{count} of {mix:?} GB: {fills:?}, {places} places");
-        }
+    for mix in [&[20][..], &MIXED, &lopsided, &[10, 12, 15, 20, 25, 30, 40]] {
+        let sizes: Vec<_> = mix.iter().copied().cycle().take(30).collect();
+        let networks = [false, true].map(|fills| grown(&sizes, fills));
+        let fills = networks.each_ref().map(|it| first_refusal(it.directory(0)));
+        let places = networks[1].directory(0).groups().len();
+        println!("30 of {mix:?} GB: {fills:?}, {places} places");
     }
 }
