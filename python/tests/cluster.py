@@ -109,7 +109,8 @@ class Node:
 
 
 def start_cluster() -> list[Node]:
-    start("cluster", "up", "--dir", str(FOLDER), "--nodes=4", "--stores=3")
+    webhooks = 'api.notifications.allowed_networks=["127.0.0.1/32"]'
+    start("cluster", "up", "--dir", str(FOLDER), "--nodes=4", "--stores=3", "--set", webhooks)
     manifest = FOLDER / "cluster.json"
     eventually(manifest.exists)
     return [Node(*(it[field] for field in Node.__match_args__)) for it in json.loads(manifest.read_text())["nodes"]]

@@ -1,6 +1,7 @@
 import json
 import socket
 import time
+from functools import partial
 from unittest import TestCase, mock
 
 from ledgerpost import Client, Disconnected, OverQuota, Rooms, Throttled, Unauthorized, Unconfirmed
@@ -95,6 +96,16 @@ class Retries(TestCase):
         with Client(url, "token", patience=0, timeout=0.1) as client:
             self.assertRaises(Unconfirmed, in_background(lambda: client.publish("a", "b")))
             self.assertRaises(Disconnected, in_background(lambda: client.history("a")))
+
+    def test_a_wrong_scheme_fails_at_once_and_leaves_no_doubt(self) -> None:
+        port = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        for scheme, answer in ("https", b"HTTP/1.1 400 Bad Request\r\n\r\n"), ("http", b"\x15\3\3\0\2\2\x32"):
+            client = self.connect(f"{scheme}://127.0.0.1:{port.getsockname()[1]}")
+            receipt = in_background(partial(client.publish, "a", "b"))
+            with port.accept()[0] as connection:
+                connection.sendall(answer)
+                connection.shutdown(socket.SHUT_WR)
+                self.assertRaisesRegex(Disconnected, "TLS", receipt)
 
     def test_a_send_whose_answer_is_lost_is_in_its_room_once(self) -> None:
         token, proxy = store.add_user(), LosesFirstSuccess(store)

@@ -1,4 +1,5 @@
 import json
+import socket
 from unittest import TestCase
 
 from ledgerpost import Client, Unauthorized
@@ -71,6 +72,17 @@ class Subscriptions(TestCase):
             read = take(client.subscribe("a", on_notice=notices.append), 20_002)
         self.assertTrue([int(it.id) for it in read] == list(range(20_002)))
         self.assertEqual([it.notice for it in notices], ["interrupted", "live", "expired"])
+
+    def test_closing_ends_a_reader_that_waits_for_a_silent_node(self) -> None:
+        port = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        client = Client(f"http://127.0.0.1:{port.getsockname()[1]}", "token", timeout=2 * PATIENCE)
+        read: list[object] = []
+        done = in_background(lambda: read.extend(client.subscribe("a")))
+        self.enterContext(port.accept()[0]).sendall(b"HTTP/1.1 200 OK\r\n\r\nid: start\n\n" + events(range(1)))
+        eventually(lambda: read)
+        client.close()
+        done()
+        self.assertEqual(len(read), 1)
 
     def test_closing_ends_a_waiting_reader_and_frees_the_nodes_subscriptions(self) -> None:
         waiting, _unread = self.far.subscribe("closed"), self.far.subscribe("closed")

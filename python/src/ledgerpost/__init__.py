@@ -19,6 +19,7 @@ from .errors import (
 from .files import fetch_file, fetch_preview, send_file
 from .rooms import Rooms, sign_up
 from .subscription import Subscription
+from .webhooks import verify_webhook
 
 __all__ = [
     "Client",
@@ -41,4 +42,5 @@ __all__ = [
     "fetch_preview",
     "send_file",
     "sign_up",
+    "verify_webhook",
 ]

@@ -4,6 +4,7 @@ import re
 import ssl
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from http.client import BadStatusLine
 from typing import TypeVar
 
 import msgspec
@@ -18,6 +19,7 @@ T = TypeVar("T")
 TIMEOUT = 12.0
 # More threads than this can make calls, but their connections are not kept.
 IDLE_CONNECTIONS = 64
+TLS_ALERT = "\x15\x03"
 
 
 class Refusal(msgspec.Struct):
@@ -74,9 +76,8 @@ class Http:
                     timeout=urllib3.Timeout(connect=self._timeout, read=self._timeout + quiet),
                 )
             except HTTPError as error:
-                cause = error.args[0] if error.args else None
-                if isinstance(error, ConnectTimeoutError) or isinstance(cause, ssl.SSLCertVerificationError):
-                    raise Unreachable(f"the node cannot be reached: {error}") from error
+                if reason := _why_unreachable(error):
+                    raise Unreachable(f"the node cannot be reached: {reason}") from error
                 self.has_connected = True
                 raise
             self.has_connected = True
@@ -111,6 +112,18 @@ def refusal(body: bytes | msgspec.Raw) -> LedgerpostError | None:
     except Disconnected:
         return None
     return REFUSALS[fields.error](fields.message) if fields.error in REFUSALS else None
+
+
+def _why_unreachable(error: HTTPError) -> str | None:
+    """`None` if the node may have read the request."""
+    cause = error.args[-1] if error.args else None
+    if isinstance(error, ConnectTimeoutError) or isinstance(cause, ssl.SSLCertVerificationError):
+        return str(error)
+    if isinstance(cause, ssl.SSLError) and "WRONG_VERSION_NUMBER" in str(cause):
+        return "that port does not speak TLS"
+    if isinstance(cause, BadStatusLine) and str(cause).startswith(TLS_ALERT):
+        return "that port speaks only TLS, so use https://"
+    return None
 
 
 def _failure(response: urllib3.BaseHTTPResponse) -> LedgerpostError:

@@ -8,7 +8,20 @@ from ._calls import Calls
 from ._http import TIMEOUT, Http
 from ._retries import PATIENCE, Effect
 from ._updates import follow
-from .types import Device, Found, Me, Members, NewUser, RoomMessage, RoomPage, SignUpLink, Unread, Updates
+from .types import (
+    Device,
+    Found,
+    Me,
+    Members,
+    NewUser,
+    NewWebhook,
+    NotificationSubscription,
+    RoomMessage,
+    RoomPage,
+    SignUpLink,
+    Unread,
+    Updates,
+)
 
 
 def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewUser:
@@ -102,7 +115,8 @@ class Rooms:
     def send(self, room: str, text: str, *, reply_to: str | None = None, key: str | None = None) -> RoomMessage:
         """Returns once three stores hold the message.
 
-        Sends with one `key` and text are one message. The client's own retries need none.
+        Sends with one `key` and text are one message, unless the account is renamed or removed between them.
+        The client's own retries need none.
         """
         key = secrets.token_hex(16) if key is None else key
         return self._calls.ask(RoomMessage, "send", Effect.IDEMPOTENT, room=room, text=text, reply_to=reply_to, key=key)
@@ -199,6 +213,31 @@ class Rooms:
     def purge(self, room: str, who: str) -> None:
         """Deletes all of a person's messages."""
         self._calls.change("purge", room=room, who=who)
+
+    # Notifications
+
+    def notify(self, room: str, level: Literal["all", "mentions", "none"]) -> None:
+        """Sets which of a room's messages notify."""
+        self._calls.change("notify", room=room, level=level)
+
+    def add_webhook(self, url: str) -> NewWebhook:
+        """Has the user's notifications posted to `url`. Keep the `secret` for `verify_webhook`."""
+        return self._calls.ask(NewWebhook, "add_webhook", Effect.NOT_IDEMPOTENT, url=url)
+
+    def push_key(self) -> str:
+        """A browser's `applicationServerKey`, in base64url."""
+        return self._calls.pick("key", str, "push_key", Effect.NONE)
+
+    def add_push(self, endpoint: str, *, p256dh: str, auth: str, site: str | None = None) -> str:
+        """Takes a browser's Web Push subscription, with its keys in base64url, and returns its id."""
+        fields = {"endpoint": endpoint, "p256dh": p256dh, "auth": auth, "site": site}
+        return self._calls.pick("id", str, "add_push", Effect.NOT_IDEMPOTENT, **fields)
+
+    def subscriptions(self) -> list[NotificationSubscription]:
+        return self._calls.pick("subscriptions", list[NotificationSubscription], "subscriptions", Effect.NONE)
+
+    def remove_subscription(self, id: str) -> None:
+        self._calls.change("remove_subscription", id=id)
 
     # The admin's calls
 

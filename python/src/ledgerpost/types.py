@@ -60,7 +60,7 @@ class RoomUnread(Unread):
 
 
 class Room(Unread):
-    """`role` is `None` for one who was removed."""
+    """`role` is `None` for one who was removed, and `notify` on a node that has no notifications."""
 
     id: str
     kind: str
@@ -71,6 +71,7 @@ class Room(Unread):
     role: str | None
     banned: bool
     held_up: str | None
+    notify: str | None = None
 
 
 class Invitation(Struct, rename={"from_account": "from"}):
@@ -213,3 +214,34 @@ class SignUpLink(Struct):
 class NewUser(Struct):
     user: str
     token: str
+
+
+class NewWebhook(Struct):
+    id: str
+    secret: str
+
+
+class NotificationSubscription(Struct):
+    """Its `kind` is `webhook` or `push`. `problem` says why its last try failed."""
+
+    id: str
+    kind: str
+    url: str
+    device: str | None
+    problem: str | None
+
+
+class NotificationData(Invitation):
+    """`id` is the message's or the invitation's, and `file` is a file's name."""
+
+    text: str | None
+    file: str | None
+    mentions_me: bool
+
+
+class Notification(Struct):
+    """Its `type` is `message` or `invitation`."""
+
+    type: str
+    timestamp: datetime
+    data: NotificationData
