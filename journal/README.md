@@ -298,6 +298,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Clients drop repeats of a topic's last minute](repeats-past-the-clients-memory.md)
 - [A resume has no deadline of its own](resumes-that-wait-their-turn.md)
 - [A resume goes on when its caller stops waiting](a-cancelled-resume.md)
+- [The Python client speaks HTTP, and the npm package builds the page's own source](clients-as-packages.md)
 - [Four smaller wrong answers in the clients](four-leads-in-the-clients.md)
 
 ## Rooms

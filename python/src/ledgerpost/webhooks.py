@@ -19,7 +19,7 @@ class Headers(Protocol):
 def verify_webhook(secret: str, headers: Headers, body: bytes) -> Notification:
     """Raises `Unauthorized` unless these exact bytes were signed with `secret`, within 5 minutes of now.
 
-    The same notification can come twice, so drop repeats by `data.id`.
+    The same notification can come twice, so drop repeats by the header `webhook-id`.
     """
     try:
         Webhook(secret).verify(body, dict(headers.items()), json_parse=False)
