@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope};
-use rusqlite::{Row, ToSql, params_from_iter};
+use rusqlite::{Params, Row, ToSql, params_from_iter};
 
 use super::{COLUMNS, Kept, Timeline, integer, kept};
 
@@ -21,8 +21,7 @@ type Numbered = (u64, RoomId, i64);
 impl Timeline {
     /// Whether or not it is shown.
     pub fn post(&self, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
-        let sql = format!("SELECT {COLUMNS} FROM posts WHERE room = ? AND id = ?");
-        self.database.one(&sql, (self.room(room).key, id.0.0), |row| kept(room, row))
+        self.find(room, "WHERE room = ? AND id = ?", (self.room(room).key, id.0.0))
     }
 
     /// Only one that pages have.
@@ -40,14 +39,12 @@ impl Timeline {
 
     /// The message that has this position.
     pub fn at(&self, room: RoomId, position: u64) -> Result<Kept> {
-        let sql = format!("SELECT {COLUMNS} FROM posts WHERE position = ?");
-        let found = self.database.one(&sql, [integer(position)], |row| kept(room, row))?;
+        let found = self.find(room, "WHERE position = ?", [integer(position)])?;
         found.context("an index has a message that is not kept")
     }
 
     pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
-        let sql = format!("SELECT {COLUMNS} FROM posts WHERE rowid = ?");
-        self.database.one(&sql, [row], |row| kept(room, row))?.context("a kept message is gone")
+        self.find(room, "WHERE rowid = ?", [row])?.context("a kept message is gone")
     }
 
     /// Gives `take` the position and the author of each shown message in a range, while it returns true.
@@ -149,12 +146,17 @@ impl Timeline {
         index: &str,
         choice: &str,
     ) -> Result<Option<Kept>> {
-        let sql = format!(
-            "SELECT {COLUMNS} FROM posts INDEXED BY {index}
+        let clauses = format!(
+            "INDEXED BY {index}
             WHERE room = ? AND target = ? AND author = ? AND emoji IS ? AND {choice}"
         );
         let key = (self.room(room).key, message.0.0, author.0.0, emoji);
-        self.database.one(&sql, key, |row| kept(room, row))
+        self.find(room, &clauses, key)
+    }
+
+    fn find(&self, room: RoomId, clauses: &str, values: impl Params) -> Result<Option<Kept>> {
+        let sql = format!("SELECT {COLUMNS} FROM posts {clauses}");
+        self.database.one(&sql, values, |row| kept(room, row))
     }
 
     /// The text that a message has now, and whether that is an edit's.
