@@ -148,12 +148,18 @@ impl Streams {
                 self.channels.on_crowded(cx, link, (topic, stream), to)
             }
             Frame::Poll { topic, stream, prompt } => {
-                self.feeds.on_poll(cx, link, (topic, stream), prompt)
+                self.feeds.on_poll(cx, link, (topic, stream), prompt);
+                if self.channels.sinks(topic).any(|sink| sink == link) {
+                    self.channels.probe(cx, topic, channel::PROBE_PAUSE);
+                }
             }
             Frame::Want { topic, stream, prints } => {
                 self.feeds.on_want(link, topic, stream, prints)
             }
-            Frame::Receipts(numbers) => cx.billing.on_receipts(cx.host, cx.out, link, numbers),
+            Frame::Receipts(numbers) => {
+                cx.out.on_sign_of_life(cx.now, link);
+                cx.billing.on_receipts(cx.host, cx.out, link, numbers)
+            }
             _ => debug_assert!(false, "not a frame of a stream"),
         }
     }
@@ -314,9 +320,13 @@ impl Streams {
                     self.channels.unfollow(cx, topic)
                 }
                 Wish::Doubt(topic) => self.channels.doubt(cx, topic),
+                Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
             }
         } else if let Some(latest) = self.tips.news.pop_front() {
-            self.followers.on_tip(cx, &latest);
+            match latest.arrivals.is_empty() {
+                true => self.channels.probe(cx, latest.topic, channel::PROBE_PAUSE),
+                false => self.followers.on_tip(cx, &latest),
+            }
         } else {
             return self.feeds.step(cx)
                 || self.channels.step(cx)

@@ -37,7 +37,7 @@ const QUICKEST_BEAT: Duration = Duration::from_secs(1);
 const SLOWEST_BEAT: Duration = Duration::from_secs(60);
 /// For a shortcut, whose store an entry watches. A node may have 64, so each takes up to a minute more.
 const WATCHED_BEAT: Duration = Duration::from_secs(200);
-/// For a link that brings only tips, which are seldom needed.
+/// For an entry that passes tips on. The rest of a minute is for trying the sources that it watched.
 const INFORMANTS_BEAT: Duration = Duration::from_secs(40);
 /// A silence of this many usual gaps is worth a beat. One in twenty is that long by chance.
 const UNUSUAL: u32 = 3;
@@ -69,6 +69,7 @@ struct Lane {
     sources: usize,
     informants: usize,
     is_shortcut: bool,
+    /// When its last message came, and when it was last tried or otherwise showed life.
     heard: Instant,
     sent: Instant,
     /// The usual time between its items.
@@ -88,7 +89,8 @@ impl Lane {
         match (self.sources, self.informants) {
             (0, 0) => Instant::MAX,
             (0, _) => self.sent.max(self.heard) + INFORMANTS_BEAT,
-            _ => self.sent.max(self.heard) + wait,
+            (_, 0) => self.sent.max(self.heard) + wait,
+            _ => self.sent.max(self.heard) + wait.min(INFORMANTS_BEAT),
         }
     }
 
@@ -255,21 +257,9 @@ impl Outbox {
         }
     }
 
-    /// A tip shows that an entry is alive, as well as a beat would.
-    pub fn on_tip(&mut self, now: Instant, link: LinkId) {
-        self.links
-            .get_mut(&link)
-            .filter(|it| it.sources == 0)
-            .into_iter()
-            .for_each(|it| it.heard = now);
-    }
-
-    /// Tries a link that feeds us, unless it has had a shorter `silence`.
-    pub fn beat(&mut self, now: Instant, link: LinkId, silence: Duration) {
-        let is_silent = |it: &&mut Lane| it.sources > 0 && now - it.heard.max(it.sent) > silence;
-        if let Some(lane) = self.links.get_mut(&link).filter(is_silent) {
-            lane.flush(now, link, &mut self.actions);
-        }
+    /// A neighbour's tip or beat shows that it is alive, as well as our own beat would.
+    pub fn on_sign_of_life(&mut self, now: Instant, link: LinkId) {
+        self.links.get_mut(&link).into_iter().for_each(|it| it.sent = now);
     }
 
     pub fn remove(&mut self, link: LinkId) {
@@ -328,6 +318,17 @@ mod tests {
         (1..=64).for_each(|link| out.add_source(now, LinkId(link), true));
         let beats = run(&mut out, &mut now, 300);
         assert!(beats.len() == 64 && beats[63] - beats[0] > SLOWEST_BEAT / 2);
+    }
+
+    #[test]
+    fn an_entry_is_tried_after_40_s_of_silence_though_it_also_feeds_streams() {
+        let (mut out, mut now, entry) = (Outbox::default(), Instant(0), LinkId(1));
+        (1..=45).for_each(|link| out.add_source(now, LinkId(link), LinkId(link) != entry));
+        out.add_informant(now, entry);
+        assert_eq!(run(&mut out, &mut now, 30), []);
+        out.on_sign_of_life(now, entry);
+        let due = now + INFORMANTS_BEAT;
+        assert_eq!(run(&mut out, &mut now, 60), [due]);
     }
 
     #[test]

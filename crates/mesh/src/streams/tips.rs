@@ -4,6 +4,8 @@
 //! for it. What that home misses is on a spare. A keeper sends a *tip* with the prints of what it has
 //! stored: at once if it is idle, and else with a frame that leaves anyway. Nobody takes a tip on trust.
 //! A subscriber that still lacks the message reads history.
+//!
+//! Tips can be lost with a link on their way, and so can word of a dead source. An empty tip says so.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,6 +60,8 @@ struct Ear {
     is_unsettled: bool,
     /// It or a listener has lost its entry, which may have been dead for a while.
     recalls: bool,
+    /// It has fewer informants than it needs, and so may be missing tips.
+    is_short: bool,
 }
 
 impl Tips {
@@ -108,7 +112,7 @@ impl Tips {
         let Some(ear) = ear else {
             return cx.out.send_later(cx.now, link, Frame::Enough { topic, number });
         };
-        cx.out.on_tip(cx.now, link);
+        cx.out.on_sign_of_life(cx.now, link);
         latest.arrivals.truncate(MAX_PRINTS);
         cx.add_load(1 + latest.arrivals.len().min(2));
         ear.far_listeners().for_each(|it| tell(cx, topic, it, &latest.arrivals));
@@ -141,7 +145,7 @@ impl Tips {
             ear.listeners.retain(|it| it.0 != link);
             let was_entry = ear.entries().any(|it| it == link);
             ear.recalls |= was_entry;
-            ear.informants.retain(|it| it.0 != link);
+            ear.is_short |= ear.informants.extract_if(.., |it| it.0 == link).count() > 0;
             if ear.listeners.len() + ear.informants.len() < before {
                 ear.unsettle(&mut self.unsettled, now, topic);
             }
@@ -182,6 +186,13 @@ impl Tips {
             relayed: ear.own.is_none(),
             recalls: false,
         };
+        let is_new = |link: &LinkId| ear.informants.iter().all(|it| it.0 != *link);
+        if std::mem::replace(&mut ear.is_short, is_short) && wanted.iter().any(is_new) {
+            for (link, Interest { number, .. }) in ear.far_listeners() {
+                cx.out.send_tip(cx.now, link, (topic, number, &[]), cx.is_idle());
+            }
+            self.news.extend(ear.own.map(|_| Latest { topic, number: 0, arrivals: Vec::new() }));
+        }
         let recalls = ear.recalls;
         ear.recalls &= wanted.is_empty();
         ear.entries().for_each(|link| cx.out.remove_informant(link));

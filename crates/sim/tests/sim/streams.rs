@@ -6,6 +6,7 @@ mod fresh;
 mod gaps;
 mod lateness;
 mod order;
+mod paths;
 mod retries;
 mod spoilers;
 mod stragglers;

@@ -13,6 +13,8 @@ mod search;
 mod shortcut;
 mod source;
 
+use std::time::Duration;
+
 use base::{Instant, Map, NodeId, Refusal, TopicId};
 
 use self::branch::{Branch, Filled};
@@ -31,6 +33,10 @@ use crate::wire::frame::{Frame, Item, MAX_RELAYS, Position, Report, Upstream};
 
 /// The weight of one link's items that may wait for earlier ones, which are still on their way.
 const MAX_EARLY: usize = 8 << 20;
+/// The silence after which a channel is [probed](Channels::probe): if tips may have been lost or a
+/// sink asks, and if a message that a tip has named is late.
+pub const PROBE_PAUSE: Duration = Duration::from_secs(2);
+pub const SUSPECTS_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Channels {
@@ -47,6 +53,7 @@ struct Channel {
     search: Search,
     shortcut: Shortcut,
     branch: Branch,
+    probed: Instant,
 }
 
 /// What a channel tells this node's followers. Every report in it is genuine.
@@ -204,6 +211,20 @@ impl Channels {
         self.with(cx, topic, |cx, channel, agenda| channel.doubt(cx, agenda));
     }
 
+    /// Tries every link up to the root, as each node passes the poll on. One that leads to a dead
+    /// node then ends. Does nothing within `pause` of the last message or probe.
+    pub fn probe(&mut self, cx: &mut Cx, topic: TopicId, pause: Duration) {
+        if let Some(channel) = self.channels.get_mut(&topic)
+            && channel.root.is_none()
+            && channel.search.is_over()
+            && cx.now - channel.probed.max(channel.branch.last_message.unwrap_or_default()) > pause
+        {
+            channel.probed = cx.now;
+            let Source { link, stream, .. } = channel.sources[0];
+            cx.out.send(link, Frame::Poll { topic, stream, prompt: false });
+        }
+    }
+
     /// Moves every channel whose source is `lost`.
     pub fn leave(&mut self, cx: &mut Cx, lost: LinkId) {
         self.for_each(cx, |cx, channel, agenda| {
@@ -274,7 +295,8 @@ impl Channels {
         }
         let channel = self.channels.entry(topic).or_insert_with(|| {
             let (sources, root, shortcut, branch) = Default::default();
-            Box::new(Channel { topic, sources, root, search: Search::new(now), shortcut, branch })
+            let search = Search::new(now);
+            Box::new(Channel { topic, sources, root, search, shortcut, branch, probed: now })
         });
         channel.search.reach = channel.search.reach.max(reach);
         Ok((channel, &mut self.agenda))

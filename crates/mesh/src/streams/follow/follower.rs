@@ -34,8 +34,6 @@ const PAUSE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// One that has brought others within this time gets as long, since a read would hold those up.
 const FED_PATIENCE: Duration = Duration::from_secs(3);
-/// A source that lacks a message may be dead. Its link is tried if it has been silent for so long.
-const SUSPECTS_BEAT: Duration = Duration::from_secs(8);
 /// Timers that are in no hurry are rounded up to this, so that those of many followers share a wake-up.
 const TOGETHER_US: u64 = 500_000;
 
@@ -276,7 +274,6 @@ impl Follower {
         if self.deadline() <= cx.now {
             return Err(self.outage.map_or(Refusal::Unreachable, |it| it.0));
         }
-        self.on_suspicion(cx, queue);
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
             sweep.turn = queue.join(self.call, sweep.weight > 0);
@@ -305,18 +302,21 @@ impl Follower {
         matches!(self.stage, Stage::Live) && self.outage.is_none()
     }
 
-    fn on_suspicion(&mut self, cx: &mut Cx, queue: &mut Queue) {
+    /// Returns whether a message that it has heard of is overdue, so that a node above it may be dead.
+    pub fn on_suspicion(&mut self, cx: &mut Cx, queue: &mut Queue) -> bool {
         // A sweep that is under way may have begun too early.
         let is_live = self.is_live();
-        let (Some(suspicion), Some(tally)) = (&mut self.suspicion, &self.tally) else { return };
+        let (Some(suspicion), Some(tally)) = (&mut self.suspicion, &self.tally) else {
+            return false;
+        };
         let lacks = suspicion.overdue(cx.now, |lack| tally.has_made_up(lack));
         let is_certain = lacks.iter().any(|lack| lack.is_certain);
         if lacks.is_empty() {
-            return;
+            return false;
         }
-        cx.out.beat(cx.now, self.source, SUSPECTS_BEAT);
         if !is_live || !is_certain && !cx.may_check(self.source) {
-            return suspicion.put_off(cx.now);
+            suspicion.put_off(cx.now);
+            return true;
         }
         suspicion.on_read(cx.now);
         self.sweep(cx.now, queue, if is_certain { Cause::Move } else { Cause::Check }, !is_certain);
@@ -324,6 +324,7 @@ impl Follower {
             sweep.sought =
                 lacks.iter().map(|it| it.print).collect::<Option<_>>().unwrap_or_default();
         }
+        true
     }
 
     /// The channel has no source. One that has had no answer waits only for the keepers.

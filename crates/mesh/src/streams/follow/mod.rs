@@ -52,6 +52,7 @@ pub enum Wish {
     Follow(TopicId, Call),
     Unfollow(TopicId),
     Doubt(TopicId),
+    Probe(TopicId),
 }
 
 #[derive(Default)]
@@ -245,6 +246,9 @@ impl Followers {
                 }
                 // That check may be skipped, or fail.
                 self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
+            }
+            if follower.on_suspicion(cx, &mut self.queue) {
+                self.wishes.push_back(Wish::Probe(follower.topic.id()));
             }
             self.update(cx, call, |cx, follower, queue| follower.on_timer(cx, queue));
         }
