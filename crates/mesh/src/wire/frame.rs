@@ -72,6 +72,7 @@ pub enum Frame {
         item: Item,
     },
     /// Asks a witness for a report. While it is `prompt`, it sends the next ones unasked.
+    /// Sent to a source, it only shows whether that is still there, and is passed on towards the root.
     Poll {
         topic: TopicId,
         stream: u64,

@@ -63,6 +63,7 @@ pub struct Latest {
     /// That of the [`Interest`].
     pub number: u64,
     /// Oldest first. If there are [`MAX_PRINTS`], older ones may have been left out.
+    /// None at all means that earlier tips may have been lost.
     pub arrivals: Vec<(Stamp, Print)>,
 }
 
