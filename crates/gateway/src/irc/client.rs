@@ -34,7 +34,6 @@ pub struct Client {
 
 impl Client {
     pub fn new(mut session: Session) -> Self {
-        session.resume_for_client();
         session.give_whole_pages();
         let (channels, publishes, queries, edges, last_tag) = Default::default();
         Self {

@@ -24,7 +24,8 @@ pub struct Guest {
     seat: Arc<Seat>,
     negotiating: bool,
     sent_nick: bool,
-    sent_user: bool,
+    /// From `USER`. It only tells apart the devices that share a token.
+    username: Option<String>,
     password: Option<String>,
     /// The response so far, during a SASL exchange.
     sasl: Option<String>,
@@ -40,7 +41,7 @@ impl Guest {
             seat,
             negotiating: false,
             sent_nick: false,
-            sent_user: false,
+            username: None,
             password: None,
             sasl: None,
             account: None,
@@ -61,7 +62,9 @@ impl Guest {
         }
         match (&*command.verb, &command.params[..]) {
             // An old client's real name may be in any encoding, and is not used.
-            ("USER", [_, _, _, ..]) if command.flaw == Some(Flaw::NotUtf8) => self.sent_user = true,
+            ("USER", [user, _, _, ..]) if command.flaw == Some(Flaw::NotUtf8) => {
+                self.username = Some((*user).into())
+            }
             (verb, _) if let Some(flaw) = command.flaw => out.reject(verb, flaw),
             ("CAP", params) => {
                 let is = |name| params.first().is_some_and(|it| it.eq_ignore_ascii_case(name));
@@ -72,13 +75,15 @@ impl Guest {
             ("PASS", [password, ..]) => self.password = Some((*password).into()),
             ("NICK", [] | [""]) => out.reply(numeric::NO_NICKNAME_GIVEN, &["No nickname given"]),
             ("NICK", _) => self.sent_nick = true,
-            ("USER", [_, _, _, name, ..]) if !name.is_empty() => self.sent_user = true,
+            ("USER", [user, _, _, name, ..]) if !name.is_empty() => {
+                self.username = Some((*user).into())
+            }
             (verb @ ("AUTHENTICATE" | "PASS" | "USER"), _) => out.too_few_params(verb),
             ("PING", params) => info::pong(out, params),
             ("PONG", _) => {}
             _ => out.reply(numeric::NOT_REGISTERED, &["You have not registered"]),
         }
-        let complete = self.sent_nick && self.sent_user && !self.negotiating;
+        let complete = self.sent_nick && self.username.is_some() && !self.negotiating;
         complete.then(|| self.register(out)).transpose()
     }
 
@@ -94,7 +99,8 @@ impl Guest {
         let user = user.inspect_err(|cause| out.reply(numeric::PASSWORD_MISMATCH, &[cause]))?;
         out.nick.clone_from(&user.name);
         self.seat.claim(&user)?;
-        let session = Session::open(self.service.clone(), user)?;
+        let mut session = Session::open(self.service.clone(), user)?;
+        session.resume_for_client(self.username.as_deref().unwrap_or_default());
         info::welcome(out);
         Ok(session)
     }

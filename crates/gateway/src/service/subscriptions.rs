@@ -41,6 +41,8 @@ pub struct Subscriptions {
     moved: Vec<u64>,
     lease: Lease,
     listener: Listener,
+    /// What trails call a client that has no cursors.
+    pub(super) device: String,
     /// The client takes a later cursor that comes with no message.
     pub(super) renews: bool,
 }
@@ -105,7 +107,18 @@ impl Subscriptions {
     pub fn new(lease: Lease) -> Self {
         let (all, numbers, waiting, reading, wide, moved) = Default::default();
         let listener = Listener::WithCursor;
-        Self { all, numbers, waiting, reading, wide, moved, lease, listener, renews: false }
+        Self {
+            all,
+            numbers,
+            waiting,
+            reading,
+            wide,
+            moved,
+            lease,
+            listener,
+            device: String::new(),
+            renews: false,
+        }
     }
 
     fn resuming(&mut self, number: u64) -> Option<&mut Resuming> {
@@ -132,7 +145,8 @@ impl Subscriptions {
 
 impl Session {
     /// For a client that has no cursors: its fresh subscriptions, once live, never end by themselves.
-    pub fn resume_for_client(&mut self) {
+    pub fn resume_for_client(&mut self, client_name: &str) {
+        self.subscriptions.device = super::trails::device(&self.user, client_name);
         self.subscriptions.listener = Listener::WithoutCursor;
     }
 
@@ -193,7 +207,7 @@ impl Session {
         let Subscription { tag, topic, way, is_announced, .. } =
             subscriptions.all.remove(&number)?;
         if is_announced && subscriptions.listener == Listener::WithoutCursor {
-            self.service.trails.leave(topic.id(), &self.user.key);
+            self.service.trails.leave(topic.id(), &subscriptions.device);
         }
         subscriptions.numbers.remove(&tag);
         subscriptions.lease.give_back(1);
@@ -356,7 +370,7 @@ impl Session {
         let Some(subscription) = self.subscriptions.all.get_mut(&number) else { return };
         let is_first = !mem::replace(&mut subscription.is_announced, true);
         if is_first && self.subscriptions.listener == Listener::WithoutCursor {
-            self.service.trails.join(subscription.topic.id(), &self.user.key, cursor);
+            self.service.trails.join(subscription.topic.id(), &self.subscriptions.device, cursor);
         }
         let is_behind = matches!(&subscription.way, Way::Resuming(it) if it.stage != Stage::Live);
         if is_first || self.subscriptions.renews && !is_behind {

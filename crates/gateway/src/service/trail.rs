@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use base::{Key, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// Of one user's stays in which anything was shown, so many are kept.
+/// Of one device's stays in which anything was shown, so many are kept.
 const MAX_STAYS: usize = 16;
 /// While there is room, one who names a message from *n* before they left gets *n* / this again at most.
 const FINENESS: u64 = 16;
@@ -57,7 +57,7 @@ struct Member {
     seats: usize,
 }
 
-/// A time for which a user was joined.
+/// A time for which a device was joined.
 #[derive(Serialize, Deserialize)]
 struct Stay {
     /// They may have seen a message up to this key before, or through another node.
@@ -78,13 +78,13 @@ impl Default for Trail {
 }
 
 impl Trail {
-    /// A connection of `user` gets all that follows `cursor`.
-    pub fn join(&mut self, now: Stamp, user: &str, cursor: &mesh::Cursor) {
+    /// A connection of `device` gets all that follows `cursor`.
+    pub fn join(&mut self, now: Stamp, device: &str, cursor: &mesh::Cursor) {
         self.greatest = self.greatest.max(cursor.last_key());
         if self.seats == 0 {
             self.push(cursor.encode(), News::Nothing);
         }
-        let member = self.members.entry(user.to_owned()).or_default();
+        let member = self.members.entry(device.to_owned()).or_default();
         if member.seats == 0 {
             let after = self.greatest.max(Key::first_at(now));
             let has_gap = self.greatest > Key::MIN;
@@ -93,8 +93,8 @@ impl Trail {
         (member.last_seen, member.seats, self.seats) = (now, member.seats + 1, self.seats + 1);
     }
 
-    pub fn leave(&mut self, now: Stamp, user: &str) {
-        let Some(member) = self.members.get_mut(user).filter(|it| it.seats > 0) else { return };
+    pub fn leave(&mut self, now: Stamp, device: &str) {
+        let Some(member) = self.members.get_mut(device).filter(|it| it.seats > 0) else { return };
         (member.seats, self.seats) = (member.seats - 1, self.seats - 1);
         if member.seats == 0 {
             member.end_stay(now, (self.count, self.greatest));
@@ -118,13 +118,13 @@ impl Trail {
         self.push(cursor.to_owned(), news);
     }
 
-    /// `user` goes on from the `named` message. Returns the key up to which they may lack more than
+    /// `device` goes on from the `named` message. Returns the key up to which they may lack more than
     /// [`Self::find`] says.
     ///
     /// A fast clock may have stamped it, so another node may have shown it before the stay that its time
     /// falls in. That is ruled out once they have gone on, in that stay, from a message before it, or from their echo.
-    pub fn on_named(&mut self, user: &str, named: Key) -> Option<Key> {
-        let stays = &mut self.members.get_mut(user)?.stays;
+    pub fn on_named(&mut self, device: &str, named: Key) -> Option<Key> {
+        let stays = &mut self.members.get_mut(device)?.stays;
         if let Some(stay) = stays.last_mut().filter(|it| it.end.is_none() && named <= it.after) {
             stay.has_gap = false;
         }
@@ -134,24 +134,27 @@ impl Trail {
         (stay.has_gap && may_precede).then_some(stay.after)
     }
 
-    /// `user` has sent the message with this key.
-    pub fn on_echo(&mut self, user: &str, key: Key) {
-        if let Some(stay) = self.members.get_mut(user).and_then(|it| it.stays.last_mut()) {
+    /// `device` has sent the message with this key.
+    pub fn on_echo(&mut self, device: &str, key: Key) {
+        if let Some(stay) = self.members.get_mut(device).and_then(|it| it.stays.last_mut()) {
             stay.echo = Some(key);
         }
     }
 
-    /// `user` has had the channel's whole history in one answer.
-    pub fn on_whole_history(&mut self, user: &str) {
-        let stays = self.members.get_mut(user).into_iter().flat_map(|it| &mut it.stays);
+    /// `device` has had the channel's whole history in one answer.
+    pub fn on_whole_history(&mut self, device: &str) {
+        let stays = self.members.get_mut(device).into_iter().flat_map(|it| &mut it.stays);
         stays.for_each(|it| it.has_gap = false);
     }
 
-    /// Moves the read mark of `user` on, and returns it. One who has never joined has none.
-    pub(super) fn mark(&mut self, user: &str, read: Option<Stamp>) -> Option<Stamp> {
-        let member = self.members.get_mut(user)?;
-        member.read = member.read.max(read);
-        member.read
+    /// Moves on the read mark that a user's devices share, and returns it. One who has never joined has none.
+    pub(super) fn mark(&mut self, device: &str, read: Option<Stamp>) -> Option<Stamp> {
+        let user = user_of(device);
+        let all = self.members.range_mut(user.to_owned()..).take_while(|it| user_of(it.0) == user);
+        let marks: Vec<_> = all.map(|(_, member)| &mut member.read).collect();
+        let read = marks.iter().map(|it| **it).max()?.max(read);
+        marks.into_iter().for_each(|it| *it = read);
+        read
     }
 
     /// Where it is, for [`Self::on_shown`].
@@ -168,19 +171,19 @@ impl Trail {
         }
     }
 
-    /// `user` has had an answer that ends with `key`, and lacks nothing that lies behind `cursor`.
-    pub fn on_answer(&mut self, user: &str, key: Key, cursor: &mesh::Cursor) {
-        if let Some(Member { answer, .. }) = self.members.get_mut(user)
+    /// `device` has had an answer that ends with `key`, and lacks nothing that lies behind `cursor`.
+    pub fn on_answer(&mut self, device: &str, key: Key, cursor: &mesh::Cursor) {
+        if let Some(Member { answer, .. }) = self.members.get_mut(device)
             && answer.as_ref().is_none_or(|it| it.0 < key)
         {
             *answer = Some((key, cursor.encode()));
         }
     }
 
-    /// A cursor for `user`, who has seen one of the `named` messages: one key, or a millisecond's.
+    /// A cursor for `device`, who has seen one of the `named` messages: one key, or a millisecond's.
     /// `None` if the trail cannot tell what they had by then.
-    pub fn find(&self, user: &str, named: RangeInclusive<Key>) -> Option<&str> {
-        let (member, first) = (self.members.get(user)?, *named.start());
+    pub fn find(&self, device: &str, named: RangeInclusive<Key>) -> Option<&str> {
+        let (member, first) = (self.members.get(device)?, *named.start());
         let stay = member.stays.iter().rfind(|it| it.after < first);
         let was_joined = stay.is_some_and(|it| it.end.is_none_or(|end| first <= end.1));
         if let Some((_, cursor)) = member.answer.as_ref().filter(|it| named.contains(&it.0))
@@ -191,9 +194,9 @@ impl Trail {
         self.had(stay?, named).last().map(|it| &*it.cursor)
     }
 
-    /// Some of what the channel had shown `user` by then, newest first. A read may repeat those.
-    pub fn shown(&self, user: &str, named: RangeInclusive<Key>) -> impl Iterator<Item = Key> {
-        let mut stays = self.members.get(user).into_iter().flat_map(|it| &it.stays);
+    /// Some of what the channel had shown `device` by then, newest first. A read may repeat those.
+    pub fn shown(&self, device: &str, named: RangeInclusive<Key>) -> impl Iterator<Item = Key> {
+        let mut stays = self.members.get(device).into_iter().flat_map(|it| &it.stays);
         let stay = stays.rfind(|it| it.after < *named.start());
         let (had, after) = stay.map_or((&[][..], Key::MAX), |it| (self.had(it, named), it.after));
         let keys = had.iter().rev().filter(|it| it.news >= News::Key).map(|it| it.greatest);
@@ -244,8 +247,8 @@ impl Trail {
         self.members.iter().filter(|it| it.1.seats == 0).map(|it| (&**it.0, it.1.last_seen))
     }
 
-    pub(super) fn forget(&mut self, user: &str) {
-        self.members.remove(user);
+    pub(super) fn forget(&mut self, device: &str) {
+        self.members.remove(device);
     }
 
     pub(super) fn members(&self) -> usize {
@@ -265,6 +268,11 @@ impl Member {
         }
         self.stays.drain(..self.stays.len().saturating_sub(MAX_STAYS + 1));
     }
+}
+
+/// A device's name is its user's key, a space, and its own part.
+pub(super) fn user_of(device: &str) -> &str {
+    device.split_once(' ').map_or(device, |it| it.0)
 }
 
 pub fn millisecond(key: &Key) -> u64 {

@@ -12,16 +12,16 @@ use mesh::Cursor;
 use parking_lot::Mutex;
 
 use super::mailbox::Delivery;
-use super::trail::Trail;
-use super::{Session, clock};
+use super::trail::{Trail, user_of};
+use super::{Session, User, clock};
 
 pub const FOLDER: &str = "trails";
 const FORMAT: u8 = 3;
 const SAVE_INTERVAL: Duration = Duration::from_secs(15);
 /// The entries that all trails are thinned to. Each may grow to twice its part.
 const MAX_ENTRIES: usize = 1 << 17;
-/// The channels that a user has left, and is remembered in.
-const MAX_LEFT: usize = 200;
+/// The channels that a user's devices have left, and are remembered in, counted for each device.
+const MAX_LEFT: usize = 800;
 
 pub struct Trails {
     /// Held while files are written.
@@ -82,14 +82,14 @@ impl Trails {
         failure.inspect(|error| tracing::warn!(%error, "cannot save the trails of IRC's channels"));
     }
 
-    pub(super) fn join(&self, topic: TopicId, user: &str, cursor: &Cursor) {
+    pub(super) fn join(&self, topic: TopicId, device: &str, cursor: &Cursor) {
         let mut state = self.state.lock();
         state.all.entry(topic).or_default();
-        state.change(topic, |trail| trail.join(clock::wall_clock(), user, cursor));
+        state.change(topic, |trail| trail.join(clock::wall_clock(), device, cursor));
     }
 
-    pub(super) fn leave(&self, topic: TopicId, user: &str) {
-        self.state.lock().change(topic, |trail| trail.leave(clock::wall_clock(), user));
+    pub(super) fn leave(&self, topic: TopicId, device: &str) {
+        self.state.lock().change(topic, |trail| trail.leave(clock::wall_clock(), device));
     }
 
     pub(super) fn on_messages<'a>(&self, topic: TopicId, all: impl Iterator<Item = &'a Delivery>) {
@@ -114,35 +114,35 @@ impl State {
     fn forget_absent(&mut self, now: Stamp) {
         let mut absences = HashMap::<_, Vec<_>>::default();
         for (&topic, trail) in &self.all {
-            trail
-                .absent()
-                .for_each(|(user, at)| absences.entry(user).or_default().push((at, topic)));
+            for (device, at) in trail.absent() {
+                absences.entry(user_of(device)).or_default().push((at, topic, device));
+            }
         }
         let mut forgotten = Vec::new();
-        for (user, mut left) in absences {
+        for mut left in absences.into_values() {
             left.sort_unstable_by_key(|it| it.0);
             let expired = left.partition_point(|it| now - it.0 > mesh::RETENTION);
             left.truncate(expired.max(left.len().saturating_sub(MAX_LEFT)));
-            forgotten.extend(left.into_iter().map(|it| (it.1, user.to_owned())));
+            forgotten.extend(left.into_iter().map(|it| (it.1, it.2.to_owned())));
         }
-        for (topic, user) in forgotten {
-            self.change(topic, |trail| trail.forget(&user));
+        for (topic, device) in forgotten {
+            self.change(topic, |trail| trail.forget(&device));
         }
         self.all.retain(|_, trail| trail.members() > 0);
     }
 }
 
 impl Session {
-    /// A cursor for this user, who names one of the messages in `named` as the last that they saw.
+    /// A cursor for this device, which names one of the messages in `named` as the last that it saw.
     pub fn find_on_trail(&self, topic: TopicId, named: RangeInclusive<Key>) -> Option<Cursor> {
         let state = self.service.trails.state.lock();
-        Cursor::decode(state.all.get(&topic)?.find(&self.user.key, named)?, topic).ok()
+        Cursor::decode(state.all.get(&topic)?.find(&self.subscriptions.device, named)?, topic).ok()
     }
 
     /// See [`Trail::on_named`].
     pub fn note_named(&self, topic: TopicId, named: Key) -> Option<Key> {
         let (mut state, mut gap) = (self.service.trails.state.lock(), None);
-        state.change(topic, |trail| gap = trail.on_named(&self.user.key, named));
+        state.change(topic, |trail| gap = trail.on_named(&self.subscriptions.device, named));
         gap
     }
 
@@ -150,15 +150,19 @@ impl Session {
     pub fn note_echo(&self, topic: TopicId, key: Key) {
         self.service.trails.state.lock().change(topic, |trail| {
             trail.on_shown(key, trail.position());
-            trail.on_echo(&self.user.key, key);
+            trail.on_echo(&self.subscriptions.device, key);
         });
     }
 
     pub fn note_whole_history(&self, topic: TopicId) {
-        self.service.trails.state.lock().change(topic, |it| it.on_whole_history(&self.user.key));
+        self.service
+            .trails
+            .state
+            .lock()
+            .change(topic, |it| it.on_whole_history(&self.subscriptions.device));
     }
 
-    /// The `most` recent messages that this user is known to have had by then.
+    /// The `most` recent messages that this device is known to have had by then.
     pub fn shown_on_trail(
         &self,
         topic: TopicId,
@@ -166,7 +170,7 @@ impl Session {
         most: usize,
     ) -> Vec<Key> {
         let state = self.service.trails.state.lock();
-        let shown = state.all.get(&topic).map(|it| it.shown(&self.user.key, named));
+        let shown = state.all.get(&topic).map(|it| it.shown(&self.subscriptions.device, named));
         shown.into_iter().flatten().take(most).collect()
     }
 
@@ -174,7 +178,11 @@ impl Session {
     pub fn mark_on_trail(&self, topic: TopicId, read: Option<Stamp>) -> Option<Stamp> {
         let read = read.filter(|_| self.user.device.as_ref().is_none_or(|it| !it.read_only));
         let (read, mut mark) = (read.min(Some(clock::wall_clock() + mesh::MAX_AHEAD)), None);
-        self.service.trails.state.lock().change(topic, |it| mark = it.mark(&self.user.key, read));
+        self.service
+            .trails
+            .state
+            .lock()
+            .change(topic, |it| mark = it.mark(&self.subscriptions.device, read));
         mark
     }
 
@@ -187,9 +195,15 @@ impl Session {
     pub fn note_shown(&self, topic: TopicId, key: Key, since: u64, cursor: Option<&Cursor>) {
         self.service.trails.state.lock().change(topic, |trail| {
             trail.on_shown(key, since);
-            cursor.into_iter().for_each(|it| trail.on_answer(&self.user.key, key, it));
+            cursor.into_iter().for_each(|it| trail.on_answer(&self.subscriptions.device, key, it));
         });
     }
+}
+
+/// A device is known by its token, and by the name that its client gives.
+pub(super) fn device(user: &User, client_name: &str) -> String {
+    let names = codec::encode(&(user.device.as_ref().map(|it| &it.name), client_name));
+    format!("{} {}", user.key, &blake3::hash(&names).to_hex()[..16])
 }
 
 fn file_of(folder: &Path, topic: TopicId) -> PathBuf {

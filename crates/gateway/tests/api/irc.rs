@@ -335,3 +335,53 @@ async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_came_
 async fn naming_a_fast_message_seen_elsewhere_skips_nothing_silently_if_it_has_yet_to_come() {
     assert!(learns_of_a_late_message(Arrival::AfterQuery).await, "skipped with no warning");
 }
+
+/// Ada's first device is shown a late message. Her second missed it on another node, and comes here.
+async fn second_device_learns_of_a_late_message(username: &str) -> bool {
+    let node = Node::start();
+    let token = node.user("ada", 100).await;
+    let mut first = Irc::of(&node, &token).await;
+    first.ask("CAP REQ message-tags").await;
+    node.core().plant(&IDENTITY, "a", 1000, "late");
+    node.core().plant(&IDENTITY, "a", 2000, "seen by both");
+    first.next().await;
+    let named = msgid(&first.next().await);
+    let mut second = Irc::on_device(&node, &token, username).await;
+    let said = second.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
+    texts(&said).iter().any(|it| *it == "late" || it.contains(" LATE_MESSAGES #a "))
+}
+
+#[tokio::test]
+async fn a_device_with_its_own_username_is_not_taken_to_have_what_another_was_shown() {
+    assert!(second_device_learns_of_a_late_message("phone").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "skipped with no warning")]
+async fn a_device_with_anothers_token_and_username_is_not_taken_to_have_what_that_was_shown() {
+    assert!(second_device_learns_of_a_late_message("x").await, "skipped with no warning");
+}
+
+#[tokio::test]
+async fn a_users_devices_share_a_channels_read_mark_and_other_users_do_not() {
+    let (node, time) = (Node::start(), "timestamp=2020-01-01T00:00:00.000Z");
+    let set = Irc::joined(&node).await.ask(&format!("MARKREAD #a {time}")).await;
+    assert!(set[0].ends_with(time));
+    assert_eq!(Irc::on_device(&node, TOKEN, "phone").await.ask("MARKREAD #a").await, set);
+    let said = Irc::of(&node, &node.user("eve", 100).await).await.ask("MARKREAD #a").await;
+    assert!(said[0].ends_with('*'), "{said:?}");
+}
+
+/// The node sees just the same of a client that brings the named message from elsewhere.
+#[tokio::test]
+#[should_panic(expected = "warned in vain")]
+async fn one_who_joins_without_catching_up_and_names_a_live_message_is_not_warned() {
+    let node = Node::start();
+    node.core().plant(&IDENTITY, "a", 1000, "before");
+    let mut irc = Irc::joined(&node).await;
+    irc.ask("CAP REQ message-tags").await;
+    node.core().plant(&IDENTITY, "a", 2000, "live");
+    let named = msgid(&irc.next().await);
+    let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 9")).await;
+    assert!(!said.concat().contains(" LATE_MESSAGES "), "warned in vain");
+}

@@ -80,8 +80,12 @@ impl Irc {
     }
 
     pub async fn of(node: &Node, token: &str) -> Self {
+        Self::on_device(node, token, "x").await
+    }
+
+    pub async fn on_device(node: &Node, token: &str, username: &str) -> Self {
         let mut stream = TcpStream::connect(node.irc.listen).await.unwrap();
-        let login = format!("PASS {token}\r\nNICK x\r\nUSER x 0 * :x\r\nJOIN #a\r\n");
+        let login = format!("PASS {token}\r\nNICK x\r\nUSER {username} 0 * :x\r\nJOIN #a\r\n");
         stream.write_all(login.as_bytes()).await.unwrap();
         let mut irc = Self(BufReader::new(stream).lines());
         while !irc.next().await.contains(" 366 ") {}

@@ -455,3 +455,17 @@ async fn messages_through_a_node_that_is_cut_off_do_not_each_wait_for_their_own_
     eventually(false, is_held_up).await;
     assert!(irc.all(&line).await.iter().any(|it| it.ends_with(":hi")), "{:?}", irc.heard);
 }
+
+#[tokio::test]
+async fn a_device_with_its_own_token_is_not_taken_to_have_what_another_was_shown_in_a_channel() {
+    let (cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let phone = ada.device(json!({ "name": "phone" })).await;
+    let mut first = Irc::log_in(&ada, "echo-message message-tags").await;
+    let echo = first.all("JOIN #a\nPRIVMSG #a :one\nPRIVMSG #a :two").await.pop().unwrap();
+    let query = format!("JOIN #a\nCHATHISTORY AFTER #a msgid={} 9", tag(&echo, "msgid"));
+    for (device, is_warned) in [(ada, false), (phone, true)] {
+        let said = Irc::log_in(&device, "sasl").await.all(&query).await.concat();
+        assert_eq!(said.contains(" LATE_MESSAGES "), is_warned, "{said}");
+    }
+}
