@@ -28,6 +28,8 @@ pub struct Mark {
     pub since: Stamp,
     /// The [tags](Self::tag) of the last messages that were read.
     pub last: Vec<[u8; 4]>,
+    /// The count and a checksum of the messages that it had from before `since`, for each span of time.
+    pub digests: Vec<(u32, u32)>,
 }
 
 impl Mark {

@@ -294,7 +294,6 @@ async fn a_late_message_stays_unread_after_an_import_and_after_a_lost_timeline()
 }
 
 #[tokio::test]
-#[should_panic(expected = "it counts as read")]
 async fn a_message_that_comes_after_an_export_and_behind_all_that_the_mark_names_stays_unread() {
     keep_a_late_message_unread(40).await;
 }

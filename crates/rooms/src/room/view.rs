@@ -16,6 +16,8 @@ pub struct Message {
     pub origin: NodeId,
     /// That of its first try, by its origin's clock. If two copies differ, the earlier counts.
     pub sent_at: Stamp,
+    /// That of the publish. Stores refuse one that is over a day old, while a retry can come at any time.
+    pub published: Stamp,
 }
 
 impl Message {
@@ -34,7 +36,12 @@ impl Message {
     pub fn open(payload: &Bytes, room: RoomId, origin: NodeId, published: Stamp) -> Option<Self> {
         let (first_try, post) = codec::decode_prefix::<Option<Stamp>>(payload).ok()?;
         let post = Signed::verify(payload.slice_ref(post), &(room, origin))?;
-        Some(Self { post, origin, sent_at: first_try.map_or(published, |it| it.min(published)) })
+        Some(Self {
+            post,
+            origin,
+            sent_at: first_try.map_or(published, |it| it.min(published)),
+            published,
+        })
     }
 }
 

@@ -26,7 +26,7 @@ pub fn size(part: &impl serde::Serialize) -> usize {
 
 impl Engine {
     pub fn view(&self, asker: &Asker, kept: &Kept) -> Result<Message> {
-        let (rooms::Message { post, origin, sent_at }, room) = (&kept.message, kept.room);
+        let (rooms::Message { post, origin, sent_at, .. }, room) = (&kept.message, kept.room);
         let (text, edited) = self.timeline.text(kept)?;
         let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
         let is_called =

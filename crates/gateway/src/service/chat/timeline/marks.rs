@@ -1,4 +1,10 @@
 //! Carries read marks between timelines, whose orders differ.
+//!
+//! A mark names the last messages that were read, and has digests of the earlier ones. Those show whether
+//! another timeline has any that had yet to reach this one.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use anyhow::Result;
 use base::{MessageId, Stamp};
@@ -9,10 +15,27 @@ use super::{Timeline, integer, unsigned};
 
 /// A mark names so many messages. Then the export of an account in the most rooms still fits a call.
 const NAMED: usize = 32;
+/// Each span of a digest reaches four times as far back as the last. The longest passes the day after
+/// which stores refuse a publish, so nothing earlier can still come.
+const SHORTEST_SPAN: Duration = Duration::from_secs(25);
+const SPANS: u32 = 7;
+const _: () = assert!(
+    SHORTEST_SPAN.as_secs() * 4u64.pow(SPANS - 1)
+        > mesh::MAX_BEHIND.as_secs() + mesh::MAX_AHEAD.as_secs()
+);
+/// Of one room.
+const MAX_CACHED: usize = 32;
+/// A room's messages that were published in a span and sent before a time.
+const IN_SPAN: &str = "FROM posts INDEXED BY by_publish
+    WHERE room = ? AND published >= ? AND published < ? AND sent_at < ?
+        AND target IS NULL AND (position IS NOT NULL OR shown = 0)";
+
+/// A room's latest, by their spans. Making one reads an index entry for each message.
+pub type Digests = Vec<(Range<i64>, (u32, u32))>;
 
 impl Timeline {
     /// The mark of a `reader` who has read up to `position`.
-    pub fn mark(&self, room: RoomId, position: u64, reader: AccountId) -> Result<Mark> {
+    pub fn mark(&mut self, room: RoomId, position: u64, reader: AccountId) -> Result<Mark> {
         let (key, at) = (self.room(room).key, integer(position));
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ? AND position <= ? AND shown = 1 AND target IS NULL ORDER BY position DESC LIMIT ?";
@@ -24,7 +47,9 @@ impl Timeline {
         let late = self.database.one(sql, (key, at, reader.0.0), |row| unsigned(row, 0))?.flatten();
         let since = Stamp(late.map_or(named, |late| late.min(named)));
         let last = read.iter().take(NAMED).map(|(_, tag)| *tag).collect();
-        Ok(Mark { timeline: self.born, position, since, last })
+        let digests =
+            spans(since).map(|it| self.cached_digest(key, since, it)).collect::<Result<_>>()?;
+        Ok(Mark { timeline: self.born, position, since, last, digests })
     }
 
     /// The position just before the first message that another timeline's `mark` does not cover.
@@ -35,10 +60,84 @@ impl Timeline {
         let room = self.room(room);
         let values = (room.key, integer(mark.since.0), reader.0.0, NAMED as i64 + 1);
         let mut all = self.database.all(sql, values, tagged)?.into_iter();
-        Ok(all
-            .find(|(_, tag)| !mark.last.contains(tag))
-            .map_or(room.end, |it| it.0.saturating_sub(1)))
+        let mut unread = Vec::from_iter(all.find(|it| !mark.last.contains(&it.1)).map(|it| it.0));
+        for (span, digest) in spans(mark.since).zip(&mark.digests) {
+            unread.extend(self.first_new(room.key, mark.since, &span, *digest, reader)?);
+        }
+        Ok(unread.into_iter().min().map_or(room.end, |it| it.saturating_sub(1)))
     }
+
+    /// Messages that were `published` in that time have come, changed or gone.
+    pub(super) fn forget_digests(&mut self, room: RoomId, published: RangeInclusive<Stamp>) {
+        let (first, last) = (integer(published.start().0), integer(published.end().0));
+        let Some(cached) = self.digests.get_mut(&self.room(room).key) else { return };
+        cached.retain(|(span, _)| span.end <= first || last < span.start);
+    }
+
+    fn cached_digest(&mut self, room: i64, since: Stamp, span: Range<i64>) -> Result<(u32, u32)> {
+        // Nothing is published before it is sent, so no earlier span's digest depends on `since`.
+        if span.end >= integer(since.0) {
+            return self.digest(room, since, &span);
+        }
+        let mut cached = self.digests.remove(&room).unwrap_or_default();
+        let known = cached.iter().position(|it| it.0 == span).map(|at| cached.remove(at).1);
+        let digest = known.map_or_else(|| self.digest(room, since, &span), Ok)?;
+        cached.insert(0, (span, digest));
+        cached.truncate(MAX_CACHED);
+        self.digests.insert(room, cached);
+        Ok(digest)
+    }
+
+    /// The checksum is the sum of their times, which are in microseconds.
+    fn digest(&self, room: i64, since: Stamp, span: &Range<i64>) -> Result<(u32, u32)> {
+        let sql = format!("SELECT count(*), sum(sent_at & 0xffffffff) {IN_SPAN}");
+        let low = |row: &Row, column| anyhow::Ok(unsigned(row, column)?.unwrap_or(0) as u32);
+        let values = (room, span.start, span.end, integer(since.0));
+        Ok(self
+            .database
+            .one(&sql, values, |it| Ok((low(it, 0)?, low(it, 1)?)))?
+            .unwrap_or_default())
+    }
+
+    /// The position of the first message for `reader` that another timeline's digest may lack.
+    fn first_new(
+        &self,
+        room: i64,
+        since: Stamp,
+        span: &Range<i64>,
+        old: (u32, u32),
+        reader: AccountId,
+    ) -> Result<Option<u64>> {
+        let (count, sum) = self.digest(room, since, span)?;
+        let sql = "SELECT 1 FROM posts WHERE room = ? AND sent_at < ?";
+        let is_oldest = self.database.one(sql, (room, span.start), |_| Ok(()))?.is_none();
+        // The oldest span shrinks as its messages expire.
+        if (count, sum) == old || count < old.0 && is_oldest {
+            return Ok(None);
+        }
+        let sql = format!("SELECT sent_at, iif(shown AND author != ?, position, NULL) {IN_SPAN}");
+        let values = (reader.0.0, room, span.start, span.end, integer(since.0));
+        let mut all = self
+            .database
+            .all(&sql, values, |it| Ok((it.get::<_, i64>(0)? as u32, unsigned(it, 1)?)))?;
+        // If just one is new, the checksums differ by its time.
+        let difference = sum.wrapping_sub(old.1);
+        if count.checked_sub(old.0) == Some(1) && all.iter().any(|it| it.0 == difference) {
+            all.retain(|it| it.0 == difference);
+        }
+        Ok(all.into_iter().filter_map(|it| it.1).min())
+    }
+}
+
+/// The times of publishes that a mark's digests are of. The first is for retries of earlier messages.
+fn spans(since: Stamp) -> impl Iterator<Item = Range<i64>> {
+    // Each starts at a round time, so that marks which are close share their long spans.
+    let start = move |index: u32| {
+        let age = index.checked_sub(1).map_or(Duration::ZERO, |it| SHORTEST_SPAN * 4u32.pow(it));
+        let unit = (age.as_micros() as u64).max(1);
+        integer((since - age).0 / unit * unit)
+    };
+    (0..=SPANS).map(move |it| start(it)..it.checked_sub(1).map_or(i64::MAX, start))
 }
 
 fn tagged(row: &Row) -> Result<(u64, [u8; 4])> {

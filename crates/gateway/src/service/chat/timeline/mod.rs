@@ -43,7 +43,7 @@ const SCHEMA: &str = "
     );
     CREATE TABLE IF NOT EXISTS posts (
         room INTEGER NOT NULL, id BLOB NOT NULL, author BLOB NOT NULL, origin BLOB NOT NULL,
-        sent_at INTEGER NOT NULL, shown INTEGER NOT NULL,
+        sent_at INTEGER NOT NULL, published INTEGER NOT NULL, shown INTEGER NOT NULL,
         number INTEGER, position INTEGER, late INTEGER NOT NULL DEFAULT 0,
         target BLOB, emoji TEXT, version INTEGER, stands INTEGER NOT NULL DEFAULT 0,
         record BLOB NOT NULL
@@ -56,6 +56,8 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_origin ON posts (room, origin);
     CREATE INDEX IF NOT EXISTS in_order ON posts (room, position, author) WHERE shown = 1 AND target IS NULL;
     CREATE INDEX IF NOT EXISTS displaced ON posts (room, position) WHERE position > sent_at;
+    CREATE INDEX IF NOT EXISTS by_publish ON posts (room, published, sent_at)
+        WHERE target IS NULL AND (position IS NOT NULL OR shown = 0);
     CREATE INDEX IF NOT EXISTS versions ON posts (room, target, author, emoji, version, id)
         WHERE shown = 1 AND target IS NOT NULL;
     CREATE INDEX IF NOT EXISTS standing ON posts (room, target, emoji, author) WHERE stands = 1;
@@ -68,12 +70,14 @@ const SCHEMA: &str = "
 ";
 /// In place of a number, for history that is to get one in its order.
 const AWAITED: u64 = i64::MAX as u64;
-const COLUMNS: &str = "rowid, origin, sent_at, shown, number, position, late, record";
+const COLUMNS: &str = "rowid, origin, sent_at, shown, number, position, late, record, published";
 
 pub struct Timeline {
     pub database: Database,
     rooms: HashMap<RoomId, Room>,
     unsaved: BTreeSet<RoomId>,
+    /// By the rooms' keys.
+    digests: HashMap<i64, marks::Digests>,
     /// The last number that was given out, and the last that was written.
     number: u64,
     saved: u64,
@@ -146,8 +150,19 @@ impl Timeline {
             unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
             Ok(true)
         })?;
-        let (born, (unsaved, news)) = (born.unwrap_or(first), Default::default());
-        Ok(Self { database, rooms, unsaved, number: first, saved: 0, first, born, unplaced, news })
+        let (born, (unsaved, news, digests)) = (born.unwrap_or(first), Default::default());
+        Ok(Self {
+            database,
+            rooms,
+            unsaved,
+            digests,
+            number: first,
+            saved: 0,
+            first,
+            born,
+            unplaced,
+            news,
+        })
     }
 
     pub fn room(&self, id: RoomId) -> Room {
@@ -200,10 +215,16 @@ fn unsigned(row: &Row, column: usize) -> Result<Option<u64>> {
 fn kept(room: RoomId, row: &Row) -> Result<Kept> {
     let (origin, sent_at) = (NodeId(row.get(1)?), Stamp(row.get::<_, i64>(2)? as u64));
     let post = Signed::trust(row.get::<_, Vec<u8>>(7)?.into(), &(room, origin));
+    let published = Stamp(row.get::<_, i64>(8)? as u64);
     Ok(Kept {
         row: row.get(0)?,
         room,
-        message: Message { post: post.context("a kept message is damaged")?, origin, sent_at },
+        message: Message {
+            post: post.context("a kept message is damaged")?,
+            origin,
+            sent_at,
+            published,
+        },
         is_shown: row.get(3)?,
         number: unsigned(row, 4)?.unwrap_or(0),
         position: unsigned(row, 5)?,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::Identity;
 use rooms::record::{Content, Post};
-use rooms::{RecordId, Scope};
+use rooms::{AccountId, RecordId, Scope};
 
 use super::*;
 
@@ -20,11 +20,8 @@ fn post(author: u8, age: Duration, content: Content) -> Message {
     let (key, origin) = (Identity::from_seed([author; 32]), NodeId([1; 32]));
     let post =
         Post { salt: fastrand::u64(..).to_le_bytes(), name: "x".into(), after: [].into(), content };
-    Message {
-        post: Signed::sign(&key, &(ROOM, origin), post),
-        origin,
-        sent_at: clock::wall_clock() - age,
-    }
+    let sent_at = clock::wall_clock() - age;
+    Message { post: Signed::sign(&key, &(ROOM, origin), post), origin, sent_at, published: sent_at }
 }
 
 fn edit(author: u8, message: RecordId, version: u64, text: &str) -> Message {
@@ -112,4 +109,48 @@ fn messages_of_one_time_each_get_a_position_and_leave_the_index_as_they_expire()
     timeline.expire(ROOM, clock::wall_clock()).unwrap();
     let sql = "SELECT count(*) FROM words";
     assert_eq!(timeline.database.one(sql, [], |row| Ok(row.get(0)?)).unwrap(), Some(0));
+}
+
+/// Spans start at round times, so what they hold depends on this.
+const NOW: Stamp = Stamp(1_700_000_000_000_000);
+
+fn said(minutes_ago: u32) -> Message {
+    let sent_at = NOW - HOUR / 60 * minutes_ago;
+    Message { sent_at, published: sent_at, ..post(1, HOUR, Content::Text("x".into())) }
+}
+
+/// A message of each half hour for two days has been read. How many are unread in a timeline that also
+/// has the `late` ones, and has kept only so many `hours`.
+fn unread_elsewhere(late: &[Message], hours: u32) -> u32 {
+    let ([(mut old, _a), (mut new, _b)], reader) = ([open(), open()], AccountId(NodeId([2; 32])));
+    let retried = Message { published: NOW, ..said(1205) };
+    for message in (0..96).map(|it| said(30 * it)).chain([retried]) {
+        old.keep(ROOM, message.clone(), true, false).unwrap();
+        old.mark(ROOM, old.room(ROOM).end, reader).unwrap();
+        new.keep(ROOM, message, true, false).unwrap();
+    }
+    late.iter().for_each(|it| new.keep(ROOM, it.clone(), true, false).unwrap());
+    new.expire(ROOM, NOW - hours * HOUR).unwrap();
+    let mark = old.mark(ROOM, old.room(ROOM).end, reader).unwrap();
+    new.count(ROOM, new.locate(ROOM, &mark, reader).unwrap(), &[reader], 999).unwrap()
+}
+
+#[test]
+fn a_mark_goes_to_just_before_a_message_that_its_timeline_lacked() {
+    let retried = Message { published: NOW, ..said(2835) };
+    let unread = [said(15), said(975), said(1395), retried].map(|it| unread_elsewhere(&[it], 99));
+    assert_eq!(unread, [2, 34, 49, 97]);
+    // Of two in one span, the mark goes to the span's start, which is 14 hours before its time at most.
+    assert!((50..=64).contains(&unread_elsewhere(&[said(1384), said(1385)], 99)));
+}
+
+#[test]
+fn what_was_read_stays_read_while_older_messages_expire() {
+    assert_eq!([99, 30, 20, 10].map(|hours| unread_elsewhere(&[], hours)), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "it counts as read")]
+fn a_late_message_stays_unread_while_those_just_before_it_expire() {
+    assert!(unread_elsewhere(&[said(1195)], 20) > 0, "it counts as read");
 }

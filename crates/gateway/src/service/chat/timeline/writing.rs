@@ -26,26 +26,34 @@ impl Timeline {
         is_shown: bool,
         is_told: bool,
     ) -> Result<()> {
-        let (room, Message { post, origin, sent_at }) = (*self.room_mut(id)?, &message);
+        let (room, Message { post, origin, sent_at, published }) = (*self.room_mut(id)?, &message);
         let key = (room.key, post.id.0.0);
-        if let Some(known) = self.post(id, post.id)? {
-            let sql = "UPDATE posts SET sent_at = ?2 WHERE rowid = ?1 AND sent_at > ?2";
-            return self.database.write(sql, (known.row, integer(sent_at.0))).map(drop);
+        let known = self.post(id, post.id)?;
+        let other = known.as_ref().map_or(*published, |it| it.message.published);
+        self.forget_digests(id, other.min(*published)..=other.max(*published));
+        if let Some(known) = known {
+            let sql = "UPDATE posts SET sent_at = min(sent_at, ?2), published = min(published, ?3)
+                WHERE rowid = ?1 AND (sent_at > ?2 OR published > ?3)";
+            return self
+                .database
+                .write(sql, (known.row, integer(sent_at.0), integer(published.0)))
+                .map(drop);
         }
         self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
         let position =
             (!room.has_history).then(|| self.take_position(id, sent_at.0, *sent_at)).transpose()?;
         let amendment = post.body.content.amendment();
         let row = self.database.insert(
-            "INSERT INTO posts (room, id, author, origin, sent_at, shown, position, target, emoji, version, record)
-                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            "INSERT INTO posts
+                (room, id, author, origin, sent_at, shown, position, target, emoji, version, record, published)
+                VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 key.0, key.1, post.author.0.0, origin.0, integer(sent_at.0), is_shown,
                 position.map(integer),
                 amendment.map(|it| it.message.0.0),
                 amendment.and_then(|it| it.emoji),
                 amendment.map(|it| integer(it.version)),
-                &post.bytes[..],
+                &post.bytes[..], integer(published.0),
             ),
         )?;
         let is_message = amendment.is_none();
@@ -81,6 +89,7 @@ impl Timeline {
         for row in flipped {
             self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
             let kept = self.row(room, row)?;
+            self.forget_digests(room, kept.message.published..=kept.message.published);
             if self.show(&kept)? {
                 self.tell(&kept)?;
             }
@@ -121,7 +130,8 @@ impl Timeline {
             WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id";
         for row in self.database.all(sql, [self.room(id).key], |row| Ok(row.get(0)?))? {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
-            let sent_at = kept.message.sent_at;
+            let Message { sent_at, published, .. } = kept.message;
+            self.forget_digests(id, published..=published);
             let position =
                 self.take_position(id, sent_at.0.max(room.end.max(floor) + 1), sent_at)?;
             kept.position = Some(position);
@@ -139,6 +149,7 @@ impl Timeline {
 
     /// Drops what was sent `before` that time, and with [`Stamp::MAX`] all that the room has had.
     pub fn expire(&mut self, id: RoomId, before: Stamp) -> Result<()> {
+        self.forget_digests(id, Stamp(0)..=before);
         let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
         let range = (room.key, integer(before.0));
         let words = "DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE room = ? AND sent_at < ?)";
