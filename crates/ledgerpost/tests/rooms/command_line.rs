@@ -93,6 +93,7 @@ async fn the_command_line_sets_a_level_and_adds_lists_and_removes_a_webhook() {
     let mut hook = Receiver::start().await;
     hook.key = run(&bob, &["add-webhook", &hook.url]).await;
     run(&bob, &["notify", &room[..8], "all"]).await;
+    assert!(run(&bob, &["me"]).await.ends_with("Garden  (notify: all)"));
     ada.say(&room, "hello").await;
     hook.gets(&["hello"]).await;
     let line = run(&bob, &["subscriptions"]).await;

@@ -42,9 +42,11 @@ async fn mentions_invitations_and_direct_messages_notify_by_default_and_other_me
     }
     bob.call("direct", json!({ "who": ada.id().await })).await;
     let long = "\u{1}".repeat(5000);
+    let start = Instant::now();
     ada.say(&direct, &long).await;
     receivers[0].gets(&[&long]).await;
     receivers[1].gets(&[&format!("{}…", &long[..300])]).await;
+    assert!(start.elapsed() >= Duration::from_secs(2), "the push left no time to read it");
 }
 
 #[tokio::test]
@@ -128,6 +130,21 @@ async fn a_retry_outlasts_a_kill_with_its_id_and_blocked_or_rebuilt_messages_do_
     ada.say(&room, "new").await;
     hook.gets(&["new"]).await;
     push.gets(&["new"]).await;
+}
+
+#[tokio::test]
+async fn a_message_that_was_deleted_while_the_node_was_down_is_not_retried() {
+    let (mut cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[SILENCE]);
+    let deleted = ada.say(&room, "@bob deleted").await;
+    hook.gets(&["@bob deleted"]).await;
+    cluster.kill(RELAYS[1]);
+    ada.call("delete", json!({ "room": room, "message": deleted })).await;
+    ada.say(&room, "@bob stays").await;
+    cluster.restart(RELAYS[1]).unwrap();
+    hook.gets(&["@bob stays"]).await;
 }
 
 #[tokio::test]
@@ -247,4 +264,27 @@ async fn loopback_is_refused_in_any_spelling_and_not_dialled_once_it_is_no_longe
     ada.say(&room, "@bob off").await;
     tokio::time::sleep(QUIET).await;
     assert!(hook.has_no_more());
+}
+
+#[tokio::test]
+async fn an_https_webhook_needs_a_trusted_certificate_and_uses_no_proxy() {
+    let (mut cluster, dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let (mut hook, proxy) = (Receiver::start().await, Receiver::start().await);
+    let trusted = dir.path().join("trusted.pem");
+    std::fs::write(&trusted, hook.use_tls().await).unwrap();
+    hook.key = bob.endpoint().add_webhook(&hook.url).await.unwrap().secret;
+    ada.say(&room, "@bob hello").await;
+    let list = async || bob.call("subscriptions", json!({})).await.to_string();
+    eventually(true, async || list().await.contains("certificate")).await;
+    assert!(hook.has_no_more());
+
+    cluster.kill(RELAYS[1]);
+    let mut node = tokio::process::Command::new(BINARY);
+    node.args(["node", "--config"]).arg(&bob.node.config).env("SSL_CERT_FILE", trusted);
+    node.envs(["https_proxy", "HTTPS_PROXY", "ALL_PROXY"].map(|it| (it, &proxy.url)));
+    let _node =
+        node.env_remove("no_proxy").env_remove("NO_PROXY").kill_on_drop(true).spawn().unwrap();
+    hook.gets(&["@bob hello"]).await;
+    assert!(proxy.has_no_more());
 }

@@ -10,8 +10,11 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use client::notifications::Notification;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use web_push_native::p256::SecretKey;
 use web_push_native::p256::elliptic_curve::sec1::ToSec1Point;
 
@@ -62,6 +65,30 @@ impl Receiver {
             });
         tokio::spawn(axum::serve(listener, app).into_future());
         Self { url, key: String::new(), last_id: String::new(), statuses, requests }
+    }
+
+    /// Puts TLS in front, for the name `localhost`. Returns the certificate in PEM.
+    pub async fn use_tls(&mut self) -> String {
+        let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        let (chain, key) = (vec![made.cert.der().clone()], made.signing_key.serialize_der());
+        let config = ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(chain, key.try_into().unwrap());
+        let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+        let (plain, listener) =
+            (self.url.parse::<Uri>().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        self.url = format!("https://localhost:{}{PATH}", listener.local_addr().unwrap().port());
+        tokio::spawn(async move {
+            while let Ok((tcp, _)) = listener.accept().await {
+                let Ok(mut outer) = acceptor.accept(tcp).await else { continue };
+                let mut inner =
+                    TcpStream::connect(plain.authority().unwrap().as_str()).await.unwrap();
+                _ = tokio::io::copy_bidirectional(&mut outer, &mut inner).await;
+            }
+        });
+        made.cert.pem()
     }
 
     pub async fn webhook(person: &Person) -> Self {

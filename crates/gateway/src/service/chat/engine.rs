@@ -336,6 +336,7 @@ impl Engine {
             }
             Output::HasRead(room) => {
                 self.timeline.end_history(room)?;
+                self.lower_floors(room)?;
                 let accounts: Vec<_> = self.driver.joined(room).collect();
                 accounts.into_iter().try_for_each(|account| self.adopt_mark(account, room))?;
             }

@@ -25,7 +25,7 @@ static LOOKUPS: Semaphore = Semaphore::const_new(8);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Caller {
-    /// The address is judged again at each try. This tells the user at once.
+    /// Each try judges the address. This only tells the user at once, so nobody's slow names keep others out.
     pub(crate) async fn subscribe(&self, target: Target) -> Result<Value, Refusal> {
         let (url, config) = (target.url.clone(), self.service.chat.notifications.clone());
         if !config.enabled {
@@ -38,10 +38,9 @@ impl Caller {
             })
             .await
         };
-        let Ok(Ok((addresses, _))) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await else {
-            return Err(Refusal::new(Code::Unavailable, "that host was not found in time; retry"));
-        };
-        addresses?;
+        if let Ok(Ok((addresses, _))) = tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
+            addresses?;
+        }
         self.ask(Call::Subscribe(target)).await
     }
 }

@@ -35,11 +35,14 @@ pub struct Progress {
     pub failures: u32,
 }
 
+pub fn default_level(kind: Kind) -> Level {
+    if kind == Kind::Direct { Level::All } else { Level::Mentions }
+}
+
 impl Engine {
     pub fn level(&self, account: &Account, room: RoomId) -> Level {
-        let is_direct = account.rooms.get(&room).is_some_and(|it| it.address.kind == Kind::Direct);
         let chosen = self.notifier.levels.get(&account.id()).and_then(|it| it.get(&room));
-        chosen.copied().unwrap_or(if is_direct { Level::All } else { Level::Mentions })
+        chosen.copied().unwrap_or(default_level(account.rooms[&room].address.kind))
     }
 
     /// That of a subscription to which nothing so far is news.
@@ -70,6 +73,20 @@ impl Engine {
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
         FLOORS.put(&self.timeline.database, &id, &subscriber.floors)
+    }
+
+    /// The room's history has been read, so what comes from now on is news, whatever the clocks say.
+    pub fn lower_floors(&mut self, room: RoomId) -> Result<()> {
+        let end = self.timeline.room(room).end;
+        for account in self.driver.joined(room) {
+            if let Some(subscriber) = self.notifier.subscribers.get_mut(&account)
+                && subscriber.floors.get(&room) > Some(&end)
+            {
+                subscriber.floors.insert(room, end);
+                FLOORS.put(&self.timeline.database, &account, &subscriber.floors)?;
+            }
+        }
+        Ok(())
     }
 
     /// Moves `progress` past the next notification, or some of the way to the number `through`.
@@ -105,6 +122,7 @@ impl Engine {
         }
         let open: Vec<_> = self.driver.invitations(asker.account).collect();
         progress.invitations.retain(|id| open.iter().any(|(it, _)| it.id == *id));
+        progress.began = progress.began.min(clock::wall_clock());
         let oldest = (clock::wall_clock() - MAX_AGE).max(progress.began - clock::MAX_AHEAD);
         let (invitation, invited) = open
             .into_iter()

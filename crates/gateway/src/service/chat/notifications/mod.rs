@@ -27,6 +27,7 @@ use client::notifications::{Level, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
 
+pub use choice::default_level;
 pub use target::Target;
 
 use super::engine::Engine;
