@@ -125,9 +125,9 @@ test("the switch says why it stays off and outlasts a reload, and a webhook show
   await theSwitch(page, true).click();
   await theSwitch(page, false).waitFor();
 
-  await input(page, "Its URL").fill(url);
+  await input(page, "Webhook URL").fill(url);
   await press(page, "Add a webhook");
-  const secret = await input(page, "The secret that signs its requests").inputValue();
+  const secret = await input(page, "The secret that signs this webhook").inputValue();
   assert.equal(secret, (await api.call("add_webhook", { url })).secret);
   await press(page, "Remove");
   await eventually(async () =>

@@ -63,7 +63,7 @@ export async function notifications(dialog: Dialog, account: Account, news?: Chi
   };
   const add = async () => {
     const { secret } = await account.call("add_webhook", { url: url.value });
-    await again(copyable("The secret that signs its requests", secret));
+    await again(copyable("The secret that signs this webhook", secret));
   };
   const row = ({ id, kind, url, device, problem }: NotificationSubscription) => {
     const notes = [kind, id === own?.id ? "this device" : device, problem];
@@ -81,6 +81,6 @@ export async function notifications(dialog: Dialog, account: Account, news?: Chi
     CAN_PUSH ? check("Notify me on this device", isOn) : h("p", "warn", NO_PUSH),
     news,
     h("ul", "people", subscriptions.map(row)),
-    dialog.form("Add a webhook", add, field("Its URL", url)),
+    dialog.form("Add a webhook", add, field("Webhook URL", url)),
   );
 }

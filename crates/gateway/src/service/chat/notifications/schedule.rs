@@ -1,7 +1,7 @@
 //! When each subscription is served. The engine only chooses what to send. Another thread, which starts
 //! with the first request, encrypts it and waits for the answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use base::MessageId;
 use client::notifications::{Notification, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -36,7 +36,7 @@ const SLOW: Duration = Duration::from_secs(2);
 /// An account's requests a second, and at once.
 const RATE: NonZero<u32> = NonZero::new(20).unwrap();
 const BURST: NonZero<u32> = NonZero::new(200).unwrap();
-/// A subscription that is held up by any limit looks again after this.
+/// A subscription that is held up by its account's limits looks again after this.
 const RECHECK: Duration = Duration::from_millis(100);
 /// The engine works on notifications for this long at a time, and then for thrice as long on chat alone.
 const SLICE: Duration = Duration::from_millis(1);
@@ -59,7 +59,22 @@ pub struct Schedule {
     requests: JoinSet<Report>,
     reports: Vec<Report>,
     /// For the quick, and for the slow.
-    slots: [Arc<Semaphore>; 2],
+    slots: [Slots; 2],
+}
+
+struct Slots {
+    free: Arc<Semaphore>,
+    waiting: VecDeque<SubscriptionId>,
+}
+
+impl Slots {
+    fn new() -> Self {
+        Self { free: Semaphore::new(MAX_REQUESTS).into(), waiting: VecDeque::new() }
+    }
+
+    fn has_turn(&self) -> bool {
+        !self.waiting.is_empty() && self.free.available_permits() > 0
+    }
 }
 
 struct Report {
@@ -83,7 +98,7 @@ fn pause(failures: u32, asked: Duration) -> Option<Duration> {
 impl Default for Schedule {
     fn default() -> Self {
         let (due, runtime, requests, reports) = Default::default();
-        let (now, slots) = (Instant::now(), [(); 2].map(|()| Semaphore::new(MAX_REQUESTS).into()));
+        let (now, slots) = (Instant::now(), [Slots::new(), Slots::new()]);
         Self { due, started: now, rests_until: now, runtime, requests, reports, slots }
     }
 }
@@ -97,11 +112,24 @@ impl Drop for Schedule {
 impl Schedule {
     /// Returns once [`Engine::notify`] has work.
     pub async fn wait(&mut self) {
-        let next = self.due.first().map(|it| it.0.max(self.rests_until));
+        let next = self.next_time();
         tokio::select! {
             Some(report) = self.requests.join_next() => self.reports.extend(report),
             () = sleep_until(next.unwrap_or(self.started)), if next.is_some() => {}
             else => std::future::pending().await,
+        }
+    }
+
+    fn next_time(&self) -> Option<Instant> {
+        let turn = self.slots.iter().any(Slots::has_turn).then_some(self.rests_until);
+        turn.or(self.due.first().map(|it| it.0.max(self.rests_until)))
+    }
+
+    /// Those that have waited for a slot go first.
+    fn pop(&mut self) -> Option<SubscriptionId> {
+        match self.slots.iter_mut().find(|it| it.has_turn()) {
+            Some(slots) => slots.waiting.pop_front(),
+            None => self.due.pop_first().map(|it| it.1),
         }
     }
 
@@ -136,18 +164,16 @@ impl Engine {
         while let Some(report) = self.notifier.schedule.requests.try_join_next() {
             self.notifier.schedule.reports.extend(report);
         }
-        let Schedule { due, reports, .. } = &mut self.notifier.schedule;
-        if due.is_empty() && reports.is_empty() {
+        let schedule = &mut self.notifier.schedule;
+        if schedule.next_time().is_none() && schedule.reports.is_empty() {
             return Ok(());
         }
         let start = Instant::now();
-        std::mem::take(reports).into_iter().try_for_each(|it| self.on_report(it))?;
-        while self.notifier.schedule.rests_until <= start
+        std::mem::take(&mut schedule.reports).into_iter().try_for_each(|it| self.on_report(it))?;
+        while self.notifier.schedule.next_time().is_some_and(|at| at <= start)
             && start.elapsed() < SLICE
-            && let Some(&(at, id)) = self.notifier.schedule.due.first()
-            && at <= start
+            && let Some(id) = self.notifier.schedule.pop()
         {
-            self.notifier.schedule.due.pop_first();
             self.serve(id)?;
         }
         self.registry.0.commit()?;
@@ -191,8 +217,13 @@ impl Engine {
         {
             return self.pass(id, self.present(asker.account));
         }
-        let Some(slot) = self.slot(it).filter(|_| self.service.users.are_trusted()) else {
+        if self.has_most_requests(it) || !self.service.users.are_trusted() {
             self.serve_in(id, RECHECK);
+            return Ok(());
+        }
+        let slots = &mut self.notifier.schedule.slots[usize::from(it.was_slow)];
+        let Ok(slot) = slots.free.clone().try_acquire_owned() else {
+            slots.waiting.push_back(id);
             return Ok(());
         };
         let mut progress = it.progress.clone();
@@ -221,13 +252,12 @@ impl Engine {
         Ok(())
     }
 
-    fn slot(&self, it: &Active) -> Option<OwnedSemaphorePermit> {
+    fn has_most_requests(&self, it: &Active) -> bool {
         let own = self.notifier.subscribers[&it.subscription.account].subscriptions.iter();
         let rivals = own.map(|id| &self.notifier.active[id]).filter(|other| {
             matches!(other.state, State::Sending(_)) && other.was_slow == it.was_slow
         });
-        let slots = &self.notifier.schedule.slots[usize::from(it.was_slow)];
-        slots.clone().try_acquire_owned().ok().filter(|_| rivals.count() < MAX_ACCOUNT_REQUESTS)
+        rivals.count() >= MAX_ACCOUNT_REQUESTS
     }
 
     fn awaits_room(&self, notification: &Notification) -> bool {
