@@ -309,6 +309,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [One set of calls serves every interface](rooms-in-the-node.md)
 - [Each node gives a message its position once](rooms-daily-use.md)
 - [A file is a message, with pieces at secret topics](rooms-files.md)
+- [A subscription is a cursor, and each try asks again what to send](notifications.md)
 - [A node asks the network before it says that something does not exist](rooms-what-a-node-has-not-read.md)
 - [Three wrong answers in rooms, and their fixes](rooms-three-wrong-answers.md)
 

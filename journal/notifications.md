@@ -1,0 +1,51 @@
+# A subscription is a cursor, and each try asks again what to send
+
+A user who had closed the chat page learned of nothing. Options without numbers were dropped on paper.
+
+## What is kept
+
+| option | verdict |
+|---|---|
+| a queue of finished requests on disk | A retry an hour later would send a deleted text, or a room that its user has lost. Each rule would need a second copy that cleans the queue. |
+| a task for each subscription that calls `updates` | It would encode every message of every room for each subscriber, and charge it to their quota. |
+| **a cursor in the timeline** | chosen. A restart needs one row, and a dead receiver costs no memory. The price is that a failing notification holds up those behind it, for 80 minutes at most. |
+
+History is numbered like news when a direct room is accepted, and so is its last minute when `rooms.db` is rebuilt. So each room of a subscriber has a floor:
+the present while its history is being read, and at most the history's end after that. The end alone would lose a message that came during the read.
+The present alone would let a wrong clock silence the room. Cursors and floors lie in `rooms.db`, so that they are lost together with the numbers that they name.
+
+Levels are not in the account's backup or export. That would change a format which other nodes read, to spare a few clicks after a move.
+
+## Libraries
+
+| crate | verdict |
+|---|---|
+| `web-push`, `ece` | not built. The first rests on the second, whose one bundled backend is OpenSSL. |
+| `web-push-native` | chosen, for the encryption. It writes a record size equal to the record's length, where RFC 8291 asks for more, so the node puts 4096 in that header field. |
+| its `vapid` feature | left off. It drops the port from the token's audience, and brings a second set of signature libraries. The token is two JSON objects and one ES256 signature by `aws-lc-rs`. |
+
+The tests decrypt with npm's `http_ece` too, and check webhooks with `standardwebhooks`, so that one library's mistake cannot agree with itself.
+No real push service was reached. Some are said to refuse a token with no contact, so the page passes its own site for an operator who has named none.
+
+The request goes through `hyper` on a socket that the node has dialled itself. So there is no redirect, proxy or second lookup to turn off.
+Each request has its own connection, which costs round trips, and leaves no pool to outlive a judgement of its address.
+
+## Measured
+
+`web/bench/notifications.ts`: 100 users of one node in one room, ten messages a second, so 1,000 webhooks a second at the level `all`. Each arrived, and none twice.
+Four nodes of a development build and the mock shared four cores of a busy machine. These are all three alternating runs, in ms.
+
+| | a send's p50 | its p99 | a webhook's p50 | its p99 |
+|---|---|---|---|---|
+| no webhooks | 5.4, 5.1, 5.2 | 12, 12, 14 | | |
+| `mentions`, and none is made | 6.0, 5.9, 6.4 | 15, 13, 16 | | |
+| `all` | 5.9, 6.4, 6.3 | 21, 17, 13 | 20, 20, 23 | 54, 62, 63 |
+| `all`, as first written (an earlier series) | 6.3, 6.2, 5.6 | 14, 18, 12 | 22, 20, 17 | 1,273, 838, 535 |
+
+At first a subscription that found the node's 64 slots taken looked again after 100 ms, which I had thought fair enough. It then met the next message's burst, again and again.
+Now it waits in a queue.
+
+Without the limit of 8 requests an account, three accounts with silent webhooks held another's up for the whole timeout of 10 s.
+Eight accounts can still do that, with receivers that have not failed before.
+
+Ten rules were taken out one by one, to see a test fail for each. None failed without the wait for a room to be read after a start, so that got a test of its own.
