@@ -312,12 +312,15 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A subscription is a cursor, and each try asks again what to send](notifications.md)
 - [A node asks the network before it says that something does not exist](rooms-what-a-node-has-not-read.md)
 - [Three wrong answers in rooms, and their fixes](rooms-three-wrong-answers.md)
+- [A join and the closing of its link each publish, and then read](rooms-a-join-that-races-a-removal.md)
+- [A read mark carries digests of what its node had](rooms-digests-in-read-marks.md)
 
 ## IRC
 
 - [Channels are a view of topics, and the echo is the receipt](irc-mapping.md)
 - [IRC's own commands make the calls of rooms](rooms-in-irc.md)
 - [A trail of each channel tells what a client has seen](a-trail-for-irc.md)
+- [Old lines, a revoked nick, second devices and slow refusals in IRC](irc-four-faults.md)
 - [An echo waits for the channel](an-echo-that-overtook.md)
 - [A timestamp names a whole millisecond](a-time-names-a-millisecond.md)
 - [A short answer must mean that there is no more](irc-history-that-ended-early.md)

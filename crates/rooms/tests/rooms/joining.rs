@@ -250,3 +250,22 @@ fn a_moderator_who_sees_the_links_closing_gains_nothing_before_his_removal() {
     assert_eq!(world.members(ada, room).len(), 2);
     assert_eq!(world.ask(mal, Request::Join(link)), Err(Error::Closed));
 }
+
+/// He could have admitted it at any earlier time, and nothing tells it from a joiner who raced the notice.
+#[test]
+#[should_panic(expected = "his other account is a member")]
+fn one_who_sees_a_link_closing_cannot_admit_another_account_before_his_removal() {
+    let (mut world, [ada, mal, other]) = World::of(["Ada", "Mal", "Other"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    let link = world.link(ada, room);
+    let mut holder = Modified::new(&world, other, link.address);
+    holder.learn_link(&link);
+    holder.keys.swap(0, 1);
+    let (before, removal) = (world.traffic(), world.start(ada, Request::In(room, remove(mal))));
+    while world.traffic() == before {
+        world.run(SECOND / 20);
+    }
+    holder.fight_back(&mut world, 2, [].into());
+    world.finish(removal).unwrap();
+    assert_eq!(world.members(ada, room).len(), 1, "his other account is a member");
+}
