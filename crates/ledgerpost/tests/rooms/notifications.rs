@@ -288,3 +288,32 @@ async fn an_https_webhook_needs_a_trusted_certificate_and_uses_no_proxy() {
     hook.gets(&["@bob hello"]).await;
     assert!(proxy.has_no_more());
 }
+
+#[tokio::test]
+async fn a_notification_does_not_inherit_the_pauses_of_one_that_was_read() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[500; 3]);
+    let read = ada.say(&room, "@bob read").await;
+    ada.say(&room, "@bob next").await;
+    hook.gets(&["@bob read"; 2]).await;
+    bob.call("mark_read", json!({ "room": room, "message": read })).await;
+    let start = Instant::now();
+    hook.gets(&["@bob next"; 2]).await;
+    assert!(start.elapsed() < Duration::from_secs(15), "it waited as after a third failure");
+}
+
+#[tokio::test]
+async fn an_invitation_that_is_repeated_while_open_notifies_once() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    let other = ada.call("create", json!({ "name": "Shed" })).await["room"].take();
+    for _ in 0..3 {
+        ada.call("invite", json!({ "room": other, "who": bob.id().await })).await;
+    }
+    assert_eq!(hook.next().await.data.room_name, "Shed");
+    ada.say(&room, "@bob last").await;
+    hook.gets(&["@bob last"]).await;
+}

@@ -31,7 +31,8 @@ pub struct Progress {
     /// The open ones that it has had, or that were there before it.
     invitations: BTreeSet<RecordId>,
     began: Stamp,
-    /// The tries that have failed in a row.
+    /// The notification that was tried last, and how often it has failed.
+    pub tried: Option<Id<16>>,
     pub failures: u32,
 }
 
@@ -52,6 +53,7 @@ impl Engine {
             cursor: self.timeline.number(),
             invitations,
             began: clock::wall_clock(),
+            tried: None,
             failures: 0,
         }
     }
@@ -121,7 +123,11 @@ impl Engine {
             return None;
         }
         let open: Vec<_> = self.driver.invitations(asker.account).collect();
-        progress.invitations.retain(|id| open.iter().any(|(it, _)| it.id == *id));
+        // A second one to the same room is no news.
+        let had = open.iter().filter(|(it, _)| progress.invitations.contains(&it.id));
+        let rooms: BTreeSet<_> = had.map(|(it, _)| it.body.address.id()).collect();
+        let had = open.iter().filter(|(it, _)| rooms.contains(&it.body.address.id()));
+        progress.invitations = had.map(|(it, _)| it.id).collect();
         progress.began = progress.began.min(clock::wall_clock());
         let oldest = (clock::wall_clock() - MAX_AGE).max(progress.began - clock::MAX_AHEAD);
         let (invitation, invited) = open

@@ -235,6 +235,7 @@ impl Engine {
             self.serve_in(id, RECHECK);
             return Ok(());
         }
+        progress.tried = Some(notification.data.id);
         asker.charge(crate::service::chat::view::size(&notification));
         let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
         let delivery = Delivery {
@@ -283,12 +284,17 @@ impl Engine {
 
     fn on_report(&mut self, Report { id, outcome, took, progress }: Report) -> Result<()> {
         let Some(it) = self.notifier.active.get_mut(&id) else { return Ok(()) };
+        if it.progress.tried != progress.tried {
+            (it.progress.tried, it.progress.failures) = (progress.tried, 0);
+        }
         let retry;
         (it.problem, retry) = match outcome {
             Outcome::Gone => return self.end_subscription(id),
             Outcome::Delivered => (None, None),
             Outcome::Rejected(problem) => (Some(problem), None),
-            Outcome::Failed(problem, asked) => (Some(problem), pause(progress.failures + 1, asked)),
+            Outcome::Failed(problem, asked) => {
+                (Some(problem), pause(it.progress.failures + 1, asked))
+            }
         };
         it.was_slow = it.problem.is_some() || took > SLOW;
         match retry {
