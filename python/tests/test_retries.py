@@ -118,3 +118,13 @@ class Retries(TestCase):
         with serve(LosesFirstSuccess(store)) as url, Rooms(url, store.add_user()) as rooms:
             self.assertRaises(Unconfirmed, rooms.create, "Garden")
             self.assertEqual([it.name for it in rooms.me().rooms], ["Garden"])
+
+    def test_a_throttled_create_leaves_no_doubt_and_is_retried(self) -> None:
+        token, accepted = store.add_user(rate=1, burst=1), []
+        with Rooms(store.api, token, patience=0) as hasty, self.assertRaises(Throttled):
+            for name in map(str, range(40)):
+                hasty.create(name)
+                accepted.append(name)
+        with Rooms(store.api, token, patience=PATIENCE) as patient:
+            patient.create("patient")
+            self.assertCountEqual([it.name for it in patient.me().rooms], [*accepted, "patient"])

@@ -70,7 +70,7 @@ impl Refusal {
         self.topic_time
     }
 
-    /// Says of a publish that this try never left the node, which a lasting refusal says anyway.
+    /// Says of a write that this try never left the node, which a lasting refusal says anyway.
     pub fn unsent(mut self) -> Self {
         if self.may_have_stored() {
             self.message.to_mut().push_str(UNSENT);

@@ -22,8 +22,6 @@ UNSENT = " (this try was not sent)"
 class Effect(Enum):
     #: It changes nothing that anybody sees.
     NONE = auto()
-    #: It is one publish with a key, so the node can say that a try was not sent.
-    PUBLISH = auto()
     #: Making it twice is the same as making it once.
     IDEMPOTENT = auto()
     #: A second try could make a second room, link or token.
@@ -61,7 +59,7 @@ def retry(http: Http, attempt: Callable[[], T], patience: float, effect: Effect,
 
 
 def _leaves_doubt(error: LedgerpostError, effect: Effect) -> bool:
-    was_unsent = isinstance(error, Unreachable) or (effect is Effect.PUBLISH and str(error).endswith(UNSENT))
+    was_unsent = isinstance(error, Unreachable) or str(error).endswith(UNSENT)
     return effect is not Effect.NONE and isinstance(error, TemporaryError) and not was_unsent
 
 

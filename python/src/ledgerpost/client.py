@@ -47,7 +47,7 @@ class Client:
             raise Invalid("a key is 1 to 255 bytes")
         path, headers = _path(topic, "messages"), {"Idempotency-Key": _header("key", key)}
         return retry(
-            self._http, lambda: self._http.request(Receipt, path, body, headers), self._patience, Effect.PUBLISH, key
+            self._http, lambda: self._http.request(Receipt, path, body, headers), self._patience, Effect.IDEMPOTENT, key
         )
 
     def history(

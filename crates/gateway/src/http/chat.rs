@@ -29,7 +29,7 @@ const MAX_CALLS: usize = 64;
 type Fields = Map<String, Value>;
 
 pub async fn call(session: Session, uri: Uri, body: Body) -> Result<Json<Value>> {
-    let _memory = session.lease(extract::most_bytes(&body, MAX_BODY))?;
+    let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
     Ok(Json(session.caller().call(call).await?))
 }

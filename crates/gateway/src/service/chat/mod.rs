@@ -203,8 +203,8 @@ impl Caller {
     /// Answers a client's call, which counts in its user's rate.
     pub async fn call(self, call: Call) -> Result<Value, Refusal> {
         let Self { service, user } = &self;
-        self.check_rate()?;
-        let memory = self.lease(REQUEST_COST + call.size())?;
+        self.check_rate().map_err(Refusal::unsent)?;
+        let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         let owner = user.name.clone();
