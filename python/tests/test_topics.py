@@ -1,3 +1,4 @@
+import multiprocessing
 from concurrent.futures import ThreadPoolExecutor
 from unittest import TestCase
 
@@ -36,6 +37,19 @@ class Topics(TestCase):
             page = self.far.history("paged", before=page.older)
             read = page.messages + read
         self.assertCountEqual([it.id for it in read], ids)
+
+    def test_forked_processes_that_share_a_client_get_their_own_answers(self) -> None:
+        def read(topic: str) -> None:
+            for _ in range(200):
+                self.assertEqual([it.text for it in self.near.history(topic).messages], [topic])
+
+        for topic in "parent", "child":
+            self.near.publish(topic, topic)
+        child = multiprocessing.get_context("fork").Process(target=read, args=["child"], daemon=True)
+        child.start()
+        read("parent")
+        child.join(PATIENCE)
+        self.assertEqual(child.exitcode, 0)
 
     def test_updates_give_each_topic_its_page_or_its_error(self) -> None:
         self.near.publish("updated", "old")

@@ -1,9 +1,11 @@
 """Single tries at HTTP requests, whose every failure is a `LedgerpostError`."""
 
+import os
 import re
 import ssl
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import cache
 from http.client import BadStatusLine
 from typing import TypeVar
 
@@ -37,7 +39,8 @@ class Http:
             raise Invalid("a node's address looks like http://127.0.0.1:7700")
         if token is not None and not re.fullmatch(r"[!-~]+", token):
             raise Unauthorized("that is not a token; check that it is whole, with no space or line end")
-        self._pool = urllib3.connection_from_url(url, maxsize=IDLE_CONNECTIONS, retries=False)
+        # Forked processes that shared a connection would read each other's answers.
+        self._pool_of = cache(lambda _pid: urllib3.connection_from_url(url, maxsize=IDLE_CONNECTIONS, retries=False))
         self._root = (address.path or "").rstrip("/") + "/v1/"
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout = timeout
@@ -66,7 +69,7 @@ class Http:
             raise Invalid("the client is closed")
         with translated_errors():
             try:
-                response = self._pool.urlopen(
+                response = self._pool_of(os.getpid()).urlopen(
                     "GET" if body is None else "POST",
                     self._root + path,
                     body,
@@ -87,7 +90,7 @@ class Http:
 
     def close(self) -> None:
         self.is_closed = True
-        self._pool.close()
+        self._pool_of(os.getpid()).close()
 
 
 @contextmanager
