@@ -108,7 +108,11 @@ impl Person {
 
     /// Whether a link's removal has been announced, and has not come.
     pub fn is_closing(&self) -> bool {
-        self.notices.iter().any(|id| self.removals.values().all(|it| !it.changes.contains(id)))
+        self.open_notices().next().is_some()
+    }
+
+    pub fn open_notices(&self) -> impl Iterator<Item = &RecordId> {
+        self.notices.iter().filter(|id| self.removals.values().all(|it| !it.changes.contains(id)))
     }
 
     /// The grants that they hold now.

@@ -300,8 +300,27 @@ impl<'a, E> Draft<'a, E> {
         for (link, notice) in notices.clone() {
             let changes = self.changes_of(link).filter(|_| !undo).chain([notice]);
             self.sanction(link, Sanction::Remove, changes, &Listed::new());
+            if !undo {
+                self.admit_stranded(link);
+            }
         }
         true
+    }
+
+    /// An earlier try to close `link` may yet be stored, so those who raced it need a grant of their own.
+    fn admit_stranded(&mut self, link: AccountId) {
+        let (room, me) = (self.room, self.account.id());
+        let notices = self.person(link).open_notices().filter_map(|id| room.record(*id));
+        if notices.filter(|it| it.author == me).count() < 2 {
+            return;
+        }
+        for (who, _) in room.roster.holders() {
+            let grant = self.person(who).grant().and_then(|it| it.id);
+            let has_yet_to_join = room.member(who).is_some_and(|it| it.name.is_none());
+            if has_yet_to_join && room.link_of(grant) == Some(link) {
+                self.change(self.grant(who, Role::Member));
+            }
+        }
     }
 
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {

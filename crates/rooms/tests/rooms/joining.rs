@@ -204,8 +204,8 @@ fn an_acknowledged_join_holds_beside_removals_that_are_slow_or_fail() {
 }
 
 #[test]
-fn one_who_raced_a_removal_that_crashed_gets_in_by_a_new_link_or_an_invitation() {
-    for by_link in [true, false] {
+fn one_who_raced_a_removal_that_crashed_gets_in_by_a_new_link_an_invitation_or_its_retry() {
+    for way in ["link", "invitation", "retry"] {
         let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
         let room = world.room(Kind::Private, &[ada, mal]);
         let link = world.link(ada, room);
@@ -214,7 +214,10 @@ fn one_who_raced_a_removal_that_crashed_gets_in_by_a_new_link_or_an_invitation()
         world.run(SECOND / 2);
         world.restart(ada.node);
         assert_eq!(world.finish(join), Err(Error::Closing));
-        if by_link {
+        if way == "retry" {
+            world.act(ada, room, remove(mal));
+            world.enter(bob, Request::Join(link));
+        } else if way == "link" {
             let link = world.link(ada, room);
             world.enter(bob, Request::Join(link));
         } else {
