@@ -5,7 +5,14 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Admin, Client, type LedgerpostError, type Message, type Stamp } from "ledgerpost-web";
+import {
+  Admin,
+  Client,
+  Rooms,
+  type LedgerpostError,
+  type Message,
+  type Stamp,
+} from "ledgerpost-web";
 import { eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
@@ -40,6 +47,24 @@ test("each lasting refusal has its code, and spares the connection", async () =>
   const user = await cluster.addUser(relay, { name: "plain" });
   await assert.rejects(new Admin(user).peers(), { code: "forbidden" });
   await near.publish("half a pair \ud800", "x".repeat(64 << 10));
+});
+
+test("a call that is too large for a frame is refused, and the next one works", async (t) => {
+  const rooms = await Rooms.connect(relay);
+  t.after(() => rooms.close());
+  await assert.rejects(rooms.call("rename", { name: "世".repeat(400_000) }), { code: "too_large" });
+  await rooms.call("rename", { name: "Ada" });
+});
+
+test("a payload that is neither text nor bytes is refused, and not stored empty", async () => {
+  for (const payload of [{ text: "hello" }, 5, new ArrayBuffer(3), new Uint16Array([1])])
+    await assert.rejects(near.publish("untyped", payload as never), { code: "invalid" });
+  assert.deepEqual((await near.history("untyped")).messages, []);
+});
+
+test("an address without its scheme is refused as invalid", async () => {
+  for (const url of ["", new URL(relay.url).host, `localhost:${new URL(relay.url).port}`])
+    await assert.rejects(Client.connect({ ...relay, url }), { code: "invalid" });
 });
 
 test("a proxy's own error is no lasting refusal", async (t) => {

@@ -35,7 +35,7 @@ const filter = (path: string) => !/\/(node_modules|dist)$/.test(path);
 await cp(join(root, "web"), join(CHECKOUT, "web"), { recursive: true, filter });
 await cp(join(root, "LICENSE"), join(CHECKOUT, "LICENSE"));
 await cp(join(import.meta.dirname, "package"), cwd, { recursive: true });
-await writeFile(join(cwd, "package.json"), '{"type": "module"}');
+await writeFile(join(cwd, "package.json"), "{}");
 await writeFile(join(cwd, "bot.ts"), example("ts"));
 shell(example("sh"));
 await rm(CHECKOUT, { recursive: true });

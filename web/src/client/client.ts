@@ -59,7 +59,10 @@ export class Client {
   ): Promise<Receipt> {
     options.signal?.throwIfAborted();
     const bytes = typeof payload === "string" ? new TextEncoder().encode(payload) : payload;
-    // The node would refuse it too, but past 1 MiB by closing the whole connection.
+    // Unlike `instanceof`, this also knows the bytes of another realm.
+    if (Object.prototype.toString.call(bytes) !== "[object Uint8Array]") {
+      throw new LedgerpostError("invalid", "a payload is a string or a Uint8Array");
+    }
     if (bytes.length > MAX_PAYLOAD) {
       throw new LedgerpostError("too_large", "a message holds at most 64 KiB; split it");
     }

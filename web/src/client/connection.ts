@@ -23,6 +23,8 @@ const QUIET_MS = 2000;
 const OVERDUE_MS = 3000;
 /** A reader that falls this far behind loses its subscription, and resumes from its cursor. */
 const MAX_UNREAD = 1024;
+/** The node ends the whole connection at a larger one. */
+const MAX_FRAME = 1 << 20;
 
 let Socket: typeof WebSocket | undefined;
 
@@ -121,8 +123,8 @@ export class Connection {
       this.requests.delete(tag);
       if (request.type === "subscribe" && !this.failure) this.send({ type: "unsubscribe", tag });
     });
-    this.requests.set(tag, answers);
     this.send({ ...request, tag });
+    this.requests.set(tag, answers);
     return answers;
   }
 
@@ -165,7 +167,12 @@ export class Connection {
   }
 
   private send(frame: object): void {
-    this.socket.send(stringify(frame));
+    const text = stringify(frame);
+    // A unit of UTF-16 takes at most three bytes.
+    if (3 * text.length > MAX_FRAME && new TextEncoder().encode(text).length > MAX_FRAME) {
+      throw new LedgerpostError("too_large", "a call holds at most 1 MiB");
+    }
+    this.socket.send(text);
   }
 
   private read({ tag, ...frame }: Frame, greet: (hello: Hello) => void): void {

@@ -29,8 +29,13 @@ export function toBase64(bytes: Uint8Array | number[]): string {
 }
 
 /** Keeps any path of the endpoint, for a node behind a proxy. */
-export const locate = (endpoint: Endpoint, path: string) =>
-  new URL(`${String(endpoint.url).replace(/\/$/, "")}/v1/${path}`);
+export function locate(endpoint: Endpoint, path: string): URL {
+  const url = `${String(endpoint.url).replace(/\/$/, "")}/v1/${path}`;
+  if (!URL.canParse(url) || !new URL(url).host) {
+    throw new LedgerpostError("invalid", "a node's address looks like http://127.0.0.1:7700");
+  }
+  return new URL(url);
+}
 
 /** A `GET`, or with a `question` a `POST`. */
 export async function call<T>(endpoint: Endpoint, path: string, question?: object): Promise<T> {
