@@ -202,7 +202,7 @@ impl Session {
 
 /// A device is known by its token, and by the name that its client gives.
 pub(super) fn device(user: &User, client_name: &str) -> String {
-    let names = codec::encode(&(user.device.as_ref().map(|it| &it.name), client_name));
+    let names = codec::encode(&(&user.token_hash, client_name));
     format!("{} {}", user.key, &blake3::hash(&names).to_hex()[..16])
 }
 

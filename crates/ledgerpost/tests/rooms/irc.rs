@@ -469,3 +469,25 @@ async fn a_device_with_its_own_token_is_not_taken_to_have_what_another_was_shown
         assert_eq!(said.contains(" LATE_MESSAGES "), is_warned, "{said}");
     }
 }
+
+#[tokio::test]
+async fn one_who_has_fetched_the_history_is_told_again_when_more_old_messages_come() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let cy = Person::new(&bob.node, "cy").await;
+    cy.call("join", ada.call("link", json!({ "room": room })).await).await;
+    for (person, words) in [(&bob, "first"), (&cy, "second")] {
+        let (who, message) = (person.id().await, ada.say(&room, words).await);
+        ada.call("set_role", json!({ "room": room, "who": who, "role": "moderator" })).await;
+        person.call("delete", json!({ "room": room, "message": message })).await;
+    }
+    ada.sees(&room, &[]).await;
+    let mut irc = Irc::log_in(&ada, "sasl").await;
+    irc.after(" JOIN ").await;
+    ada.say(&room, "third").await;
+    for (person, words) in [(bob, "first"), (cy, "second")] {
+        ada.call("remove", json!({ "room": room, "who": person.id().await, "undo": true })).await;
+        let advice = irc.after("them: /quote CHATHISTORY ").await;
+        assert!(irc.history(&advice).await.contains(words));
+    }
+}

@@ -72,6 +72,7 @@ impl Task {
         self.batch = Some("chathistory");
         self.then(move |rooms, out| {
             let Some(seat) = rooms.seats.get_mut(&id) else { return };
+            seat.is_advised = false;
             for (message, counts) in found.messages {
                 let post = seat.post(&rooms.reader.caller, &message, out);
                 if counts {

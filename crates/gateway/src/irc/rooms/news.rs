@@ -162,6 +162,7 @@ impl Rooms {
             let Some(seat) = self.seats.get_mut(&message.room) else { continue };
             let is_repeat = updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
+            seat.is_advised &= message.position <= seat.shown;
             seat.shown = seat.shown.max(message.position);
             if self.posts.remove(message.id) || is_repeat {
                 continue;
@@ -169,7 +170,6 @@ impl Rooms {
             if message.position < seat.shown {
                 seat.advise(out);
             } else {
-                seat.is_advised = false;
                 out.post(&seat.post(caller, message, out));
             }
         }

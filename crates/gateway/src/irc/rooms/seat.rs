@@ -36,7 +36,7 @@ pub struct Seat {
     pub edge: u64,
     /// The position of its last live line. No later line may stand before that.
     pub shown: u64,
-    /// Since that line, the client has been told that the history has more.
+    /// Since that line and its last query, the client has been told that the history has more.
     pub is_advised: bool,
 }
 
