@@ -112,3 +112,8 @@ Its stress load followed an overloaded run, and is the worst that we have seen. 
 
 **Two deliveries never came in the run with faults:** publish 28834 from n484 to n219, and 59629 from n957 to n279. The driver waits 30 s after its last answer.
 We suspect quiet streams whose source and entry died together, since a death no longer makes every link beat, and a quiet shortcut's beat can be 260 s away. That would be a delay and no loss, but past the promised minute. It is not traced.
+
+## Overload, and the late deliveries
+
+**The questions.** Does a gate that hears of late requests keep more of the stress load on real cores, and what is the highest rate that holds? Does every delivery come under real faults, now that a stream's path is probed?
+The imitation has no tunnel and no disk, so it cannot give that rate. It takes the same 50 machines.
