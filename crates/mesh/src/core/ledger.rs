@@ -63,6 +63,7 @@ impl Core {
             }
             ledger::Action::Send { account, note } => {
                 if let Some(link) = self.links.of_account(account) {
+                    self.transfer.note_signing(self.now.instant, link);
                     self.send(link, Frame::Ledger(Box::new(note)));
                 }
             }

@@ -15,6 +15,10 @@ const RETRY: Duration = ledger::LULL.saturating_add(Duration::from_secs(10));
 const GRACE_TRIPS: u32 = 4;
 const GRACE_REQUESTS: u8 = 128;
 
+/// Work or a signature that left so long before a request may not have counted yet. A failing peer
+/// must pass four rounds, and a signature can wait behind later requests.
+const LATELY: Duration = Duration::from_secs(5);
+
 /// How we stand with one neighbour, by its word and by our own knowledge.
 #[derive(Default)]
 pub struct Arrears {
@@ -24,28 +28,36 @@ pub struct Arrears {
     failed_its_last: bool,
     /// We refused that for the neighbour's own standing, which is no excuse.
     by_choice: bool,
-    /// When we last served it.
+    /// When we last served it, and last sent it our part of a checkpoint.
     served_at: Instant,
+    pub signed_at: Instant,
     /// When the grace of its present hold ends, and the requests that it may yet refuse within that.
     grace: Option<(Instant, u8)>,
 }
 
 impl Arrears {
-    /// Takes in the neighbour's refusal, and returns what it means for the work itself.
-    /// A hold is a refusal for quota, unless we know of a cause that will pass.
-    pub fn on_refused(&mut self, now: Instant, reason: Refusal, saving: bool) -> Refusal {
-        let excused = match reason {
+    /// Takes in the neighbour's refusal of what was `asked` then, and returns what it means for the
+    /// work itself. A hold is a refusal for quota only if we neither do what it is for, nor know why not.
+    pub fn on_refused(
+        &mut self,
+        (now, asked): (Instant, Instant),
+        reason: Refusal,
+        saving: bool,
+    ) -> Refusal {
+        let cause = match reason {
             Refusal::NotSigning => {
                 self.unsigned = true;
-                saving
+                let is_unread = asked - self.signed_at < LATELY;
+                saving.then_some(reason).or(is_unread.then_some(Refusal::Unsettled))
             }
             Refusal::NotServing => {
                 self.unserved = Some(now + RETRY);
-                self.failed_its_last && !self.by_choice
+                let has_tried = self.failed_its_last || asked - self.served_at < LATELY;
+                (has_tried && !self.by_choice).then_some(reason)
             }
             other => return other,
         };
-        if excused { reason } else { Refusal::OverQuota }
+        cause.unwrap_or(Refusal::OverQuota)
     }
 
     /// It holds a request that was `asked` then. Whether the signature or the work that it waits for
@@ -106,7 +118,10 @@ mod tests {
         let heard = [Refusal::Overloaded, Refusal::NotSigning].map(|ours| {
             let mut arrears = Arrears::default();
             arrears.on_turned_down(ours);
-            (arrears.on_refused(Instant(0), Refusal::NotServing, false), arrears.is_standoff())
+            (
+                arrears.on_refused(Default::default(), Refusal::NotServing, false),
+                arrears.is_standoff(),
+            )
         });
         assert_eq!(heard, [(Refusal::NotServing, false), (Refusal::OverQuota, true)]);
     }

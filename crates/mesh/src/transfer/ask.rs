@@ -186,7 +186,8 @@ impl Transfer {
         let passes = reason == Refusal::NotServing && is_serving
             || may_pass && peer.arrears.is_in_grace(net.now, ask.sent);
         let reason = if passes { Refusal::Unsettled } else { reason };
-        let reason = peer.arrears.on_refused(net.now, reason, net.ledger.is_saving(link.account));
+        let saving = net.ledger.is_saving(link.account);
+        let reason = peer.arrears.on_refused((net.now, ask.sent), reason, saving);
         if ask.paid == 0 && ask.open & !places == 0 {
             // Only what it refuses outright is for its own queue.
             let own = direct

@@ -313,11 +313,13 @@ impl Transfer {
         }
         if blocked[..chosen.len()].iter().any(Option::is_some) {
             // Copies that cannot make a quorum would be wasted, so none is asked for. But three
-            // answers to a read make a partial page, or show its user that one would do.
+            // answers to a read make a partial page, or show its user that one would do. And any
+            // proof passes a probe, without which a busy keeper would shed us as a newcomer for good.
             let has_majority =
                 kind.is_read && blocked.iter().filter(|it| it.is_none()).count() >= COPIES;
-            for (leg, blocked) in
-                idle.iter().zip(blocked).filter(|it| it.1.is_some() || !has_majority)
+            let is_probe = idle.iter().any(|leg| link_to(leg) == Some(self.jobs[&number].link()));
+            let is_futile = !has_majority && !is_probe;
+            for (leg, blocked) in idle.iter().zip(blocked).filter(|it| it.1.is_some() || is_futile)
             {
                 let said = blocked.or(self.doubted.get(&leg.keeper).and_then(|it| it.1));
                 let (reason, word) =

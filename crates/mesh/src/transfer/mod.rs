@@ -196,6 +196,11 @@ impl Transfer {
         }
     }
 
+    /// The ledger has sent the neighbour our part of a checkpoint.
+    pub fn note_signing(&mut self, now: Instant, link: LinkId) {
+        self.peer(link).arrears.signed_at = now;
+    }
+
     pub fn handle_slow(&mut self, net: &Net, link: LinkId, delay: Duration) {
         if net.links.get(link).is_some() {
             self.peer(link).slowness = Fading::new(net.now, delay);

@@ -59,6 +59,28 @@ fn an_overloaded_node_is_routed_around_and_never_convicted() {
     }
 }
 
+#[test]
+fn new_relays_pass_their_probes_though_one_of_three_stores_sheds_them() {
+    for seed in 0..4 {
+        let mut world = World::new(lossy(seed, 3, 12));
+        let slow = |setup, now| filter(Box::new(Core::new(setup, now)), Queue(SECOND / 10));
+        world.set_build(Node(0), Arc::new(slow));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let (stores, relays) = (world.stores(), world.relays());
+        for second in 0..40 {
+            offer(&mut world, &relays, 13, SECOND);
+            for heard in world.replies() {
+                let mesh::Reply::Published(Err(refusal)) = heard.reply else { continue };
+                assert_eq!(refusal, base::Refusal::Overloaded, "seed {seed}, after {second} s");
+            }
+            for report in world.ledgers(&stores).into_iter().flatten() {
+                assert!(report.trusted, "seed {seed}: {report:?}");
+            }
+        }
+    }
+}
+
 /// Says that the link to `peer` has a long queue for a while, and counts what it asks meanwhile.
 struct Jam {
     peer: NodeId,

@@ -18,8 +18,10 @@ enum Lapse {
     Refuses(Refusal),
     Silent,
     StopsSigning,
-    /// The one that is not its choice.
+    // These two are not its choice.
     CannotSave,
+    /// Requests reach it damaged.
+    CannotRelay,
 }
 
 #[derive(Clone, Default)]
@@ -52,6 +54,12 @@ impl Filter for Lapsing {
             }
             (Some(Lapse::Silent), Input::Frame { frame: Frame::Request(_), .. })
             | (Some(Lapse::StopsSigning), Input::Frame { frame: Frame::Ledger(_), .. }) => {}
+            (Some(Lapse::CannotRelay), mut input) => {
+                if let Input::Frame { frame: Frame::Request(request), .. } = &mut input {
+                    request.need = 0;
+                }
+                pass.inward(input);
+            }
             (None, input) => {
                 self.unsaved.drain(..).for_each(|save| pass.outward(save));
                 pass.inward(input);
@@ -136,6 +144,44 @@ fn a_node_that_cannot_save_for_ten_minutes_is_never_blamed_and_recovers() {
     assert!(outcomes(&mut world, victim.0).ends_with(&[Ok(()); 1_000]));
     for report in world.ledgers(&world.nodes().collect::<Vec<_>>()).into_iter().flatten() {
         assert!(!report.blamed && report.throttled_total + report.refused_total == 0, "{report:?}");
+    }
+}
+
+/// A hold outlasts its cause by four rounds.
+#[test]
+fn a_node_that_serves_again_hears_of_no_debt_while_it_is_still_held() {
+    for (seed, restarts) in (0..8).zip([false, true].repeat(4)) {
+        let mut world = World::running(lossy(seed, 3, 0));
+        let (node, switch) = add_lapsing(&mut world, Lapse::CannotRelay);
+        switch.set(true);
+        world.run_for(5 * SECOND);
+        offer(&mut world, &[node], 20, (8 + 4 * seed as u32) * SECOND);
+        assert!(world.stores().into_iter().all(|store| !account(&mut world, store, node).trusted));
+
+        switch.set(false);
+        if restarts {
+            world.kill(node);
+            world.start(node);
+        }
+        offer(&mut world, &[node], 200, 30 * SECOND);
+        let ends = outcomes(&mut world, node);
+        assert_eq!(ends.iter().filter(|end| end.is_err_and(Refusal::is_for_debt)).count(), 0);
+        assert!(ends.ends_with(&[Ok(()); 1_000]));
+    }
+}
+
+#[test]
+fn a_busy_new_member_hears_of_no_debt_while_its_first_signature_is_on_its_way() {
+    for seed in 0..20 {
+        let mut settings = lossy(seed, 3, 0);
+        settings.wires.rtt = SECOND * 7 / 10;
+        let mut world = World::running(settings);
+        let node = world.add(Role::Relay);
+        world.start(node);
+        offer(&mut world, &[node], 500, 15 * SECOND);
+        let ends = outcomes(&mut world, node);
+        let told = ends.iter().filter(|end| end.is_err_and(Refusal::is_for_debt)).count();
+        assert!(told == 0 && ends.contains(&Ok(())), "seed {seed}: told {told} times");
     }
 }
 
