@@ -39,7 +39,10 @@ pub enum Refusal {
     TooHot,
     #[error("this node has no link to the rest of the network; check its connection")]
     Isolated,
-    #[error("the message's time is too far from the keepers' clocks; set this node's clock")]
+    #[error(
+        "the message's time is too far from the keepers' clocks; set this node's clock if it is \
+         wrong, and retry"
+    )]
     BadClock,
     /// Said only by the origin, of a publish that it has not sent.
     #[error("this node's clock is too far from its neighbours'; set it")]
@@ -93,8 +96,9 @@ pub enum Refusal {
     Stranded,
     /// Said only by the origin, in place of [`Refusal::NeverStored`].
     #[error(
-        "an earlier try had a wrong time, and may be on the disk of a store that lately dropped out, \
-         lost power or was restored; send it as a new message, which may then appear twice"
+        "an earlier try had a wrong time, and may be on the disk of a store that does not answer, \
+         or lately lost power or was restored; retry later, or send it as a new message, which may \
+         then appear twice"
     )]
     MaybeStored,
 }

@@ -348,9 +348,16 @@ impl CatchUp {
         let stores = earlier.iter().flat_map(|past| &past.keepers).chain(&self.candidates);
         let formers: Set<_> = stores.filter(|id| !memory.keepers.contains(id)).copied().collect();
         let (now, span) = (cx.now.instant, memory.epoch.span);
-        for former in formers {
+        // A departure joins spans, and a store that returns cannot clear those that it never kept.
+        let parts_of = |former: NodeId| {
+            let groups = earlier.iter().filter(|past| past.keepers.contains(&former));
+            let kept: Vec<_> = groups.map(|past| past.span).collect();
+            let are_parts = !kept.is_empty() && kept.iter().all(|it| span.covers(it));
+            (former, if are_parts { kept } else { vec![span] })
+        };
+        for (former, parts) in formers.into_iter().map(parts_of).collect::<Vec<_>>() {
             let disk = Whose::Life(former, cx.lives.of(&former).life.process);
-            cx.away.add(now, (disk, span, MATTERS_FOR));
+            parts.into_iter().for_each(|part| cx.away.add(now, (disk, part, MATTERS_FOR)));
             if let Some((_, standing)) = self.standings().find(|it| it.0 == former) {
                 cx.away.on_merged(now, disk, span, &standing.away);
             }

@@ -360,6 +360,11 @@ impl Client {
             Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {
                 self.look_for(cx, calls, errand)
             }
+            Purpose::Publish(calls)
+                if result == Err(Refusal::BadClock) && errand.quorum.is_undecided() =>
+            {
+                self.on_published(cx, &calls, &errand, Err(Refusal::MaybeStored))
+            }
             // Its keepers have changed since they refused it, and the new ones must do so too.
             Purpose::Voiding(calls, publish)
                 if result == Err(Refusal::StaleView) && cx.net.now < publish.task.deadline =>

@@ -386,9 +386,13 @@ impl Quorum {
     }
 
     pub fn is_hopeless(&self) -> bool {
-        let unheard = |it: &Keeper| !it.out && it.proven.is_none();
         self.keepers.iter().filter(|it| !it.out || it.proven.is_some()).count() < self.need()
-            && !(self.thorough && self.keepers.iter().any(unheard))
+            && !self.is_undecided()
+    }
+
+    /// Whether it must [ask all](Self::ask_all), and some keeper has yet to say if it has the message.
+    pub fn is_undecided(&self) -> bool {
+        self.thorough && self.keepers.iter().any(|it| !it.out && it.proven.is_none())
     }
 
     /// What has cost it the quorum: of the obstacles that would be easiest to remove for one, the

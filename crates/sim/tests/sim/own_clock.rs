@@ -175,6 +175,20 @@ fn with_lone_wild_copy() -> (World, Record, Node) {
     (world, record, taker)
 }
 
+#[test]
+fn a_retry_with_a_wild_time_names_the_keeper_that_is_down_and_not_a_clock_that_is_right() {
+    for stores in [3, 5] {
+        for down in [World::kill, World::pause] {
+            let mut world = World::running(lossy(1, stores, 1));
+            let (origin, record) = (world.relays()[0], seal_wild(&mut world, 0));
+            down(&mut world, Node(0));
+            for _ in 0..3 {
+                assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
+            }
+        }
+    }
+}
+
 /// A void message is sent again as another, so its user would see both.
 #[test]
 fn a_wild_try_is_not_void_while_a_store_that_took_it_is_voted_out() {
@@ -260,6 +274,59 @@ fn a_wild_try_that_nobody_took_is_void_once_a_store_that_was_voted_out_is_back()
         come(&mut world, store);
         world.run_for(15 * SECOND);
         assert_wild_tries_are_void(&mut world);
+    }
+}
+
+#[test]
+fn a_wild_try_is_void_in_the_spans_that_a_store_which_is_voted_out_never_kept() {
+    for stores in 6..10 {
+        let mut world = with_quick_votes(stores);
+        let (origin, gone) = (world.relays()[0], world.id(Node(0)));
+        let directory = world.setup(origin).directory.clone();
+        let was_kept = |it| directory.group(topic(it).id().prefix()).keepers.contains(&gone);
+        world.kill(Node(0));
+        world.run_for(60 * SECOND);
+        for number in (0..100).filter(|&it| !was_kept(it)) {
+            let record = seal_wild(&mut world, number);
+            assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::NeverStored));
+        }
+    }
+}
+
+/// A keeper has missed the moment at which others merged from a store, and no longer hears that store.
+#[test]
+#[should_panic(expected = "MaybeStored")]
+fn a_wild_try_that_nobody_took_is_void_once_a_store_is_back_from_a_vote_over_long_links() {
+    for seed in 0..40 {
+        let mut settings = lossy(seed, 6, 1);
+        (settings.replica.vote_out_after, settings.wires.rtt) = (15 * SECOND, SECOND * 2 / 5);
+        let mut world = World::running(settings);
+        world.kill(Node(0));
+        world.run_for(30 * SECOND);
+        world.start(Node(0));
+        world.run_for(30 * SECOND);
+        assert_wild_tries_are_void(&mut world);
+    }
+}
+
+#[test]
+fn no_wild_try_is_void_in_any_of_the_spans_of_a_store_that_took_it_and_is_voted_out() {
+    for stores in 6..12 {
+        let mut world = with_quick_votes(stores);
+        let (origin, taker) = (world.relays()[0], Node(0));
+        let mut records: Vec<_> = (0..100).map(|number| seal_wild(&mut world, number)).collect();
+        world.set_clock(taker, DAYS_40);
+        records.iter().for_each(|it| _ = world.command(origin, Command::Publish(it.clone())));
+        world.run_for(SECOND / 4);
+        world.set_clock(taker, 0);
+        world.kill(taker);
+        let taken = world.disk(taker).messages();
+        records.retain(|record| taken.contains(&record.id()));
+        assert!(records.len() > 10);
+        world.run_for(60 * SECOND);
+        for record in &records {
+            assert_eq!(try_once(&mut world, origin, record), Err(Refusal::MaybeStored));
+        }
     }
 }
 
