@@ -7,7 +7,7 @@ use base::{Instant, Key, Message, Refusal, Stamp, Topic};
 use super::suspicion::{Lack, Suspicion};
 use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
-use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch};
+use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch, longest_interval};
 use super::{Handover, Manner, Queue};
 use crate::api::{Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
@@ -59,6 +59,8 @@ pub struct Follower {
     source: LinkId,
     /// It pays for nothing that arrived before.
     pub began: Stamp,
+    /// When it last began a check.
+    checked: Instant,
     /// When the user last got a cursor, and a message.
     moved: Instant,
     fed: Option<Instant>,
@@ -111,6 +113,7 @@ impl Follower {
             told,
             source: LOCAL,
             began,
+            checked: cx.now,
             moved: cx.now,
             fed: None,
             suspicion: None,
@@ -287,12 +290,20 @@ impl Follower {
         Ok(())
     }
 
-    /// Its [`Watch`] is due.
-    pub fn check(&mut self, cx: &mut Cx, queue: &mut Queue, usual: Duration) -> Verdict {
+    /// Its [`Watch`] is due. Neither strain nor a spent budget may let its cursor outlast the `retention`.
+    pub fn check(
+        &mut self,
+        cx: &mut Cx,
+        queue: &mut Queue,
+        usual: Duration,
+        retention: Option<Duration>,
+    ) -> Verdict {
         let is_routine = self.watch.interval.is_none() && !cx.host.is_strained();
         let verdict = self.watch.on_due(cx.now, cx.patience(self.source, QUICKEST_CHECK), usual);
         let is_wanted = verdict != Verdict::Nothing && self.is_live();
-        if is_wanted && (is_routine || cx.may_check(self.source)) {
+        let is_overdue = retention.is_some_and(|it| cx.now - self.checked >= longest_interval(it));
+        if is_wanted && (is_routine || is_overdue || cx.may_check(self.source)) {
+            self.checked = cx.now;
             self.sweep(cx.now, queue, Cause::Check, false);
         }
         verdict

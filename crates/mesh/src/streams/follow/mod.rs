@@ -240,7 +240,7 @@ impl Followers {
             };
             follower.timer = Instant::MAX;
             if follower.watch.due <= cx.now {
-                if follower.check(cx, &mut self.queue, usual) == Verdict::Withheld {
+                if follower.check(cx, &mut self.queue, usual, self.retention) == Verdict::Withheld {
                     cx.budgets.busy_checks.earn(cx.now, 1.0);
                     self.wishes.push_back(Wish::Doubt(follower.topic.id()));
                 }

@@ -50,6 +50,11 @@ pub fn usual_interval(followers: usize) -> Duration {
     CHECK_SPACING.saturating_mul(followers as u32).min(SLOWEST_CHECK)
 }
 
+/// Between the checks that keep a cursor from expiring. They are not as frequent as for a doubt.
+pub fn longest_interval(retention: Duration) -> Duration {
+    (retention / 4).max(2 * UNSURE_CHECK)
+}
+
 impl Watch {
     pub fn on_start(&mut self) {
         (self.awaited, self.unwitnessed) = (None, None);
@@ -73,10 +78,9 @@ impl Watch {
         }
     }
 
-    /// Has the next check, which renews the cursor, come well within the `retention`, though not as
-    /// often as for a doubt.
+    /// Has the next check, which renews the cursor, come well within the `retention`.
     pub fn outrun(&mut self, now: Instant, retention: Duration) {
-        self.due = self.due.min(now + (retention / 4).max(2 * UNSURE_CHECK));
+        self.due = self.due.min(now + longest_interval(retention));
     }
 
     /// History has shown a message first. The stream has until `due` to bring it.

@@ -220,3 +220,18 @@ fn a_cursor_is_cleared_after_a_refill_though_other_topics_have_expired_since() {
     replace_each_disk(&mut world, |_| Disk::default());
     assert!(!is_told(&mut world, &readers.whole), "it is told in vain");
 }
+
+/// It starts from the keepers' last reports, which are from just after the message.
+#[test]
+#[should_panic(expected = "too early")]
+fn a_new_streams_cursor_lasts_for_a_whole_retention() {
+    let mut world = with_retention(1, 5, RETENTION);
+    let relay = world.relays()[0];
+    world.subscribe(relay, &topic(0), None).unwrap();
+    world.publish(relay, &topic(0), b"m").unwrap();
+    world.run_for(6 * SECOND);
+    let call = world.command(relay, Command::Subscribe { topic: topic(0), after: None });
+    let mesh::Reply::Subscribed(Ok(cursor)) = world.wait(call) else { panic!("it is refused") };
+    world.run_for(RETENTION - 3 * SECOND);
+    assert!(!is_told(&mut world, &cursor), "it is told too early");
+}

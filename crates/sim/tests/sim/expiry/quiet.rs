@@ -54,3 +54,49 @@ fn quiet_streams_keep_their_cursors_fresh_once_the_retention_has_become_shorter(
     world.run_for(10 * SECOND);
     assert_eq!(expired_after(&mut world, 0), 0);
 }
+
+fn count_warnings(world: &mut World) -> usize {
+    let is_warning = |it: &&sim::Heard| matches!(it.reply, Reply::Notice(mesh::Notice::Expired));
+    world.replies().iter().filter(is_warning).count()
+}
+
+/// Has two of five stores down for so many `seconds`.
+fn restart_two_keepers(world: &mut World, seconds: u32) {
+    let keepers = world.stores().split_off(3);
+    keepers.iter().for_each(|&store| world.kill(store));
+    world.run_for(seconds * SECOND);
+    keepers.iter().for_each(|&store| world.start(store));
+}
+
+/// A stream that has read too few keepers checks more often for a while, and all such share a budget.
+#[test]
+fn many_quiet_streams_hear_of_no_expiry_a_retention_after_two_keepers_were_down() {
+    let mut world = with_retention(1, 5, 60 * SECOND);
+    let reader = world.relays()[0];
+    (0..300).for_each(|number| _ = world.subscribe(reader, &topic(number), None).unwrap());
+    (0..300).for_each(|number| _ = world.send(reader, &topic(number), b"m"));
+    world.run_for(5 * SECOND);
+    restart_two_keepers(&mut world, 20);
+    world.run_for(40 * SECOND);
+    world.pause(reader);
+    world.run_for(20 * SECOND);
+    world.resume(reader);
+    world.run_for(20 * SECOND);
+    assert_eq!(count_warnings(&mut world), 0);
+}
+
+/// Its last read of enough keepers is a retention old, and from within 13 s of the message.
+#[test]
+#[should_panic(expected = "in vain")]
+fn a_stream_hears_of_no_expiry_after_an_outage_and_a_pause_that_together_last_a_retention() {
+    let mut world = with_retention(1, 5, 60 * SECOND);
+    let reader = world.relays()[0];
+    world.subscribe(reader, &topic(0), None).unwrap();
+    world.publish(reader, &topic(0), b"m").unwrap();
+    restart_two_keepers(&mut world, 25);
+    world.pause(reader);
+    world.run_for(42 * SECOND);
+    world.resume(reader);
+    world.run_for(20 * SECOND);
+    assert_eq!(count_warnings(&mut world), 0, "it is told in vain");
+}
