@@ -49,10 +49,28 @@ A store that returns clears only the life that was missed, since its twin may ha
 - A keeper starts with no note that fellows can confirm. It lost power, or this is a copy from just before the try. The try's time is wrong, so it cannot show that the copy is later.
 
 **Still wider than needed.** A try that was first sent after the power cut is doubted too. So is any beside a store that was voted out and then rebooted cleanly.
-And while a keeper is down but not yet voted out, the refusal can still blame the clock.
 
 **On real nodes**, six stores, two runs: 25 of 27 keys that were doubted while a store was out were called void 15 s after its return, and none appeared twice.
 The other two were still doubted after a kill, on a machine with four times its load. That is not traced.
 
 **Tests.** Three fail under the first rule: `a_wild_try_that_nobody_took_is_void…` (two) and `…comes_back_from_a_vote_empty`. Two more guard the saving and the handing over, and pass under both.
 Trial seeds 9600000 to 9600199 pass.
+
+## The refusals that were left
+
+**A keeper that was down was reported as a wrong clock**, since the other four had refused the time. While some keeper has yet to say whether it has the try, the refusal now says so
+(`a_retry_with_a_wild_time_names_the_keeper…`). `Unreachable` was the first choice, but says nothing of the earlier try.
+
+**Keys that stayed doubted after a return** showed in the simulator too, in 75 of 240 runs, with round trips of 40 to 400 ms and up to 10% loss. Two causes were found.
+
+1. A vote joins two spans, and the disk was listed for both. Its return cleared only the one that it keeps.
+2. A keeper lists a store that has since handed the span over, and shares no span with it afterwards. It has probably missed the moment at which two fellows said that they had merged from it.
+
+| option | runs that still doubt a key | verdict |
+|---|---|---|
+| list a disk only for the spans that it kept | 3 of 240, against 20, at up to 150 ms and 2% loss | Chosen. Over worse links some keepers still list it for both. |
+| that, and remember fellows' claims during a catch-up | 42 of the first 240 | Dropped: the runs that were traced to the second cause still failed. |
+| believe the store's own beat, once it no longer names the span | 54 of the first 240 | Dropped: the keeper that still doubts gets no beats from it. |
+| also ask it for beats | not run | That makes it a fellow, whose word counts for more, and any source can have a store listed. |
+
+The rest is open, with a test that is expected to fail (`…back_from_a_vote_over_long_links`). It needs a question that a store answers for one that is not its fellow.

@@ -80,5 +80,30 @@ Each needs a cursor that is older than the retention, for which "may have expire
 
 Neither narrowing was built. Both add rules to spare one notice to a reader that has been away for a month.
 
-**A stream's warning can come early.** In trial seed 9300704 a stream's cursor was checked only up to 3.7 s, and its reader had been at the end at 7.7 s. With a damaged disk and a power cut in the network, it was warned 3.5 s before the retention had passed since then.
-Only the root had spoken for those seconds. The trial allows 3 s. This is not mended.
+A larger outline would pass the third test, and mend nothing in a busy span. Copying notes needs a paged question that older stores lack, and a write to the log's notes before the store is ready.
+
+## Live streams that were warned in calm times
+
+On real processes with a retention of 60 s, five runs of five warned from one to five streams that had missed nothing.
+
+**Cause.** A quiet stream's cursor moves only when it checks history, which is due every quarter of a retention. But a node that is strained skipped every check.
+And after one read of too few keepers, a stream's checks count as doubts for minutes, and all its node's doubts share a budget of one in 2 s for each family of sources.
+The warned cursors that were traced had not been checked for 68 s or more. At 30 days it would take a month of either.
+
+**Fix.** The check that a quarter of the retention calls for is exempt from both. `many_quiet_streams_hear_of_no_expiry…` gave 173 warnings to 300 streams before, and gives none now. Two more real runs had none in vain.
+
+**Wrong guesses.** The floors of a refill, and then a chapter that another reader strikes. About 170 simulated runs of those showed nothing, with 16 streams or fewer and no strain.
+The test needs no refill, but only two keepers that are down. Printing each warned cursor's marks on real processes led to that.
+
+### Two early warnings remain
+
+In both, the cursor was last checked a retention ago, within 13 s of a message, so notes cannot clear it.
+
+| case, with a test that is expected to fail | the history that looks the same |
+|---|---|
+| Two keepers are down for 25 s, and the reader's node is then paused for 42 s of a retention of 60 (`a_stream_hears_of_no_expiry_after_an_outage…`). | The two acknowledged a message with a third as they went, which kept quiet about it. It expired during the pause. |
+| A new stream starts from its channel's last reports, which can be seconds old. It is then warned that much early (`a_new_streams_cursor_lasts…`). | A message came after those reports, and had not reached the channel. The stream would have given it. |
+
+The second fits trial seed 9300704, where a cursor was checked up to 3.7 s, its reader had been at the end at 7.7 s, and the warning was 3.5 s early. That seed no longer shows it.
+Reading four keepers before each answer to a subscription would shorten this to a round trip, at the price of the sharing that makes subscriptions cheap.
+Counting from the subscription would hide the loss in the second column.
