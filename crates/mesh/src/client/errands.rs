@@ -3,18 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Map, Refusal};
+use base::{COPIES, GROUP, Instant, Map, Refusal};
 use ledger::Lane;
 use membership::View;
 
 use super::Context;
 use super::bars::Bars;
 use super::errand::{Errand, FOURTH_PATIENCE, Next, Task};
-use super::gate::{Gate, PATIENCE, Turn};
+use super::gate::{Gate, PATIENCE, TARGET, Turn};
 use super::quorum::Whom;
 use crate::api::DEADLINE;
 use crate::timers::Timers;
-use crate::transfer::{Kind, Outcome, Ticket};
+use crate::transfer::{Kind, Outcome, Over, Ticket};
 
 /// Bounds the work of a node whose keepers cannot be reached.
 const MAX_ERRANDS: usize = 1 << 16;
@@ -58,7 +58,15 @@ enum Stage {
     /// It takes up room at its gate, until it is refused or meets a stalled link. So those for a
     /// dead group hold up no others, and those that wait in a queue do.
     Counted,
+    /// It has been late in a queue, and takes up that room until it ends.
+    Queued,
     Free,
+}
+
+impl Stage {
+    fn takes_room(self) -> bool {
+        matches!(self, Self::Counted | Self::Queued)
+    }
 }
 
 impl<P> Errands<P> {
@@ -105,9 +113,14 @@ impl<P> Errands<P> {
             Outcome::Failed(failed) => return errand.on_failed(cx, &mut self.bars, failed),
             Outcome::Dropped(slots) => return errand.quorum.stop_waiting(slots),
             Outcome::Over(over) => {
-                if (over.late == 0 || over.stalled) && entry.stage == Stage::Counted {
+                let gate = &mut self.gates[gate_of(errand.task.kind())];
+                let is_queued = slowness(cx, errand, over) > TARGET && !hangs_on_one_keeper(errand);
+                if is_queued && entry.stage.takes_room() {
+                    entry.stage = Stage::Queued;
+                    gate.on_late(cx.net.now);
+                } else if (over.late == 0 || over.stalled) && entry.stage == Stage::Counted {
                     entry.stage = Stage::Free;
-                    self.gates[gate_of(errand.task.kind())].leave();
+                    gate.leave();
                 }
                 let next = errand.on_over(cx, over, strained);
                 self.unsure.extend(errand.awaits_fourth().then_some(ticket.errand));
@@ -184,7 +197,7 @@ impl<P> Errands<P> {
         self.gates.iter_mut().for_each(|gate| gate.tick(now, hidden));
         self.outages.retain(|_, refused| now - *refused < OUTAGE);
         self.table.shrink_to(2 * self.table.len() + 8);
-        let counted = || self.table.values().filter(|it| it.stage == Stage::Counted).count();
+        let counted = || self.table.values().filter(|it| it.stage.takes_room()).count();
         debug_assert_eq!(self.gates.iter().map(Gate::under_way).sum::<usize>(), counted());
     }
 
@@ -244,16 +257,14 @@ impl<P> Errands<P> {
             result = Err(debt);
         }
         let gate = &mut self.gates[gate_of(errand.task.kind())];
-        if entry.stage == Stage::Counted {
+        if entry.stage.takes_room() {
             gate.leave();
         }
         match result {
             _ if !errand.task.gated || errand.attempts == 0 => {}
             Ok(()) => gate.on_served(now, now - errand.started, errand.queue(cx)),
-            // The keepers that it named may be the only ones that are short.
-            Err(Refusal::Overloaded) if matches!(errand.task.whom, Whom::Exactly(_)) => {}
-            // So may the fourth keeper of a read.
-            Err(Refusal::Overloaded) if errand.quorum.has_majority() => {}
+            Err(Refusal::Overloaded) if hangs_on_one_keeper(errand) => {}
+            Err(Refusal::Unreachable) if entry.stage == Stage::Queued => gate.on_shed(now),
             Err(Refusal::Overloaded | Refusal::RelayBusy) => gate.on_shed(now),
             // The queue is at our own end of its links, so no proof reports it.
             Err(Refusal::Backlogged) => gate.on_shed(now),
@@ -276,6 +287,18 @@ impl<P> Errands<P> {
         }
         self.ended.push_back((entry, result));
     }
+}
+
+/// That of the slowest link on which an attempt is late. A peer's death adds none.
+fn slowness(cx: &Context, errand: &Errand, over: Over) -> Duration {
+    let link_to = |slot| over.relay.or_else(|| Some(cx.net.links.to(&errand.quorum.id(slot))?.0));
+    let links = (0..GROUP as u8).filter(|slot| over.late >> slot & 1 == 1).filter_map(link_to);
+    links.map(|link| cx.transfer.slowness(cx.net.now, link)).max().unwrap_or_default()
+}
+
+/// Whether an overload that holds it up may be one keeper's alone: one that it names, or a read's fourth.
+fn hangs_on_one_keeper(errand: &Errand) -> bool {
+    matches!(errand.task.whom, Whom::Exactly(_)) || errand.quorum.has_majority()
 }
 
 fn need(view: View, task: &Task) -> Need {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use base::{Bucket, Instant, Rate};
 
 /// The queue that the limit aims for, well short of that at which others refuse a contributor.
-const TARGET: Duration = Duration::from_millis(100);
+pub const TARGET: Duration = Duration::from_millis(100);
 /// The least limit of a gate that is not strained.
 const OPENING: f32 = 16.0;
 /// How much of the limit a round trip adds with no queue, or takes with one of twice the target.
@@ -122,6 +122,16 @@ impl Gate {
     pub fn on_shed(&mut self, now: Instant) {
         self.floor.overdraw(now, self.floor_rate(), SHED_COST);
         self.observe(now, 4.0);
+    }
+
+    /// An errand is late on a slow link, though its wait allowed for that. So the queue is growing, and
+    /// the floor has no room for a burst: many origins' together would be seconds of work.
+    pub fn on_late(&mut self, now: Instant) {
+        if self.is_strained(now) {
+            let burst = self.floor.left(now, self.floor_rate()) - self.usual;
+            self.floor.spend(now, self.floor_rate(), burst.max(0.0));
+        }
+        self.on_shed(now);
     }
 
     /// An errand was refused for something else.

@@ -1,4 +1,5 @@
 //! Delay that sending less would not shorten: a line that others fill, a long path, a slow sync.
+//! And a queue, which it would.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ enum Cause {
     Path,
     /// Every store's.
     Sync,
+    /// Its neighbours state a backlog, though far less than they have come to have.
+    Queue,
 }
 
 /// From the [`ONSET`], holds each frame or each sync back for the same time.
@@ -42,10 +45,13 @@ impl Machine for Slow {
             self.core.handle(now, input, out);
         }
         let is_slow = match self.cause {
-            Cause::Line | Cause::Path => matches!(input, Input::Frame { .. }),
+            Cause::Line | Cause::Path | Cause::Queue => matches!(input, Input::Frame { .. }),
             Cause::Sync => matches!(input, Input::Appended { .. }),
         };
         if is_slow && now.instant >= ONSET {
+            if let (Cause::Queue, &Input::Frame { link, .. }) = (self.cause, &input) {
+                self.core.handle(now, Input::Slow { link, delay: SECOND / 5 }, out);
+            }
             self.held.push_back((now.instant + self.delay, input));
         } else {
             self.core.handle(now, input, out);
@@ -127,6 +133,19 @@ fn light_chat_is_not_refused_for_delay_that_it_does_not_cause() {
         }
         20 * 8
     });
+}
+
+#[test]
+fn a_light_origin_refuses_at_its_gate_once_its_publishes_are_late_in_a_queue() {
+    let mut world = slowed(Cause::Queue, 10_000);
+    world.run_until(ONSET);
+    for number in 0..50 {
+        world.send(USER, &topic(number), b"hello");
+        world.run_for(SECOND / 5);
+    }
+    let refusals = refusals(&mut world, 50);
+    let wasted = refusals.iter().filter(|&&it| it != Refusal::Backlogged).count();
+    assert!(wasted < 30, "{wasted} of 50 were sent in vain");
 }
 
 #[test]
