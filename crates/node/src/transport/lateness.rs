@@ -93,6 +93,9 @@ pub struct Lateness {
     /// The mean of those waits.
     wait: Duration,
     waits: Delays,
+    /// The latest, and what two in a row have reached. A node that is far behind turns too seldom for
+    /// the mean to keep up.
+    lasting: (Duration, Fading),
     /// That of the packets which are being read.
     pub last_wait: Duration,
     /// Whether it runs on more than one core. Then it sends reads twice too, while it is at ease: at 2% loss
@@ -121,6 +124,7 @@ impl Default for Lateness {
             lag,
             wait: Duration::ZERO,
             waits,
+            lasting: Default::default(),
             last_wait: Duration::ZERO,
             has_cores: false,
             copy_share: MOST_COPIES,
@@ -200,6 +204,9 @@ impl Lateness {
         if !wait.is_zero() {
             self.wait = (15 * self.wait + wait.min(CROWDED)) / 16;
             self.waits.add(now, wait, 16);
+            let (shorter, known) = (wait.min(self.lasting.0), self.lasting.1.at(now));
+            let is_news = !(known / 4..=known).contains(&shorter);
+            self.lasting = (wait, if is_news { Fading::new(now, shorter) } else { self.lasting.1 });
         }
         if wait >= self.lag(now) {
             self.lag = (wait.min(LONGEST_LAG), now);
@@ -208,7 +215,7 @@ impl Lateness {
 
     /// How long a packet may now wait to be read. Each acknowledgement tells the peer.
     pub fn backlog(&self, now: Instant) -> Duration {
-        self.waits.bound(now)
+        self.waits.bound(now).max(2 * self.lasting.1.at(now))
     }
 
     pub fn lag(&self, now: Instant) -> Duration {
@@ -342,6 +349,16 @@ mod tests {
         for (wait, at_ease, copies) in [(1, true, 100), (3, false, 100), (9, false, 32)] {
             (0..50).for_each(|_| node.on_wait(now, ms(wait)));
             assert_eq!((node.is_at_ease(now), granted(&mut node)), (at_ease, copies));
+        }
+    }
+
+    #[test]
+    fn the_backlog_keeps_up_with_a_wait_that_grows_in_each_turn() {
+        let mut node = Lateness::default();
+        for turn in 1..6 {
+            let (now, wait) = (Instant(0) + turn * 1000 * MS, turn * 500 * MS);
+            node.on_wait(now, wait);
+            assert_eq!(node.backlog(now) >= wait, turn > 1, "in turn {turn}");
         }
     }
 
