@@ -1,5 +1,7 @@
 //! What the driver does for an account by itself, and what it tells one.
 
+use std::collections::BTreeSet;
+
 use base::{Identity, Instant};
 
 use super::api::{Output, Source, Standing};
@@ -11,9 +13,16 @@ use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
-use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, Mark, RecordId, Room, RoomId};
+use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId};
 
 impl Account {
+    fn answer(&mut self, network: &Network, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
+        let open = self.invitations(network).map(|(it, _)| it);
+        for it in open.filter(is_meant).collect::<Vec<_>>() {
+            self.inbox.entry(it.id).and_modify(|it| it.is_answered = true);
+        }
+    }
+
     /// `None` if the room is not on its list.
     pub(super) fn standing(&self, room: &Room) -> Option<Standing> {
         let (joined, person) = (self.rooms.get(&room.id)?, room.roster.person(self.id()));
@@ -94,23 +103,33 @@ impl<E: Clone> Driver<E> {
         true
     }
 
-    /// Those to rooms that the account is not in.
+    /// Those to rooms that the account is not in. Of one sender's to one room, it gives the first.
     pub fn invitations(
         &self,
         id: AccountId,
     ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
         let all = self.account(id).into_iter().flat_map(|it| it.invitations(&self.cx.network));
-        all.filter(move |(invitation, it)| {
-            self.room(id, invitation.body.address.id()).is_err()
+        let (mut all, mut listed) = (all.collect::<Vec<_>>(), BTreeSet::new());
+        all.sort_by_key(|(_, it)| it.sent_at);
+        all.into_iter().filter(move |(invitation, it)| {
+            let room = invitation.body.address.id();
+            self.room(id, room).is_err()
                 && !self.blocked.accounts.contains(&it.from)
                 && !self.blocked.nodes.contains(&it.origin)
+                && listed.insert((room, it.from))
         })
     }
 
     /// Its sender is not told.
     pub fn decline(&mut self, id: AccountId, invitation: RecordId) -> Result<(), Error<E>> {
-        let inbox = &mut self.accounts.get_mut(&id).ok_or(Error::NoAccount)?.inbox;
-        inbox.get_mut(&invitation).ok_or(Error::NoInvitation)?.is_answered = true;
+        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        account.inbox.get(&invitation).ok_or(Error::NoInvitation)?;
+        let open = account.invitations(&self.cx.network).find(|(it, _)| it.id == invitation);
+        if let Some((Signed { author, body, .. }, _)) = open {
+            account.answer(&self.cx.network, |it| {
+                it.author == author && it.body.address == body.address
+            });
+        }
         self.announce_change(id);
         Ok(())
     }
@@ -160,10 +179,7 @@ impl<E: Clone> Driver<E> {
         let (entry, done) = match outcome {
             Outcome::Done(done) => return Ok(done),
             Outcome::Joined(entry) => {
-                let all = account.invitations(&self.cx.network).map(|(it, _)| it);
-                for it in all.filter(|it| it.body.address.id() == room).collect::<Vec<_>>() {
-                    account.inbox.entry(it.id).and_modify(|it| it.is_answered = true);
-                }
+                account.answer(&self.cx.network, |it| it.body.address.id() == room);
                 (entry, Done::Joined(room))
             }
             Outcome::Left(entry) => (entry, Done::Ok),

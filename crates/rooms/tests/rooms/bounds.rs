@@ -56,6 +56,12 @@ fn a_flood_of_requests_from_one_node_pushes_no_other_out_of_an_inbox() {
     world.enter(bob, Request::Direct(ada.id));
     (0..250).for_each(|_| _ = world.enter(mal, Request::Direct(ada.id)));
     world.run(SECOND);
+    assert_eq!(world.invitations(ada).len(), 2, "a repeat is not listed");
+    for _ in 0..250 {
+        let room = world.room(Kind::Public, &[mal]);
+        world.act(mal, room, Action::Invite(ada.id));
+    }
+    world.run(SECOND);
     let senders: Vec<_> =
         world.nodes[ada.node].driver.invitations(ada.id).map(|it| it.1.from).collect();
     assert!(senders.len() == 200 && senders.contains(&bob.id));
