@@ -16,6 +16,20 @@ The present alone would let a wrong clock silence the room. Cursors and floors l
 
 Levels are not in the account's backup or export. That would change a format which other nodes read, to spare a few clicks after a move.
 
+## Deletions that the node has yet to hear of
+
+A node that had been paused for 15 s sent a text that was deleted meanwhile, since a room's messages and its changes come by different streams. That race showed in one run of eight.
+A retry that fell due during the pause lost it whenever the network came back later than the program.
+
+| option | verdict |
+|---|---|
+| wait for the room only after a start, as first written | It misses a pause and a cut. |
+| wait while the stream says that it is held up | A node that has just woken does not know yet. |
+| a new read for each notification | A busy room would cost a read for each message. |
+| **a whole read of the changes within 5 s, as for a private send** | chosen. A room that notifies costs at most a read every 4 s, and the first notification of a quiet one waits for that read. |
+
+The wait ends after 30 s, or one room that cannot be read would silence all others. In the benchmark below, three runs without it and then three with it, a webhook's p50 went from 21-22 ms to 22-23 ms, and its p99 from 59-73 ms to 66-102 ms.
+
 ## Libraries
 
 | crate | verdict |

@@ -317,3 +317,90 @@ async fn an_invitation_that_is_repeated_while_open_notifies_once() {
     ada.say(&room, "@bob last").await;
     hook.gets(&["@bob last"]).await;
 }
+
+#[tokio::test]
+async fn an_invitation_that_is_repeated_is_listed_and_declined_once() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, _) = pair(&cluster, "public").await;
+    let other = ada.call("create", json!({ "name": "Shed" })).await["room"].take();
+    for _ in 0..3 {
+        ada.call("invite", json!({ "room": other, "who": bob.id().await })).await;
+    }
+    // Before it denies one, the node reads the whole inbox.
+    let unknown = json!({ "invitation": "00000000" });
+    assert_eq!(bob.refusal("decline", unknown).await, Some(Code::NotFound));
+    let listed = each(&bob.me().await["invitations"], "id");
+    assert_eq!(listed.len(), 1);
+    bob.call("decline", json!({ "invitation": listed[0] })).await;
+    assert_eq!(bob.me().await["invitations"], json!([]));
+}
+
+#[tokio::test]
+async fn a_message_that_was_deleted_while_the_node_was_paused_does_not_notify() {
+    let (mut cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[500; 2]);
+    let deleted = ada.say(&room, "@bob deleted").await;
+    hook.gets(&["@bob deleted"; 2]).await;
+    // As when a machine sleeps, packets are lost, and its network returns after its programs.
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    cluster.pause(RELAYS[1]);
+    ada.call("delete", json!({ "room": room, "message": deleted })).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.resume(RELAYS[1]);
+    tokio::time::sleep(QUIET).await;
+    cluster.manifest().heal().unwrap();
+    ada.say(&room, "@bob stays").await;
+    hook.gets(&["@bob stays"]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_stays_cut_off_notifies_of_what_it_has() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[SILENCE]);
+    ada.say(&room, "@bob hello").await;
+    hook.gets(&["@bob hello"]).await;
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    hook.gets(&["@bob hello"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waited for the others' timeout")]
+async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut silent = Vec::new();
+    for number in 0..8 {
+        let person = Person::new(&bob.node, &format!("cy{number}")).await;
+        person.call("join", ada.call("link", json!({ "room": room })).await).await;
+        person.endpoint().notify(&room, Level::All).await.unwrap();
+        for _ in 0..8 {
+            silent.push(Receiver::webhook(&person).await);
+        }
+    }
+    silent.iter().for_each(|it| it.will_answer(&[SILENCE]));
+    let mut hook = Receiver::webhook(&bob).await;
+    let start = Instant::now();
+    ada.say(&room, "for the others").await;
+    for it in &mut silent {
+        it.gets(&["for the others"]).await;
+    }
+    ada.say(&room, "@bob").await;
+    hook.gets(&["@bob"]).await;
+    assert!(start.elapsed() < Duration::from_secs(10), "it waited for the others' timeout");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the level stayed behind")]
+async fn a_muted_room_stays_muted_on_the_node_that_imports_the_account() {
+    let (cluster, _dir) = network(&[]).await;
+    let (_, bob, room) = pair(&cluster, "public").await;
+    bob.endpoint().notify(&room, Level::None).await.unwrap();
+    let moved = Person::new(&cluster.nodes()[0], "bob").await;
+    moved.call("import", bob.call("export", json!({})).await).await;
+    assert_eq!(each(&moved.me().await["rooms"], "notify"), ["none"], "the level stayed behind");
+}

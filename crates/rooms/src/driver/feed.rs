@@ -63,17 +63,30 @@ impl<E: Clone> Feed<E> {
         self.whole.is_none_or(|start| start.number < *failed).then_some(error)
     }
 
-    /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
-    /// has failed since the request came fails the request.
-    pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {
-        let is_met = self.whole.is_some_and(|start| match need {
+    fn meets(&self, cx: &Cx<E>, number: u64, need: Need) -> bool {
+        self.whole.is_some_and(|start| match need {
             Need::Any => true,
             // The monotonic clock may have stood still while the machine slept.
             Need::Within(age) => {
                 (cx.now.instant - start.at.instant).max(cx.now.wall - start.at.wall) < age
             }
             Need::New => start.number > number,
-        });
+        })
+    }
+
+    /// Whether a whole read began within `age`. If not, it starts one, unless one has just failed.
+    pub fn freshen(&mut self, cx: &mut Cx<E>, age: Duration) -> bool {
+        let is_fresh = self.meets(cx, 0, Need::Within(age));
+        if !is_fresh && cx.now.instant >= self.retry_at {
+            self.begin(cx);
+        }
+        is_fresh
+    }
+
+    /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
+    /// has failed since the request came fails the request.
+    pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {
+        let is_met = self.meets(cx, number, need);
         match &self.failure {
             _ if is_met => {}
             Some((failed, error)) if *failed > number => return Err(error.clone()),

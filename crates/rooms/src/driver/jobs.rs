@@ -22,7 +22,7 @@ use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 /// A private send starts the next read so long before the last one lapses, so a busy room never waits.
-const READ_AHEAD: Duration = Duration::from_secs(1);
+pub(super) const READ_AHEAD: Duration = Duration::from_secs(1);
 /// Of one account in one room.
 const MAX_JOBS: usize = 256;
 

@@ -207,6 +207,16 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).is_some_and(|space| space.has_read)
     }
 
+    /// Whether it has read the room, with every change from over [`FRESH`] ago. It starts the read
+    /// that this takes, early enough that one who keeps asking never waits.
+    pub fn freshen(&mut self, now: Now, room: RoomId) -> bool {
+        self.cx.now = now;
+        self.spaces.get_mut(&room).is_some_and(|Space { log, has_read, .. }| {
+            *has_read
+                && [FRESH - jobs::READ_AHEAD, FRESH].iter().any(|it| log.freshen(&mut self.cx, *it))
+        })
+    }
+
     /// Starts a read of a private room's log. If a send would wait for that, and the last one failed, says why.
     pub fn probe(&mut self, room: RoomId) -> Option<E> {
         let space =

@@ -26,6 +26,7 @@ use anyhow::Result;
 use client::notifications::{Level, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 pub use choice::default_level;
 pub use target::Target;
@@ -77,6 +78,8 @@ struct Active {
     /// Of its last try.
     problem: Option<String>,
     was_slow: bool,
+    /// For the room of its next message to be read.
+    waits_since: Option<Instant>,
 }
 
 impl Engine {
@@ -124,8 +127,17 @@ impl Engine {
         subscriber.subscriptions.insert(id);
         let (saved, through, state) = (progress.cursor, progress.cursor, State::Idle);
         let was_slow = progress.failures > 0;
-        let active =
-            Active { subscription, user, progress, saved, through, state, problem: None, was_slow };
+        let active = Active {
+            subscription,
+            user,
+            progress,
+            saved,
+            through,
+            state,
+            problem: None,
+            was_slow,
+            waits_since: None,
+        };
         self.notifier.active.insert(id, active);
         Ok(())
     }

@@ -40,7 +40,7 @@ const BURST: NonZero<u32> = NonZero::new(200).unwrap();
 const RECHECK: Duration = Duration::from_millis(100);
 /// The engine works on notifications for this long at a time, and then for thrice as long on chat alone.
 const SLICE: Duration = Duration::from_millis(1);
-/// After a start, a message waits at most this long for its room to be read, which may delete it.
+/// A message waits at most this long for its room to be read, which may delete it.
 const CATCH_UP: Duration = Duration::from_secs(30);
 /// A cursor that has only passed what does not notify is saved once it has moved so far.
 const UNSAVED: Duration = Duration::from_secs(60);
@@ -53,7 +53,6 @@ pub(super) enum State {
 
 pub struct Schedule {
     due: BTreeSet<(Instant, SubscriptionId)>,
-    started: Instant,
     rests_until: Instant,
     runtime: Option<Runtime>,
     requests: JoinSet<Report>,
@@ -99,7 +98,7 @@ impl Default for Schedule {
     fn default() -> Self {
         let (due, runtime, requests, reports) = Default::default();
         let (now, slots) = (Instant::now(), [Slots::new(), Slots::new()]);
-        Self { due, started: now, rests_until: now, runtime, requests, reports, slots }
+        Self { due, rests_until: now, runtime, requests, reports, slots }
     }
 }
 
@@ -115,7 +114,7 @@ impl Schedule {
         let next = self.next_time();
         tokio::select! {
             Some(report) = self.requests.join_next() => self.reports.extend(report),
-            () = sleep_until(next.unwrap_or(self.started)), if next.is_some() => {}
+            () = sleep_until(next.unwrap_or(self.rests_until)), if next.is_some() => {}
             else => std::future::pending().await,
         }
     }
@@ -195,6 +194,7 @@ impl Engine {
     /// Ends what it is being served, and then takes on all that has come since.
     fn go_on(&mut self, id: SubscriptionId) {
         let (last, it) = (self.timeline.number(), self.active(id));
+        it.waits_since = None;
         if it.progress.cursor < it.through {
             self.serve_in(id, Duration::ZERO);
         } else if std::mem::replace(&mut it.through, last) < last {
@@ -230,8 +230,9 @@ impl Engine {
         let Some(notification) = self.next_notification(&asker, &mut progress, it.through)? else {
             return self.pass(id, progress);
         };
-        let (rate, now) = (&self.notifier.subscribers[&asker.account].rate, clock::now().instant);
-        if self.awaits_room(&notification) || !rate.allow(now, 1) {
+        if self.awaits_room(id, &notification)
+            || !self.notifier.subscribers[&asker.account].rate.allow(clock::now().instant, 1)
+        {
             self.serve_in(id, RECHECK);
             return Ok(());
         }
@@ -239,7 +240,7 @@ impl Engine {
         asker.charge(crate::service::chat::view::size(&notification));
         let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
         let delivery = Delivery {
-            target: it.subscription.target.clone(),
+            target: self.active(id).subscription.target.clone(),
             id: format!("msg_{:.32}", name.to_hex()),
             notification,
             config: self.service.chat.notifications.clone(),
@@ -261,10 +262,13 @@ impl Engine {
         rivals.count() >= MAX_ACCOUNT_REQUESTS
     }
 
-    fn awaits_room(&self, notification: &Notification) -> bool {
-        notification.r#type == "message"
-            && self.notifier.schedule.started.elapsed() < CATCH_UP
-            && !self.driver.has_read(RoomId(MessageId(notification.data.room.0)))
+    fn awaits_room(&mut self, id: SubscriptionId, notification: &Notification) -> bool {
+        let room = RoomId(MessageId(notification.data.room.0));
+        if notification.r#type != "message" || self.driver.freshen(clock::now(), room) {
+            self.active(id).waits_since = None;
+            return false;
+        }
+        self.active(id).waits_since.get_or_insert_with(Instant::now).elapsed() < CATCH_UP
     }
 
     /// Nothing up to `progress` notifies. A restart would find the same, unless the account has changed.
