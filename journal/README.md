@@ -59,6 +59,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Classes hold on every hop, and on a slow line](classes-on-every-hop.md)
 - [What keeps machines behind after a burst](after-a-burst.md)
 - [A refusal names whose trouble it is](whose-refusal-it-is.md)
+- [A node that signs and serves takes no hold for a debt](a-hold-taken-for-a-debt.md)
 
 ## The ledger
 

@@ -335,6 +335,20 @@ fn a_debt_that_most_keepers_name_is_told_at_once_though_another_is_silent() {
     }
 }
 
+#[test]
+fn a_page_is_unconfirmed_while_one_keeper_is_down_and_another_holds_its_node() {
+    let mut world = World::new(lossy(1, 5, 1));
+    let switch = start_lapsing(&mut world, Node(0), Lapse::Refuses(Refusal::Unsettled));
+    (1..6).for_each(|node| world.start(Node(node)));
+    world.settle(60 * SECOND).unwrap();
+    world.kill(Node(1));
+    switch.set(true);
+    // Pages are served once the dead keeper is excused.
+    let refusal = |number| world.page(Node(5), &topic(number), Start::Latest, 1).err();
+    let causes: base::Set<_> = (0..20).filter_map(refusal).collect();
+    assert_eq!(Vec::from_iter(causes), [Refusal::Unconfirmed]);
+}
+
 /// Each of these tells users what is wrong with their own node.
 #[test]
 fn a_peers_word_is_not_shown_as_this_nodes_own_trouble() {

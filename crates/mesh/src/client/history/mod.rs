@@ -401,7 +401,8 @@ impl History {
         paging.was_unsure |= is_unsure;
         let cause = |reason: Refusal| {
             // One busy keeper or relay is as good as silent, unless this node meets queues everywhere.
-            let is_anothers = matches!(reason.party(), Party::Keeper | Party::Relay);
+            let is_anothers = matches!(reason.party(), Party::Keeper | Party::Relay)
+                || reason == Refusal::Unsettled;
             let is_load = reason.is_for_load() && (at.strained || !is_anothers);
             let is_ours = is_load || reason.is_for_debt() || reason.is_own();
             // A keeper that has no room to catch up is not down, and needs another remedy.
