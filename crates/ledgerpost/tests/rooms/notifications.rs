@@ -404,3 +404,18 @@ async fn a_muted_room_stays_muted_on_the_node_that_imports_the_account() {
     moved.call("import", bob.call("export", json!({})).await).await;
     assert_eq!(each(&moved.me().await["rooms"], "notify"), ["none"], "the level stayed behind");
 }
+
+#[tokio::test]
+async fn a_message_that_is_sent_just_after_a_join_notifies() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, _) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    for _ in 0..40 {
+        let room = ada.call("create", json!({ "name": "Shed", "kind": "public" })).await;
+        bob.call("join", ada.call("link", room.clone()).await).await;
+        for words in ["@bob welcome", "@bob next"] {
+            ada.say(&text(&room["room"]), words).await;
+        }
+        hook.gets(&["@bob welcome", "@bob next"]).await;
+    }
+}

@@ -354,6 +354,8 @@ impl Engine {
             Output::AccountChanged(account) => {
                 self.tallies.remove(&account);
                 self.note_change(account);
+                // Before a join is answered, or a message that follows it could lie below its floor.
+                self.set_floors(account)?;
             }
             Output::Answer(call, result) => self.conclude(call, result)?,
         }

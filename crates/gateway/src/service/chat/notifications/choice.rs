@@ -60,7 +60,7 @@ impl Engine {
 
     /// Gives each new room of a subscriber its floor. History is placed by its times, so whatever of it
     /// the node has yet to read lies below the present.
-    pub(super) fn set_floors(&mut self, id: AccountId) -> Result<()> {
+    pub fn set_floors(&mut self, id: AccountId) -> Result<()> {
         let subscriber = self.notifier.subscribers.get_mut(&id);
         let Some((subscriber, account)) = subscriber.zip(self.driver.account(id)) else {
             return Ok(());
