@@ -129,6 +129,13 @@ impl ReadPosition {
         self.mark.doubted = key;
     }
 
+    /// For a reader that wants only what comes from now on. So it does not go back for what the
+    /// partial page that brought it here may have lacked.
+    pub fn without_rewind(mut self) -> Self {
+        self.mark.named.iter_mut().chain([&mut self.home]).for_each(|it| it.rewind = None);
+        self
+    }
+
     /// The key up to which it has been given every part.
     pub fn sure_through(&self) -> Key {
         let Bookmark { through, at_end, doubted, .. } = self.mark;

@@ -183,7 +183,7 @@ impl Stream {
             }
         };
         if self.place.is_none() {
-            let place = ReadPosition::of(page.newer);
+            let place = ReadPosition::of(page.newer).without_rewind();
             self.order.begin(place.through());
             (self.place, self.stage) = (Some(place), Stage::Live);
             self.answer(calls);

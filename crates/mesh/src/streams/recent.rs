@@ -7,7 +7,7 @@ use store::{Came, REARRIVAL};
 
 use crate::wire::cursor::{Marks, Name};
 use crate::wire::digest::Digest;
-use crate::wire::frame::{MAX_HAD, Position, Print};
+use crate::wire::frame::{MAX_HAD, Position, Print, Start};
 
 const MAX_KEPT: usize = 1 << 18;
 /// The arrivals of one message at its keepers are seldom further apart.
@@ -64,6 +64,16 @@ impl Recent {
         None
     }
 
+    /// Notes what went by before `start`, whose `newest` mark that is.
+    pub fn add_passed(&mut self, start: &Start, newest: Stamp) {
+        start.passed.iter().rev().for_each(|&(print, by)| _ = self.add(print, newest, by));
+        for &(arrived, print) in start.earlier.iter().rev() {
+            if !self.has(print) {
+                self.add(print, arrived.min(newest), None);
+            }
+        }
+    }
+
     /// It has gone by again, and counts as having arrived then.
     pub fn renew(&mut self, print: Print, arrived: Stamp) {
         self.arrivals.get_mut(&print).into_iter().for_each(|it| it.0 = it.0.max(arrived));
@@ -96,6 +106,14 @@ impl Recent {
         let all = self.arrivals.iter().rev().map(|(&print, &(at, keeper))| (print, at, keeper));
         let is_late = move |at, is_lone| at > if is_lone { lone_mark } else { mark };
         all.filter(move |it| is_late(it.1, it.2.is_some())).map(|it| (it.0, it.2))
+    }
+
+    /// Those from before [`Self::after`] that a keeper may yet list or copy, newest first. One that a
+    /// single keeper has listed counts only `with_lone`.
+    pub fn before(&self, mark: Stamp, with_lone: bool) -> impl Iterator<Item = (Stamp, Print)> {
+        let all = self.arrivals.iter().rev().filter(move |it| with_lone || it.1.1.is_none());
+        all.map(|(&print, it)| (it.0, print))
+            .filter(move |it| (mark - SPREAD..=mark).contains(&it.0))
     }
 
     /// Of one that has had these and reports up to `marks`. Another keeper's times differ, so half of

@@ -121,6 +121,10 @@ pub struct Start {
     /// Those of them that came after the subscriber's [`Position`], in any order.
     #[serde(default)]
     pub deliveries: Vec<Delivery>,
+    /// For a subscriber with no [`Position`]: older ones, each with its arrival. If a keeper has
+    /// just failed, these may be listed on its return, or copied in its place.
+    #[serde(default)]
+    pub earlier: Vec<(Stamp, Print)>,
 }
 
 /// New messages, with the reports that list them. From a witness, one report, or the records that

@@ -62,6 +62,11 @@ impl Listener {
     }
 }
 
+/// Every two of five keepers, by their ranks.
+pub fn pairs() -> impl Iterator<Item = [usize; 2]> {
+    (0..5).flat_map(|second| (0..second).map(move |first| [first, second]))
+}
+
 /// Publishes a message a second through each of `nodes`.
 fn chat(world: &mut World, nodes: &[Node], seconds: u32) -> Vec<MessageId> {
     let mut sent = Vec::new();

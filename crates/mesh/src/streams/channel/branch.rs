@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Refusal, Stamp, TopicId};
+use base::{COPIES, Instant, Key, Refusal, Stamp, TopicId};
 
 use crate::api::MAX_AHEAD;
 use crate::machine::LinkId;
@@ -18,6 +18,8 @@ use crate::wire::frame::{Batch, Item, Position, Report, Start};
 const ACTIVE: Duration = Duration::from_secs(60);
 /// A newcomer to a topic that is busier than this reads history once.
 const MAX_PASSED: usize = 16 << 10;
+/// Enough for a dozen messages a second.
+const MAX_EARLIER: usize = 256;
 
 /// A start, and the messages that go with it.
 pub type Filled = (Start, Vec<Parcel>);
@@ -139,6 +141,9 @@ impl Branch {
         // One that a single keeper has listed may still be on its way to the others.
         let passed = self.recent.after(covered - USUAL_SPREAD, covered - ARRIVAL_SPREAD);
         let passed = passed.take(MAX_PASSED).collect();
+        // An older lone one is a failed publish that pages may lack, unless two keepers are away.
+        let earlier = self.recent.before(covered - USUAL_SPREAD, marks.len() <= COPIES);
+        let earlier = earlier.take(MAX_EARLIER).collect();
         let clock = marks.newest().max(self.heard.0 + (now - self.heard.1));
         let (through, depth) = (self.through.unwrap_or(Key::MIN), self.depth);
         Start {
@@ -150,6 +155,7 @@ impl Branch {
             reports,
             passed,
             deliveries: Vec::new(),
+            earlier,
         }
     }
 
@@ -174,6 +180,7 @@ impl Branch {
     }
 
     pub fn fill(&self, cx: &Cx, mut start: Start, after: Option<&Position>) -> Filled {
+        start.earlier.retain(|_| after.is_none());
         let fill = |after| cx.replay.fill(&mut start, after, self.replayable as usize);
         let parcels = after.map(fill).unwrap_or_default();
         (start, parcels)
@@ -191,7 +198,8 @@ impl Branch {
     /// Sends every sink what it has missed, or else has it check.
     pub fn start_again(&mut self, cx: &mut Cx, (start, parcels): &Filled) {
         (self.heard, self.position) = ((start.clock, cx.now), None);
-        self.sinks.iter_mut().for_each(|sink| sink.start(cx, start.clone(), parcels));
+        let again = || Start { earlier: Vec::new(), ..start.clone() };
+        self.sinks.iter_mut().for_each(|sink| sink.start(cx, again(), parcels));
     }
 
     /// Takes reports as gone down. Returns those that they replace.

@@ -112,7 +112,7 @@ impl Channel {
         &mut self,
         cx: &mut Cx,
         agenda: &mut Agenda,
-        start: Start,
+        mut start: Start,
     ) -> Result<(), Refusal> {
         if start.depth >= MAX_DEPTH {
             return Err(Refusal::Unreachable);
@@ -122,9 +122,8 @@ impl Channel {
         self.check_start(cx, &start, !has_sinks)?;
         let newest = start.reports.iter().map(|report| report.to).max().unwrap_or_default();
         self.branch.advance(cx.host.now().wall, &start.reports, start.through);
-        let parcels = self.receive(cx, start.deliveries)?;
-        let passed = start.passed.iter().rev();
-        passed.for_each(|&(print, by)| _ = self.branch.recent.add(print, newest, by));
+        let parcels = self.receive(cx, std::mem::take(&mut start.deliveries))?;
+        self.branch.recent.add_passed(&start, newest);
         let mut retired: Vec<_> = self.branch.marks().iter().map(|it| it.0).collect();
         retired.retain(|&keeper| start.reports.iter().all(|it| it.keeper != keeper));
         self.branch.keep(cx, self.topic, (&start.reports, &retired), &parcels);

@@ -72,7 +72,7 @@ impl Tally {
         let (newest, cursor) = (marks.newest(), Cursor::new(start.topic, start.through, marks));
         let mut tally = Self::resume(Cursor { at_end: true, ..cursor }, salt, may_repeat);
         // A relay can name only messages that were published already.
-        start.passed.iter().for_each(|&(print, by)| _ = tally.had.add(print, newest, by));
+        tally.had.add_passed(start, newest);
         tally.cursor.lone = tally.had.lone;
         tally.outset = Some(Box::new(tally.cursor.marks.clone()));
         tally

@@ -14,6 +14,7 @@ use super::readers::{newcomer, point, read_on};
 use super::{Busy, small_chapters};
 use crate::member::Member;
 use crate::readers::partial_page;
+use crate::streams::pairs;
 use crate::{SECOND, ids, lossy, topic};
 
 /// A topic that has had so many chapters, a cursor at its end, and a node that has read none of it.
@@ -52,9 +53,8 @@ fn a_resumed_stream_gives_no_old_message_while_two_keepers_of_the_home_are_down(
     [40, 300].into_iter().for_each(|count| assert_gives_only_new_messages(count, true));
 }
 
-/// Its first cursor was unsure, and leads back to the last message once a read is sure.
+/// Its first page was partial, and the cursor of such a page leads back to its start.
 #[test]
-#[should_panic(expected = "an old message")]
 fn a_new_stream_gives_no_old_message_once_those_keepers_are_back() {
     for count in [40, 300] {
         let (mut busy, _, reader) = with_unsure_contents(count);
@@ -67,6 +67,43 @@ fn a_new_stream_gives_no_old_message_once_those_keepers_are_back() {
         assert!(streamed.ends_with(&busy.expected()));
         assert_eq!(streamed, busy.expected(), "an old message");
     }
+}
+
+/// A stream begins so many seconds after two keepers of the topic's chapter have crashed.
+fn assert_nothing_old_after_their_return(begins_s: u32) {
+    for down in pairs() {
+        let mut busy = Busy::new(small_chapters(40));
+        let reader = busy.world.relays()[0];
+        while chapters(&mut busy.world, reader).is_empty() {
+            busy.publish(5, 4, 600);
+        }
+        busy.publish(20, 1, 10);
+        let (chapter, _) = chapters(&mut busy.world, reader).pop().unwrap();
+        let group = busy.world.setup(reader).directory.group(chapter.prefix());
+        let keepers: Vec<_> = group.keepers.iter().filter_map(|it| busy.world.node(*it)).collect();
+        down.iter().for_each(|&rank| busy.world.kill(keepers[rank]));
+        busy.publish(begins_s - 3, 1, 10);
+        busy.run_for(3 * SECOND);
+        let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
+        busy.acknowledged.clear();
+        busy.publish(5, 1, 10);
+        down.iter().for_each(|&rank| busy.world.start(keepers[rank]));
+        busy.run_for(40 * SECOND);
+        assert!(busy.streamed(stream).ends_with(&busy.expected()));
+        assert_eq!(busy.streamed(stream), busy.expected(), "old messages beside {down:?}");
+    }
+}
+
+#[test]
+fn a_new_stream_gives_no_old_message_after_two_keepers_of_its_chapter_return() {
+    assert_nothing_old_after_their_return(30);
+}
+
+/// It goes on from a page's cursor, which has no marks for them, and so reads their last 13 s.
+#[test]
+#[should_panic(expected = "old messages")]
+fn a_new_stream_gives_no_old_message_though_two_keepers_of_its_chapter_have_only_just_failed() {
+    assert_nothing_old_after_their_return(5);
 }
 
 /// Such a page may lack a chapter, so its cursor is not at the end.

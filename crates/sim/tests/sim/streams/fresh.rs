@@ -1,7 +1,9 @@
-//! A stream from now gives no message from before it, whichever clock is wrong.
+//! A stream from now gives no message from before it, whichever clock is wrong or keeper is down.
 
 use sim::{Node, World};
 
+use super::callbacks::keepers;
+use super::{chat, pairs};
 use crate::{SECOND, lossy, topic};
 
 const DAY_MS: i64 = 86_400_000;
@@ -46,4 +48,59 @@ fn a_fresh_stream_gives_nothing_old_though_the_writers_clock_is_fast() {
 #[test]
 fn a_fresh_stream_gives_nothing_old_though_the_readers_own_clock_is_slow() {
     gives_only_new_messages(-40 * DAY_MS, |_, relays| relays[1..4].into());
+}
+
+#[test]
+fn a_fresh_stream_gives_nothing_old_after_two_keepers_that_were_down_at_its_start_return() {
+    for (down, (away_s, has_tree)) in
+        pairs().flat_map(|it| [it; 3].into_iter().zip([(2, false), (20, false), (2, true)]))
+    {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+        if has_tree {
+            world.subscribe(writer, &topic(0), None).unwrap();
+        }
+        chat(&mut world, &[writer], 20);
+        down.iter().for_each(|&rank| world.kill(keepers[rank]));
+        world.publish(writer, &topic(0), b"old").unwrap();
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let mut sent = chat(&mut world, &[writer], away_s);
+        down.iter().for_each(|&rank| world.start(keepers[rank]));
+        sent.extend(chat(&mut world, &[writer], 5));
+        world.run_for(70 * SECOND);
+        let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(given, sent, "{down:?} for {away_s} s, in a tree: {has_tree}");
+    }
+}
+
+/// Each home in turn meets `fault` in a topic with a message a second. A stream begins so many seconds
+/// later, and the home is back after 20 more.
+fn assert_nothing_old_after_a_homes_outage(fault: fn(&mut World, Node), begins_s: u32) {
+    for rank in 0..3 {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, home) = (world.relays()[0], world.relays()[1], keepers(&world)[rank]);
+        chat(&mut world, &[writer], 20);
+        fault(&mut world, home);
+        chat(&mut world, &[writer], begins_s);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let mut sent = chat(&mut world, &[writer], 20);
+        world.start(home);
+        sent.extend(chat(&mut world, &[writer], 5));
+        world.run_for(70 * SECOND);
+        let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_eq!(given, sent, "home {rank}");
+    }
+}
+
+#[test]
+fn a_fresh_stream_does_not_give_what_a_restarted_home_copies_of_its_outage() {
+    for fault in [World::kill, World::stop, World::power_cut] {
+        assert_nothing_old_after_a_homes_outage(fault, 60);
+    }
+}
+
+/// Only two keepers can show the home's last messages, so a spare's copies of them are new.
+#[test]
+fn a_fresh_stream_does_not_give_what_a_spare_copies_in_a_dead_homes_place() {
+    assert_nothing_old_after_a_homes_outage(World::power_cut, 5);
 }

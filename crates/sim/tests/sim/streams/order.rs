@@ -1,6 +1,7 @@
 //! A stream keeps the order of a sender that waits for each acknowledgement.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use base::{Instant, Key, Now};
 use lab::adversary::{Filter, Pass, filter};
@@ -11,9 +12,10 @@ use sim::{Settings, World};
 use super::callbacks::keepers;
 use crate::{SECOND, topic};
 
-/// Misses every other publish, and then hears its fellows three seconds late. It hears no tips.
+/// Misses every other publish, and then hears its fellows `late`. It hears no tips.
 #[derive(Default)]
 struct Deaf {
+    late: Duration,
     publishes: u32,
     items: Vec<(Instant, Input)>,
 }
@@ -33,7 +35,7 @@ impl Filter for Deaf {
             Input::Frame { frame: Frame::Item { .. } | Frame::Replica(_), .. }
                 if self.publishes > 0 =>
             {
-                self.items.push((now.instant + 3 * SECOND, input))
+                self.items.push((now.instant + self.late, input))
             }
             Input::Frame { frame: Frame::Tip(_), .. } => {}
             _ => pass.inward(input),
@@ -41,11 +43,12 @@ impl Filter for Deaf {
     }
 }
 
-#[test]
-fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare() {
+fn assert_in_order_though_a_spare_is(late: Duration) {
     for home in 0..3 {
         let mut world = World::new(Settings::default());
-        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Deaf::default());
+        let build = move |setup, now| {
+            filter(Box::new(Core::new(setup, now)), Deaf { late, ..Deaf::default() })
+        };
         world.set_build(keepers(&world)[home], Arc::new(build));
         world.set_build(world.relays()[0], Arc::new(build));
         world.nodes().for_each(|node| world.start(node));
@@ -60,9 +63,23 @@ fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare()
             world.run_for(SECOND * 5 / 2);
             id
         });
+        world.run_for(late - 3 * SECOND);
         let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_ne!(given, [sent[1], sent[0]], "they are swapped beside home {home}");
         assert_eq!(given, sent, "home {home}");
     }
+}
+
+#[test]
+fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare() {
+    assert_in_order_though_a_spare_is(3 * SECOND);
+}
+
+/// A straggler's name is not signed, so the root waits only 2 s for it.
+#[test]
+#[should_panic(expected = "they are swapped")]
+fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
+    assert_in_order_though_a_spare_is(6 * SECOND);
 }
 
 #[test]
