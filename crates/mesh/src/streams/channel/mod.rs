@@ -135,6 +135,9 @@ impl Channels {
         let taken = if sink.pleads { pleas } else { cx.billing.streams(sink.link) };
         let has_room = cx.host.room().has_channel_for_neighbour(self.channels.len(), taken);
         let (channel, agenda) = self.open(cx.now, topic, reach, has_room)?;
+        if matches!(from, Upstream::Root { .. }) {
+            channel.stop_waiting(cx, agenda);
+        }
         if channel.root.is_none() && channel.sources.iter().any(|it| it.link == sink.link) {
             return Err(Refusal::Unreachable); // We would be waiting for each other.
         }

@@ -276,6 +276,19 @@ impl Channel {
         }
     }
 
+    /// It is asked as the root, and becomes one if it can. A source that it asked while it could not
+    /// may lead back here, and then each would wait for the other.
+    pub(super) fn stop_waiting(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
+        if self.root.is_none() && self.unstarted().next().is_some() {
+            // One that has failed as a source may still do as a witness.
+            let failed = std::mem::take(&mut self.search.outage(cx.now).avoid);
+            match self.choose(cx.host) {
+                Some(Choice::Root(_)) => self.ask_sources(cx, agenda, false),
+                _ => self.search.outage(cx.now).avoid = failed,
+            }
+        }
+    }
+
     /// Leaves a sound source for a better one.
     pub(super) fn move_to(
         &mut self,

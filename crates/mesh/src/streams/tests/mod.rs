@@ -6,7 +6,7 @@ use base::{Key, Set};
 use self::rig::{CALL, READER, RELAY, Rig};
 use super::host::Host;
 use crate::api::Command;
-use crate::wire::frame::{Frame, Item};
+use crate::wire::frame::{Frame, Item, Latest};
 
 const HOMES: [usize; 3] = [0, 1, 2];
 
@@ -55,6 +55,32 @@ fn a_root_that_cannot_reach_a_spare_hears_from_the_homes_within_a_second() {
     let (key, _) = rig.publish(&[1, 2, 4]);
     rig.run(1);
     assert_eq!(rig.heard(), [key]);
+}
+
+/// The source that it has asked might be waiting for it in turn.
+#[test]
+fn a_home_that_has_caught_up_is_the_root_at_once_though_it_has_asked_another_source() {
+    let mut rig = Rig::new();
+    let (streams, home) = &mut rig.nodes[0];
+    home.is_catching_up = true;
+    streams.handle_command(home, CALL, Command::Listen { topic: rig.topic.clone() });
+    // Its request gets no answer.
+    while streams.poll(home).is_some() {}
+    home.is_catching_up = false;
+    rig.subscribe();
+    let (key, _) = rig.publish(&HOMES);
+    assert_eq!(rig.heard(), [key; 2]);
+}
+
+#[test]
+fn an_empty_tip_has_a_subscriber_try_every_link_up_to_the_root() {
+    let mut rig = Rig::subscribed();
+    rig.run(3);
+    let empty = Latest { topic: rig.topic.id(), number: 1, arrivals: Vec::new() };
+    rig.nodes[READER].0.tips.news.push_back(empty);
+    rig.run(0);
+    let polls = rig.frames.iter().filter(|it| matches!(it.2, Frame::Poll { .. }));
+    assert_eq!(Vec::from_iter(polls.map(|it| (it.0, it.1))), [(READER, RELAY), (RELAY, 0)]);
 }
 
 #[test]

@@ -46,6 +46,7 @@ pub struct Node {
     log: Store,
     /// A node that it has no link to.
     pub unlinked: Option<usize>,
+    pub is_catching_up: bool,
     pub room: Room,
     pub reserved: u64,
     pub earned: u64,
@@ -94,6 +95,7 @@ impl Rig {
                     rng,
                     log,
                     unlinked,
+                    is_catching_up: false,
                     room: Room::USUAL,
                     reserved,
                     earned,
@@ -231,7 +233,11 @@ impl Host for Node {
 
     fn log(&self, _: TopicId, _: View) -> Result<Log, Refusal> {
         let log = Log { ready_since: Stamp(1), mark: self.now.wall, has_chapters: false };
-        if self.place < GROUP { Ok(log) } else { Err(Refusal::StaleView) }
+        match self.place {
+            GROUP.. => Err(Refusal::StaleView),
+            _ if self.is_catching_up => Err(Refusal::CatchingUp),
+            _ => Ok(log),
+        }
     }
 
     fn peer(&self, link: LinkId) -> Option<NodeId> {
