@@ -16,3 +16,5 @@ The name is not signed, so a root that has waited in vain heeds none for 10 minu
 
 **Tests.** `a_message_does_not_overtake_its_senders_last…` and `stragglers_that_do_not_exist…`. The first passed without the fix three times: the writer passed the deaf home over, then a tip brought the message, and then the stream's first routine read did.
 `streams_keep_the_order_of_a_sender…` no longer excuses swaps within one part. The rate was not measured again over millions of deliveries, nor while nodes fail.
+
+**What is left.** A straggler that is over 2 s late is overtaken (`a_message_does_not_overtake_a_straggler…`, expected to fail), and so are those of the next 10 minutes. A longer wait needs a signed name, or any member could hold a topic up.

@@ -111,7 +111,7 @@ The power cut had ended our script on five machines. So their topics' past was n
 Its stress load followed an overloaded run, and is the worst that we have seen. We do not know whether that or the code is why.
 
 **Two deliveries never came in the run with faults:** publish 28834 from n484 to n219, and 59629 from n957 to n279. The driver waits 30 s after its last answer.
-We suspect quiet streams whose source and entry died together, since a death no longer makes every link beat, and a quiet shortcut's beat can be 260 s away. That would be a delay and no loss, but past the promised minute. It is not traced.
+They were most likely [minutes late, and not lost](a-source-and-its-entry-that-failed-together.md).
 
 ## Overload, and the late deliveries
 
