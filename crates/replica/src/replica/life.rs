@@ -43,9 +43,11 @@ impl Replica {
             true => ((roll.life, true), roll.sure_round),
             false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),
         };
-        let left_off = roll.stopped_at.filter(|_| intact).max(carried);
+        let stopped_at = roll.stopped_at.filter(|_| intact);
+        let left_off = stopped_at.max(carried);
         let shares = memories.into_iter().map(|mut memory| {
-            memory.whole.resume(left_off.unwrap_or(condition.last_arrival));
+            // A carried clock has also run while the process was down.
+            memory.whole.resume(stopped_at.unwrap_or(condition.last_arrival));
             let waited = waits && roll.resuming.contains(&memory.epoch);
             let was_sound = intact && (memory.disk == Disk::Sound || waited);
             if !same_life || recovery.outset.lossy {
