@@ -27,7 +27,7 @@ The first three were weighed on paper. A message that one keeper alone has liste
 
 **What is left.** All of it gives an old message, and none loses one.
 
-- A stream over chapters goes on from a page's cursor, and gets no such list. If it begins within seconds of a failure, it can give the 13 s before (`…have_only_just_failed`, expected to fail).
+- A stream over chapters goes on from a page's cursor, and gets no such list. If it begins within about 16 s of a failure or a return, it can give as many seconds of old messages (`…have_only_just_failed` and `…return_at_once`, expected to fail).
   Starting each part from now would need the user's answer to wait for all of them, and would not help a chapter that is closing. It was not built.
 - The list holds 256 messages, so a busier topic can show the same. One plain stream in our trials still gave one message, with a home and a spare down.
 - A paused keeper stores the publish that waited in its socket when it wakes. That looks just like a retry, which must be given.

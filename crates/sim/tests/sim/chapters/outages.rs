@@ -69,8 +69,9 @@ fn a_new_stream_gives_no_old_message_once_those_keepers_are_back() {
     }
 }
 
-/// A stream begins so many seconds after two keepers of the topic's chapter have crashed.
-fn assert_nothing_old_after_their_return(begins_s: u32) {
+/// A stream begins so many seconds after two keepers of the topic's chapter have crashed. They return
+/// after so many more.
+fn assert_nothing_old_after_their_return(begins_s: u32, return_s: u32) {
     for down in pairs() {
         let mut busy = Busy::new(small_chapters(40));
         let reader = busy.world.relays()[0];
@@ -86,7 +87,7 @@ fn assert_nothing_old_after_their_return(begins_s: u32) {
         busy.run_for(3 * SECOND);
         let stream = busy.world.subscribe(reader, &topic(0), None).unwrap();
         busy.acknowledged.clear();
-        busy.publish(5, 1, 10);
+        busy.publish(return_s, 1, 10);
         down.iter().for_each(|&rank| busy.world.start(keepers[rank]));
         busy.run_for(40 * SECOND);
         assert!(busy.streamed(stream).ends_with(&busy.expected()));
@@ -96,14 +97,21 @@ fn assert_nothing_old_after_their_return(begins_s: u32) {
 
 #[test]
 fn a_new_stream_gives_no_old_message_after_two_keepers_of_its_chapter_return() {
-    assert_nothing_old_after_their_return(30);
+    assert_nothing_old_after_their_return(30, 20);
 }
 
 /// It goes on from a page's cursor, which has no marks for them, and so reads their last 13 s.
 #[test]
 #[should_panic(expected = "old messages")]
 fn a_new_stream_gives_no_old_message_though_two_keepers_of_its_chapter_have_only_just_failed() {
-    assert_nothing_old_after_their_return(5);
+    assert_nothing_old_after_their_return(5, 5);
+}
+
+/// Their copies of the last 16 s are too young to be dated back.
+#[test]
+#[should_panic(expected = "old messages")]
+fn a_new_stream_gives_no_old_message_though_two_keepers_of_its_chapter_return_at_once() {
+    assert_nothing_old_after_their_return(30, 5);
 }
 
 /// Such a page may lack a chapter, so its cursor is not at the end.
