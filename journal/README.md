@@ -232,6 +232,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A crowd spreads over a tree, and entries tell of a dead source](crowds-and-dead-sources.md)
 - [A new source fills a moved stream's gap](a-source-fills-the-gap.md)
 - [A source dials a subscriber that it has lost](calling-subscribers-back.md)
+- [A subscriber that may have missed tips tests its path](a-source-and-its-entry-that-failed-together.md)
+- [A keeper that is asked as the root stops waiting for a source](a-search-that-led-back.md)
 - [No store holds a message back for a batch](what-a-delivery-costs.md)
 - [A stream says when it is held up](stream-notices.md)
 - [A stream gives a message once, or ends](one-stream-once.md)
@@ -241,6 +243,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A stream's start names the messages that just went by](a-message-that-went-by.md)
 - [A wrong clock gives a new stream no old messages](a-fresh-stream-beside-a-wrong-clock.md)
 - [Nor do keepers that restart](a-new-stream-that-looks-back.md)
+- [Nor do keepers that were down when it began](an-outage-that-came-again.md)
 - [A reader that is far behind reads many stretches at once](catching-up.md)
 - [Resumed subscriptions share streams and reads](resuming-in-crowds.md)
 - [A fellow can open only so many feeds](feeds-without-end.md)
