@@ -272,3 +272,22 @@ fn one_who_sees_a_link_closing_cannot_admit_another_account_before_his_removal()
     world.finish(removal).unwrap();
     assert_eq!(world.members(ada, room).len(), 1, "his other account is a member");
 }
+
+#[test]
+#[should_panic(expected = "Closing")]
+fn the_retry_of_a_crashed_removal_admits_one_who_raced_it_though_another_has_closed_the_link() {
+    let (mut world, [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, cy, mal]);
+    world.act(ada, room, appoint(cy, Role::Moderator));
+    let link = world.link(ada, room);
+    world.start(ada, Request::In(room, remove(mal)));
+    let join = world.start(bob, Request::Join(link));
+    world.run(SECOND / 2);
+    world.restart(ada.node);
+    assert_eq!(world.finish(join), Err(Error::Closing));
+    world.act(cy, room, Action::CloseLinks { undo: false });
+    world.act(ada, room, remove(mal));
+    world.enter(bob, Request::Join(link));
+    world.run(FRESH);
+    assert_eq!(world.names(ada, room), ["Ada", "Bob", "Cy"]);
+}
