@@ -23,4 +23,19 @@ Neither sends a packet or refuses anything.
 
 **Cost.** After a first partial page from two keepers, messages of the five minutes before it may come as late ones.
 
-**What is left.** A copy that counts as new is dated with no regard to horizons. If the two make one after the three have been paused for five minutes, a mark can lie too far ahead. That is known only from reading, and the exact options would close it.
+## A sleep of over five minutes
+
+A copy that counts as new is dated with no regard to horizons. If the two made one after the three had been paused for five minutes, their marks lay too far ahead.
+A script showed it for one of three pairs of keepers: a cursor, and a stream from it, skipped an acknowledged message.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| make no such copy | It may be the second of an acknowledged message. |
+| give no mark beyond the horizons | A keeper that has restarted knows none, so its partial pages would be empty. |
+| **an answer whose mark lies beyond three keepers' horizon names that, and the five minutes count back from there** | Chosen. It costs one byte in each answer, and can only make a cursor cover less. |
+
+**Cost.** If one of the two has restarted since the three went, a first cursor covers nothing, and its reader gets the history again.
+
+**Wrong guess: that publishes in the two keepers' other groups would do the same.** Among twelve stores, three seeds missed nothing without the fix. We did not find out why.
+
+**Test.** `a_first_cursor_misses_nothing_from_three_keepers_that_slept…` fails without it.

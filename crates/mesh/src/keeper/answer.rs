@@ -29,6 +29,7 @@ pub struct Position {
     /// Every arrival up to this one is on disk.
     pub mark: Stamp,
     pub clock: Stamp,
+    pub horizon: Stamp,
     /// It has been caught up for this long.
     pub ready_for: Duration,
     pub reach: Reach,
@@ -179,6 +180,7 @@ impl Answering {
                 .map_or(Found::Page { records: Vec::new(), keys: Vec::new() }, Found::Load),
             more: false,
             known: None,
+            horizon: Some(at.horizon).filter(|it| *it < until),
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {

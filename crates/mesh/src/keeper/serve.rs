@@ -158,6 +158,7 @@ impl Keeper {
             foreign: self.replica.foreign_marks(),
             mark: self.mark(now.instant, read.topic, answer::reached(self.id, read)),
             clock,
+            horizon: self.replica.horizon(read.topic.prefix()),
             ready_for: now.instant
                 - self.replica.ready_since(read.topic.prefix()).unwrap_or(self.changed),
             reach: self.retention.reach(clock),

@@ -184,10 +184,10 @@ impl Cursor {
     /// The same place, reached from `before` by a read that may have lacked messages. It covers no
     /// more than `before`, so the keepers that were not read will list whatever has come since. That
     /// is all that was unread if `before` was at the end. Otherwise it notes where to go back to.
-    pub(crate) fn doubted(mut self, before: &Self) -> Self {
+    pub(crate) fn doubted(mut self, before: &Self, horizon: Stamp) -> Self {
         let lap = self.lap.iter_mut().map(|lap| &mut lap.marks);
         lap.chain([&mut self.marks]).for_each(|marks| match before.marks.covered() {
-            Stamp::MAX if (1..COPIES).contains(&marks.len()) => marks.doubt_if_few(),
+            Stamp::MAX if (1..COPIES).contains(&marks.len()) => marks.doubt_if_few(horizon),
             covered => marks.hold_at(covered),
         });
         let has_passed = !before.at_end && self.through > before.through;

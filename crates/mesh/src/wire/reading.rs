@@ -134,6 +134,9 @@ pub struct Finding {
     /// Further keys of the page.
     #[serde(default)]
     pub known: Option<Known>,
+    /// The latest horizon that three keepers are known to have, if `position` lies beyond it.
+    #[serde(default)]
+    pub horizon: Option<Stamp>,
 }
 
 /// Stands for the keys of messages that the reader has, which would be most of a busy topic's answer.
@@ -201,6 +204,7 @@ impl Finding {
             found,
             more: false,
             known: None,
+            horizon: None,
         }
     }
 }

@@ -119,7 +119,7 @@ mod tests {
         let rewind = Some(Box::new(Rewind { key: Key::MIN, is_to_start: false }));
         assert!(!Cursor { rewind, ..later() }.covers(&stream));
         assert!(!Cursor { among_few: Some(second(200)), ..later() }.covers(&stream));
-        assert!(!later().doubted(&read_to(&[50; 5])).covers(&stream));
+        assert!(!later().doubted(&read_to(&[50; 5]), Stamp::MAX).covers(&stream));
     }
 
     #[test]

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Refusal, Stamp};
+use arrayvec::ArrayVec;
+use base::{COPIES, GROUP, Instant, NodeId, Refusal, Stamp};
 use membership::View;
 use store::in_range;
 
@@ -69,6 +70,17 @@ impl Replica {
             None => **id == self.cx.me && self.clock.horizon >= arrival + COPY_MARGIN,
         };
         self.keepers_at(position).iter().filter(agrees).nth(COPIES - 1).is_some()
+    }
+
+    /// The latest horizon that three keepers of `position` are known to have saved.
+    pub fn horizon(&self, position: u64) -> Stamp {
+        let of = |id: &NodeId| match *id == self.cx.me {
+            true => Some(self.clock.horizon),
+            false => self.cx.fellows.table.get(id).map(|fellow| fellow.horizon),
+        };
+        let mut all: ArrayVec<_, GROUP> = self.keepers_at(position).iter().filter_map(of).collect();
+        all.sort_unstable();
+        all.into_iter().nth_back(COPIES - 1).unwrap_or_default()
     }
 
     /// What to send with a proof for `position`. Ask as the proof is released.

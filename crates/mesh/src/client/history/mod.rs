@@ -399,6 +399,7 @@ impl History {
         let is_late = at.now.instant >= paging.deadline;
         let is_unsure = has_majority && !is_sure || paging.was_unsure && is_late;
         paging.was_unsure |= is_unsure;
+        paging.horizon = findings.iter().flat_map(|it| it.1.horizon).fold(paging.horizon, Ord::min);
         let cause = |reason: Refusal| {
             // One busy keeper or relay is as good as silent, unless this node meets queues everywhere.
             let is_anothers = matches!(reason.party(), Party::Keeper | Party::Relay)

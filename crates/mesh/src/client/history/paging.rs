@@ -74,6 +74,8 @@ pub struct Paging {
     pub(super) rounds: u32,
     /// Enough keepers have answered every round.
     pub(super) complete: bool,
+    /// The earliest that any answer has named.
+    pub(super) horizon: Stamp,
     pub(super) expired: bool,
     /// Its rounds ask what has in fact expired: its cursor is old enough, or it lists a topic's chapters.
     pub(super) wants_notes: bool,
@@ -173,6 +175,7 @@ impl Paging {
             latest,
             rounds: 0,
             complete: true,
+            horizon: Stamp::MAX,
             expired: false,
             signs: Signs::default(),
             waiting: None,

@@ -99,7 +99,7 @@ impl Paging {
         if self.at.through >= self.from.through {
             cursor.lone = self.lone;
         }
-        if self.complete { cursor } else { cursor.doubted(&self.from) }
+        if self.complete { cursor } else { cursor.doubted(&self.from, self.horizon) }
     }
 
     /// Whether a page that ended here would leave its reader where it was, with nothing.
@@ -430,7 +430,7 @@ impl Paging {
         if complete {
             at.marks.doubt_if_lone()
         } else {
-            at.marks.doubt_if_few()
+            at.marks.doubt_if_few(self.horizon)
         }
         let boundary = |through| Cursor::new(self.topic.id(), through, at.marks.clone());
         let (older, mut newer) = match self.direction {

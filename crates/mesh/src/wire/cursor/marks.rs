@@ -151,10 +151,11 @@ impl Marks {
 
     /// The same for those of an incomplete page. Two keepers' clocks may have run on while the machines of
     /// the other three stood still, and those can acknowledge a message before they hear of that.
-    pub(crate) fn doubt_if_few(&mut self) {
+    /// The two may also have run past the last `horizon` that they heard from those.
+    pub(crate) fn doubt_if_few(&mut self, horizon: Stamp) {
         self.doubt_if_lone();
         if self.len() == COPIES - 1 {
-            self.hold_at(self.oldest() - Replica::HORIZON);
+            self.hold_at(self.oldest().min(horizon) - Replica::HORIZON);
         }
     }
 

@@ -40,11 +40,11 @@ pub fn sleeper() -> Build {
 /// three wake before their network does, and acknowledge a message by their old clock. Returns whether
 /// the cursor, a stream from it, and a stream from before the sleep give that.
 fn readers_get_what_woken_keepers_took(
-    (seed, stores): (u64, usize),
+    seed: u64,
     awake: [usize; 2],
     meanwhile: impl Fn(&mut World, [Node; 2]),
 ) -> [bool; 3] {
-    let mut world = World::new(Settings { seed, stores, relays: 0, ..Settings::default() });
+    let mut world = World::new(Settings { seed, stores: 5, relays: 0, ..Settings::default() });
     let keepers = world.setup(Node(0)).directory.group(topic(0).id().prefix()).keepers.clone();
     let awake @ [reader, _] = awake.map(|rank| world.node(keepers[rank]).unwrap());
     let sleepers: Vec<_> =
@@ -81,16 +81,13 @@ fn readers_get_what_woken_keepers_took(
 fn cursors_and_streams_miss_nothing_that_woken_keepers_date_by_a_stale_clock() {
     let cases = [[0, 1], [0, 4], [3, 4]].into_iter().flat_map(|it| [(it, 30), (it, 120)]);
     let got = (0..).zip(cases).map(|(seed, (awake, seconds))| {
-        readers_get_what_woken_keepers_took((seed, 5), awake, |world, _| {
-            world.run_for(seconds * SECOND)
-        })
+        readers_get_what_woken_keepers_took(seed, awake, |world, _| world.run_for(seconds * SECOND))
     });
     assert_eq!(got.collect::<Vec<_>>(), [[true; 3]; 6]);
 }
 
 /// One of the two copies a failed publish from the other, which moves its mark beyond the sleepers' horizons.
 #[test]
-#[should_panic(expected = "a reader misses the message")]
 fn a_first_cursor_misses_nothing_from_three_keepers_that_slept_for_seven_minutes() {
     let meanwhile = |world: &mut World, [reader, other]: [Node; 2]| {
         let apart = world.sever(&[reader], &[other]);
@@ -100,7 +97,7 @@ fn a_first_cursor_misses_nothing_from_three_keepers_that_slept_for_seven_minutes
         world.run_for(30 * SECOND);
         assert!(world.disk(reader).messages().contains(&failed));
     };
-    let got = [[0, 1], [0, 4], [3, 4]]
-        .map(|it| readers_get_what_woken_keepers_took((0, 5), it, meanwhile));
+    let got =
+        [[0, 1], [0, 4], [3, 4]].map(|it| readers_get_what_woken_keepers_took(0, it, meanwhile));
     assert_eq!(got, [[true; 3]; 3], "a reader misses the message");
 }
