@@ -31,7 +31,16 @@
 Both waited for good: each needed three other homes, and a store that retires was none. In a network of one group, a store that would leave too few behind now acts as a home, and does not count as drained.
 The lower ids go. `of_too_many_that_leave_together…` fails without it. The health check of a leave that waits names the fellows that are full, silent or leaving.
 
-## Open: a leave beside two dead stores
+## A leave beside two dead stores
 
 In trial seed 910140 one of six stores was dead and excused. Another left as a second died. By its story, that gave some spans both dead stores, and neither can be excused there beside the other, so whole pages wait for a vote or `give-up`.
-`a_leave_beside_an_excused_store…` scripts that, and is expected to fail. The leave could wait for the vote instead, which was not built.
+`a_leave_beside_an_excused_store…` scripts that, and fails without the fix.
+
+| option, all but the last on paper | verdict |
+|---|---|
+| carry the excuse into the new span | It would change which reads count as whole, and so needs a model. |
+| retire, and wait with the last step | A store that retires is no home, and a vote needs three. Each would wait for the other. |
+| **put off retiring while a group that serves would be left with two silent keepers** | Chosen. The store is an ordinary keeper meanwhile, so no rule about answers changes. |
+
+**Cost.** Such a leave waits for a return, a vote or `give-up`, and its health check says so. `a_leave_that_waits_for_two_dead_stores…` tries each.
+A death that nobody has noticed by the switch cannot hold the leave back.

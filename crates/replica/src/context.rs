@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub consulted: Set<NodeId>,
     /// We are retiring beside silent fellows, and our departure would stop no span that is served.
     pub may_depart: bool,
+    /// We are to leave, and put off retiring for these stores. See [`review_departure`](crate::vote::review_departure).
+    pub departure_awaits: Set<NodeId>,
     /// When we last had no fellow in reach.
     pub alone_at: Instant,
 }

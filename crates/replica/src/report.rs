@@ -53,8 +53,15 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
     }
 }
 
-/// Why a store that retires cannot go, if too few of its fellows are fit to take its place.
+/// Why a store that is to leave cannot go, if too few of its fellows are fit to take its place.
 pub(crate) fn undrained(cx: &Context, shares: &[Share]) -> Option<String> {
+    let silent: Vec<_> = cx.departure_awaits.iter().filter(|id| cx.is_silent(id)).collect();
+    if silent.len() > 1 {
+        return Some(format!(
+            "this store cannot leave while the stores {silent:?} are silent; start them, or wait \
+             until they are voted out; if one will never run again, run `ledgerpost give-up`"
+        ));
+    }
     let mut waiting = shares.iter().filter(|it| it.is_kept() && !it.is_drained(cx));
     waiting.find_map(|share| {
         let fellows = share.memory.keepers.iter().filter(|id| **id != cx.me);

@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use base::{COPIES, NodeId};
+use base::{COPIES, NodeId, Set};
 use membership::{Change, Group, Store};
 
 use crate::api::Action;
 use crate::context::Context;
 use crate::memory::Epoch;
-use crate::note::{Health, Role};
+use crate::note::Role;
 use crate::plans::Plans;
 use crate::share::{self, Share};
 
@@ -41,17 +41,16 @@ pub(crate) fn cast(cx: &mut Context, shares: &[Share], plans: &mut Plans) {
     }
 }
 
-/// Sets [`Context::may_depart`]. Call after [`cast`].
+/// Looks at what our departure would do beside silent fellows, if we are to leave. Call after [`cast`].
+///
+/// An excuse does not pass to a new span, and a group with two silent keepers can excuse neither. So we
+/// do not retire while we would leave such a group. The vote against those may need us as a home.
 pub(crate) fn review_departure(cx: &mut Context, shares: &[Share]) {
+    (cx.may_depart, cx.departure_awaits) = (false, Set::default());
     let mut fellows = shares.iter().filter(|it| it.is_kept()).flat_map(|it| &it.memory.keepers);
-    cx.may_depart = cx.health == Health::Retiring
-        && fellows.any(|id| cx.is_silent(id))
-        && stops_nothing(cx, shares);
-}
-
-/// Whether each group that serves would have successors that can, if we departed. Those need three
-/// keepers that run, and must fence three of each group that they replace.
-fn stops_nothing(cx: &mut Context, shares: &[Share]) -> bool {
+    if !fellows.any(|id| cx.is_silent(id)) {
+        return;
+    }
     let directory = cx.directory.clone();
     let after = directory.groups_after(&[cx.me]);
     let before = |group: &Group| directory.groups_in(group.span);
@@ -60,11 +59,19 @@ fn stops_nothing(cx: &mut Context, shares: &[Share]) -> bool {
         let roles = group.keepers.iter().filter_map(|id| role_in(cx, shares, group, id));
         roles.filter(|role| role.is_ready()).count() >= COPIES
     };
+    let served: Vec<_> = after.iter().filter(|group| before(group).any(serves)).collect();
+    // A successor needs three keepers that run, and must fence three of each group that it replaces.
     let follows = |group: &Group| {
         group.keepers.iter().filter(|id| answers(cx, id)).count() >= COPIES
             && before(group).all(|it| can_begin(cx, it))
     };
-    has_consulted(cx) && after.iter().all(|group| follows(group) || !before(group).any(serves))
+    let unheard = |group: &Group| {
+        Vec::from_iter(left(cx, &group.keepers).copied().filter(|id| !answers(cx, id)))
+    };
+    (cx.may_depart, cx.departure_awaits) = (
+        has_consulted(cx) && served.iter().copied().all(follows),
+        served.into_iter().map(unheard).filter(|it| it.len() > 1).flatten().collect(),
+    );
 }
 
 /// Whether we cast the one vote that lets a successor take the serial of `id`, which is given up. Its

@@ -102,6 +102,7 @@ impl Replica {
                 left_off,
                 consulted: <_>::default(),
                 may_depart: false,
+                departure_awaits: <_>::default(),
                 alone_at: now.instant,
             },
         };

@@ -145,6 +145,7 @@ impl Replica {
     /// Has the spares take our place, so that leaving pauses nobody. See [`Report::drained`].
     pub fn retire(&mut self, now: Now) {
         (self.cx.now, self.retiring) = (now, true);
+        vote::review_departure(&mut self.cx, &self.shares);
         self.advance();
     }
 
@@ -286,7 +287,9 @@ impl Replica {
         self.settling.tick(&mut self.cx, &self.shares);
         self.plans.on_news();
         vote::cast(&mut self.cx, &self.shares, &mut self.plans);
-        vote::review_departure(&mut self.cx, &self.shares);
+        if self.retiring {
+            vote::review_departure(&mut self.cx, &self.shares);
+        }
         self.advance();
     }
 
@@ -339,7 +342,7 @@ impl Replica {
 
     /// Does whatever the last input has made possible.
     fn advance(&mut self) {
-        self.cx.health = match self.retiring {
+        self.cx.health = match self.retiring && self.cx.departure_awaits.is_empty() {
             true => Health::Retiring,
             false => report::health(&self.cx, &self.condition, self.unable_until),
         };

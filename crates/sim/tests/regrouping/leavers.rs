@@ -1,7 +1,7 @@
 //! Several stores are told to leave at once, and each decides before it has heard the others.
 
 use mesh::Command;
-use sim::World;
+use sim::{Node, World};
 
 use crate::{SECOND, TOPICS, assert_none, filled, leave, lossy, refused, topic};
 
@@ -44,7 +44,7 @@ fn of_too_many_that_leave_together_all_go_but_for_three_stores() {
         assert_none(3, |seed| {
             let mut world = after_leaves(seed, stores, leavers);
             let has_gone = |it: &_| world.status(*it).store.unwrap().replica.handed_over;
-            Some((0..stores as u32).map(sim::Node).filter(has_gone).count() != stores - 3)
+            Some((0..stores as u32).map(Node).filter(has_gone).count() != stores - 3)
         });
     }
 }
@@ -88,7 +88,6 @@ fn two_stores_leave_beside_a_dead_one() {
 
 /// The first of the dead is excused only in the spans that it kept, and the leave gives it another.
 #[test]
-#[should_panic(expected = "pages are refused")]
 fn a_leave_beside_an_excused_store_and_a_second_dead_one_stops_no_page() {
     for seed in 0..3 {
         let mut world = filled(lossy(seed, 6));
@@ -102,6 +101,34 @@ fn a_leave_beside_an_excused_store_and_a_second_dead_one_stops_no_page() {
         world.run_for(60 * SECOND);
         assert_eq!(refused(&mut world), 0, "pages are refused");
     }
+}
+
+#[test]
+fn a_leave_that_waits_for_two_dead_stores_names_them_and_ends_by_a_return_a_vote_or_giving_up() {
+    let remedies: [fn(&mut World); 3] = [
+        |world| world.start(Node(1)),
+        |world| world.run_for(200 * SECOND),
+        |world| assert!(world.give_up(Node(2), Node(0))),
+    ];
+    assert_none(12, |seed| {
+        let mut settings = lossy(seed, 6);
+        settings.replica.vote_out_after = 240 * SECOND;
+        let mut world = filled(settings);
+        let dead = [Node(0), Node(1)].map(|store| {
+            world.kill(store);
+            world.run_for(20 * SECOND);
+            format!("{:?}", world.id(store))
+        });
+        assert!(!leave(&mut world, Node(2)));
+        let warning = world.status(Node(2)).warning.unwrap_or_default();
+        assert!(
+            warning.contains("cannot leave") && dead.iter().all(|it| warning.contains(it)),
+            "{warning}"
+        );
+        remedies[seed as usize % 3](&mut world);
+        world.run_for(90 * SECOND);
+        Some(!world.status(Node(2)).store?.replica.handed_over || refused(&mut world) > 0)
+    });
 }
 
 #[test]
