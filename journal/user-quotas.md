@@ -17,6 +17,13 @@ Neighbours now state theirs as they link, and the median counts. A member with n
 Use is kept by day, not in a token bucket, because storage is held for 30 days and a bucket would let twice the quota through. Bytes are charged where the
 node pays: when a publish leaves, a page arrives or a live message is queued. Charging what the client takes would let it hang up and pay nothing.
 
+## Use that a crash forgot
+
+All users' use was written anew at each save, at 1,000 bytes a second at most. With 5,000 users that left minutes between saves, and with a hundred times as many, hours.
+Each minute now appends today's figures of those who were active, about 100 bytes each, and the file is written anew once it has doubled. A cap on the pause (*reasoned*) would write up to 1 kB for each idle user too.
+
+Use by place keeps the old pace. A user has up to 4,096 entries there, and nothing notes which have changed. Losing them lets a user have their part of some keepers again, and no more of their quota. Its test is expected to fail.
+
 ## The users' file
 
 Each new user rewrote the file, so 10,000 wrote 6.6 GB. Appending writes 4.7 MB, which the file system makes 83 MB with two syncs each. A second file or a
