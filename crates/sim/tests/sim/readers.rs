@@ -7,6 +7,7 @@ mod minorities;
 mod named;
 mod partial;
 mod progress;
+mod repeats;
 mod strays;
 mod undated;
 mod unsure;

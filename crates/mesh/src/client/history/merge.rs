@@ -44,6 +44,8 @@ impl Bounds {
         page.extend(listed.map(|key| (key, Err(*keeper))));
         page.retain(|(key, _)| self.order(&self.from, key).is_lt());
         page.sort_by(|a, b| self.order(&a.0, &b.0));
+        // A late message is listed even if its record is sent.
+        page.dedup_by_key(|entry| entry.0);
         page
     }
 
