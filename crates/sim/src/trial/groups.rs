@@ -24,12 +24,8 @@ impl Groups {
 
     pub fn watch(&mut self, world: &World) {
         for store in world.stores() {
-            let records = world.disk(store).saved.iter().filter(|it| it.0.starts_with(b"d"));
-            let records = records.map(|(key, value)| (key[1..].to_vec(), value.clone())).collect();
-            let mesh::Setup { charter, identity, directory, .. } = world.setup(store);
-            let gossip = Gossip::new(charter.clone(), identity.clone(), directory.clone(), records);
-            let directory = gossip.directory();
-            self.directories.entry(directory.version()).or_insert_with(|| directory.clone());
+            let directory = saved_directory(world, store);
+            self.directories.entry(directory.version()).or_insert(directory);
         }
     }
 
@@ -47,4 +43,18 @@ impl Groups {
         let has_both = |it: &Keepers| stores.iter().all(|store| it.stores.contains(store));
         places.into_iter().map(keepers).filter(has_both).collect()
     }
+}
+
+/// The most places on the ring that any store knows of.
+pub(super) fn most_places(world: &World) -> usize {
+    let places = |it: Directory| it.stores().map(|store| it.places_of(&store.id)).sum();
+    world.stores().into_iter().map(|it| places(saved_directory(world, it))).max().unwrap_or(0)
+}
+
+fn saved_directory(world: &World, store: Node) -> Directory {
+    let records = world.disk(store).saved.iter().filter(|it| it.0.starts_with(b"d"));
+    let records = records.map(|(key, value)| (key[1..].to_vec(), value.clone())).collect();
+    let mesh::Setup { charter, identity, directory, .. } = world.setup(store);
+    let gossip = Gossip::new(charter.clone(), identity.clone(), directory.clone(), records);
+    gossip.directory().clone()
 }

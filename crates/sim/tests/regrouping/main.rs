@@ -4,6 +4,7 @@
 
 mod beyond_the_assumptions;
 mod formers;
+mod growth;
 mod heirs;
 mod leavers;
 mod outcasts;
