@@ -60,7 +60,6 @@ fn a_cursor_repeats_nothing_beside_a_writer_whose_clock_is_minutes_off() {
 }
 
 #[test]
-#[should_panic(expected = "repeats of messages over a minute old")]
 fn a_cursor_repeats_no_old_message_when_a_keeper_returns_after_minutes() {
     for (seed, end) in (0..4).zip([World::kill, World::stop].into_iter().cycle()) {
         let mut world = World::running(lossy(seed, 5, 2));
