@@ -202,6 +202,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 ## Pages and cursors
 
 - [A cursor is a key and a mark for each keeper](cursors.md)
+- [A late message counts once for each keeper, so wrong clocks cause no repeats](old-repeats-beside-wrong-clocks.md)
 - [No one keeper's word hides a message](one-liar.md)
 - [A whole page needs all keepers but one](reading-four-keepers.md)
 - [An incomplete page counts as nothing read](cursors-of-incomplete-pages.md)
@@ -366,6 +367,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [That checker excuses only the faults that were noted](a-hang-excused-itself.md)
 - [Three of its false alarms, and their replacements](false-alarms-of-the-outside-check.md)
 - [The bench and the trials judge by one set of rules](one-set-of-rules.md)
+- [A trial tells the pause of a growing ring from a stall](a-pause-taken-for-a-stall.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 
