@@ -10,7 +10,7 @@
 | all that a killed or stopped home had missed | What a home lacks from [the time in which it held everything](a-stream-at-a-meeting.md) is new. After a restart it took that time to end at the clock in its resume note, which runs on while the process is down. | It ends at a saved stop, or else at the log's last arrival, as after a power cut. |
 | up to 13 s from before the failure | Only two keepers can show those, so they are not [settled](settled-copies.md), and a spare's copies are new. A keeper that returns is also read from 13 s back, and one voucher is too few. | A start for a new subscriber names the last 23 s of messages, with their arrivals. |
 
-The second made those copies late for every cursor too, by the same rule. That was not measured.
+The second made those copies late for every cursor too, by the same rule. After an outage of 160 s, [cursors gave](old-repeats-beside-wrong-clocks.md) 2,049 repeats in three runs, and now give 72.
 
 | for the third | why not |
 |---|---|
