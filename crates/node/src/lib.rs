@@ -16,7 +16,6 @@ mod openers;
 mod reload;
 mod replies;
 mod shell;
-mod time_slice;
 pub mod transport;
 
 pub use clock::Clock;
