@@ -57,6 +57,14 @@ impl Database {
         if self.0.is_autocommit() { Ok(()) } else { Ok(self.0.execute_batch("COMMIT")?) }
     }
 
+    /// Syncs all that has been committed, in a file whose commits do not.
+    pub fn sync(&self) -> Result<()> {
+        // SQLite syncs only at a commit that has written something.
+        let write = format!("PRAGMA user_version = {FORMAT}");
+        let sql = format!("PRAGMA synchronous = FULL; {write}; PRAGMA synchronous = NORMAL");
+        Ok(self.0.execute_batch(&sql)?)
+    }
+
     /// Gives each row to `visit`, for as long as that returns true.
     pub fn scan(
         &self,

@@ -70,6 +70,9 @@ const SCHEMA: &str = "
 ";
 /// In place of a number, for history that is to get one in its order.
 const AWAITED: u64 = i64::MAX as u64;
+/// No client is told of a number that is further above the last synced one. A start begins beyond that,
+/// so it gives out none again that a power cut took, whatever the clock says.
+const UNSYNCED: u64 = 250_000;
 const COLUMNS: &str = "rowid, origin, sent_at, shown, number, position, late, record, published";
 
 pub struct Timeline {
@@ -78,9 +81,10 @@ pub struct Timeline {
     unsaved: BTreeSet<RoomId>,
     /// By the rooms' keys.
     digests: HashMap<i64, marks::Digests>,
-    /// The last number that was given out, and the last that was written.
+    /// The last number that was given out, the last that was written, and the last that was synced.
     number: u64,
     saved: u64,
+    synced: u64,
     /// The number at this start, and that at the file's first.
     pub first: u64,
     pub born: u64,
@@ -130,7 +134,7 @@ impl Timeline {
                 Ok((unsigned(row, 0)?, unsigned(row, 1)?))
             })?
             .unwrap_or_default();
-        let first = last.map_or(0, |last| last + 1).max(now.0);
+        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0);
         let sql = "SELECT id, key, has_history,
             last_position, (SELECT max(sent_at) FROM posts WHERE room = key),
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
@@ -158,6 +162,7 @@ impl Timeline {
             digests,
             number: first,
             saved: 0,
+            synced: 0,
             first,
             born,
             unplaced,
@@ -203,7 +208,12 @@ impl Timeline {
             let run = (integer(self.first), integer(self.number));
             self.database.write("REPLACE INTO runs VALUES (?, ?)", run)?;
         }
-        self.database.commit()
+        self.database.commit()?;
+        if self.number > self.synced + UNSYNCED {
+            self.database.sync()?;
+            self.synced = self.number;
+        }
+        Ok(())
     }
 }
 

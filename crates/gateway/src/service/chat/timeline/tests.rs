@@ -154,3 +154,27 @@ fn what_was_read_stays_read_while_older_messages_expire() {
 fn a_late_message_stays_unread_while_those_just_before_it_expire() {
     assert!(unread_elsewhere(&[said(1195)], 20) > 0, "it counts as read");
 }
+
+#[test]
+fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join(FILE);
+    let mut timeline = Timeline::open(&path, clock::wall_clock() + HOUR).unwrap();
+    timeline.end_history(ROOM).unwrap();
+    timeline.commit().unwrap();
+    let take = |timeline: &mut Timeline, count| {
+        for _ in 0..count {
+            let message = post(1, Duration::ZERO, Content::Text("new".into()));
+            timeline.keep(ROOM, message, true, true).unwrap();
+        }
+        timeline.place(ROOM, 0).unwrap();
+        timeline.number()
+    };
+    let lost = take(&mut timeline, 3);
+    drop(timeline);
+
+    let mut timeline = Timeline::open(&path, clock::wall_clock()).unwrap();
+    take(&mut timeline, 5);
+    assert_eq!(timeline.since(ROOM, lost, u64::MAX, 9).unwrap().len(), 5);
+    assert!(!timeline.has_given(lost).unwrap());
+}
