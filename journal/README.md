@@ -319,6 +319,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Three wrong answers in rooms, and their fixes](rooms-three-wrong-answers.md)
 - [A join and the closing of its link each publish, and then read](rooms-a-join-that-races-a-removal.md)
 - [A read mark carries digests of what its node had](rooms-digests-in-read-marks.md)
+- [A room asks the network before it forgets](rooms-and-wrong-clocks.md)
 
 ## IRC
 

@@ -63,6 +63,13 @@ impl Network {
         Ok((response.status().as_u16(), response.json().await?))
     }
 
+    async fn chat(&self, call: &str, fields: Value) -> Value {
+        let node = &self.cluster.nodes()[RELAY];
+        let request = self.http.post(format!("{}/v1/chat/{call}", node.api));
+        let response = request.bearer_auth(&node.token).json(&fields).send().await.unwrap();
+        response.error_for_status().unwrap().json().await.unwrap()
+    }
+
     /// Tries again for as long as the answer is `passing`, or there is none.
     async fn publish(&self, key: &str, passing: impl Fn(&Value) -> bool) -> (u16, Value) {
         for _ in 0..60 {
@@ -228,4 +235,19 @@ async fn a_cursor_of_a_lost_timeline_gets_a_message_that_is_dated_minutes_before
     call(RELAY, "messages", room).await;
     let updates = call(RELAY, "updates", news).await;
     assert!(updates["rebuilt"] == true && updates["messages"][0]["text"] == "late", "{updates}");
+}
+
+#[tokio::test]
+async fn a_rooms_message_keeps_its_time_when_it_is_retried_after_the_clock_was_set_back() {
+    let Some(mut network) = Network::open() else { return };
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let room =
+        network.chat("create", json!({ "name": "a", "kind": "public" })).await["room"].take();
+    let send = json!({ "room": room, "text": "once", "key": "1" });
+    let first = network.chat("send", send.clone()).await;
+    for offset in ["-4m", "-2h"] {
+        network.set_clocks(RELAY..4, offset);
+        assert_eq!(network.chat("send", send.clone()).await, first);
+    }
 }

@@ -13,7 +13,7 @@ use crate::record::{Body, Ids, Invitation, Signed, is_name};
 use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
 
 const EXPORT: &str = "account1.";
-/// Past this many, the oldest from the node that has sent most goes.
+/// Past this many, one that is two retentions old goes, or else the oldest from the node that has sent most.
 const MAX_INVITATIONS: usize = 200;
 
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
@@ -151,11 +151,14 @@ impl Account {
         let Some(Signed { id, author: from, bytes, .. }) = signed.filter(is_sound) else {
             return false;
         };
-        self.inbox.retain(|_, it| it.sent_at + 2 * network.retention > sent_at);
         self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
         if self.inbox.len() > MAX_INVITATIONS {
             let sent = |origin| self.inbox.values().filter(|it| it.origin == origin).count();
-            let worst = self.inbox.iter().max_by_key(|(_, it)| (sent(it.origin), !it.sent_at.0));
+            let is_stale = |it: &Invited| it.sent_at + 2 * network.retention <= sent_at;
+            let worst = self
+                .inbox
+                .iter()
+                .max_by_key(|(_, it)| (is_stale(it), sent(it.origin), !it.sent_at.0));
             let worst = *worst.expect("it is not empty").0;
             self.inbox.remove(&worst);
         }

@@ -123,6 +123,8 @@ pub struct Page {
     pub messages: Vec<base::Message>,
     pub newer: String,
     pub more: bool,
+    /// Messages after its cursor may have expired unread.
+    pub expired: bool,
     /// How long the topic's keepers hold a message, if they have said.
     pub retention: Option<Duration>,
 }
@@ -157,6 +159,8 @@ pub enum Output<E> {
         ticket: Ticket,
         topic: Topic,
         after: Option<String>,
+        /// One message will do: the earliest by its time.
+        first_only: bool,
     },
     /// Answered by [`on_event`](super::Driver::on_event), until
     /// [`on_stream_end`](super::Driver::on_stream_end).

@@ -29,7 +29,7 @@ struct Start {
 }
 
 pub(super) struct Feed<E> {
-    source: Source,
+    pub source: Source,
     pub topic: Topic,
     pub cursor: Option<String>,
     read: Option<(Ticket, Start)>,
@@ -55,6 +55,11 @@ impl<E: Clone> Feed<E> {
     /// Whether its first read has yet to end or to fail.
     pub fn is_catching_up(&self) -> bool {
         self.whole.is_none() && self.failure.is_none()
+    }
+
+    /// Whether `ticket` is of its stream, or of a read that goes on from a cursor.
+    pub fn resumes_with(&self, ticket: Ticket) -> bool {
+        self.cursor.is_some() && [self.stream, self.read.map(|it| it.0)].contains(&Some(ticket))
     }
 
     /// Why its last read failed, if it did.
@@ -177,7 +182,12 @@ impl<E: Clone> Feed<E> {
     fn ask(&mut self, cx: &mut Cx<E>, start: Start) {
         let ticket = cx.ticket(self.source);
         self.read = Some((ticket, start));
-        cx.push(Output::Read { ticket, topic: self.topic.clone(), after: self.cursor.clone() });
+        cx.push(Output::Read {
+            ticket,
+            topic: self.topic.clone(),
+            after: self.cursor.clone(),
+            first_only: false,
+        });
     }
 
     fn pause(&mut self, cx: &Cx<E>) {

@@ -7,6 +7,7 @@ mod accounts;
 mod api;
 mod backups;
 mod draft;
+mod expiry;
 mod feed;
 mod jobs;
 mod plan;
@@ -312,9 +313,26 @@ impl<E: Clone> Driver<E> {
                 Source::Inbox(_) | Source::Messages(..) => {}
             }
         }
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source)
+            && space.expiry.awaits(ticket)
+        {
+            return space.on_oldest(&mut self.cx, ticket, page);
+        }
+        if let Ok(Page { expired: true, .. }) = page {
+            self.on_expired(ticket);
+        }
         let Some((feed, cx)) = self.feed(ticket.source) else { return };
         let messages = feed.on_page(cx, ticket, page);
         self.receive(ticket.source, &messages);
+    }
+
+    /// Messages after the cursor of this stream may have expired unread.
+    pub fn on_expired(&mut self, ticket: Ticket) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source)
+            && space.log.resumes_with(ticket)
+        {
+            space.expiry.on_gap(self.cx.now.wall);
+        }
     }
 
     /// A cursor may come without a message.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::api::{Output, Source};
 use super::draft::Draft;
+use super::expiry::Expiry;
 use super::feed::Feed;
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
@@ -34,7 +35,7 @@ pub(super) struct Space<E> {
     /// This node renews a record whose latest copy has had this part of the retention.
     patience: f64,
     next_upkeep: Instant,
-    expired: Stamp,
+    pub expiry: Expiry,
     /// All its topics have been read since the start.
     pub has_read: bool,
 }
@@ -54,7 +55,7 @@ impl<E: Clone> Space<E> {
             jobs: Vec::new(),
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
-            expired: Stamp(0),
+            expiry: Expiry::default(),
             has_read: false,
             room,
         };
@@ -67,6 +68,8 @@ impl<E: Clone> Space<E> {
         let (first, cursor) = (cx.outputs.len(), self.log.cursor.clone());
         self.settle(cx, accounts);
         cx.outputs.truncate(first);
+        // They may be of any age.
+        self.expiry.note(Stamp(0));
         if self.log.cursor != cursor {
             self.log.save(cx);
         }
@@ -98,6 +101,7 @@ impl<E: Clone> Space<E> {
 
     pub fn receive(&mut self, cx: &mut Cx<E>, source: Source, carrier: Carrier, payload: &Bytes) {
         let (id, Carrier { origin, sent_at }) = (self.room.id, carrier);
+        self.expiry.note(sent_at);
         match source {
             Source::Inbox(_) | Source::Backup(_) => {}
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
@@ -110,6 +114,7 @@ impl<E: Clone> Space<E> {
 
     pub fn drive(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
         self.settle(cx, accounts);
+        self.expire_before_gap(cx);
         if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {
             self.upkeep(cx, accounts);
         }
@@ -178,10 +183,8 @@ impl<E: Clone> Space<E> {
 
     fn upkeep(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
         self.next_upkeep = cx.now.instant + upkeep_interval(cx, self.room.retention(&cx.network));
-        let expired = self.room.expire(&cx.network);
-        if expired > self.expired {
-            self.expired = expired;
-            cx.push(Output::Expire(self.room.id, expired));
+        if self.has_read {
+            self.check_expiry(cx);
         }
         let is_gone =
             |key: &Option<_>| key.is_some_and(|key| !self.room.secrets.contains_key(&key));

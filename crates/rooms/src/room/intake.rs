@@ -210,6 +210,9 @@ impl Room {
     /// Anybody's key will do for opening items, since each record speaks for itself. Returns whether
     /// any key is new.
     fn unlock(&mut self, network: &Network, readers: &[Identity]) -> bool {
+        // Until the network has been asked, only its records tell which keys are of no more use.
+        let oldest = self.records.values().map(|it| it.1.sent_at).min().unwrap_or_default();
+        let horizon = self.horizon(network).max(oldest - self.retention(network).saturating_mul(2));
         let mut found = Vec::new();
         for (record, Carrier { sent_at, .. }) in self.records.values() {
             match &record.body.act {
@@ -218,7 +221,7 @@ impl Room {
                 }
                 Act::OldKeys { keys, .. } if self.roster.is_in_good_standing(record.author) => {
                     let keys = keys.iter().map(|(secret, used)| (*secret, *used.min(sent_at)));
-                    found.extend(keys.filter(|(_, used)| *used >= self.horizon(network)));
+                    found.extend(keys.filter(|(_, used)| *used >= horizon));
                 }
                 _ => {}
             }

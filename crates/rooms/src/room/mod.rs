@@ -42,7 +42,9 @@ pub struct Room {
     /// Something of the log was let go that may matter later.
     has_skipped: bool,
     /// The latest time in the log. Stores bound it, which they do not this node's clock.
-    latest: Stamp,
+    pub(crate) latest: Stamp,
+    /// The network held nothing of the room from before this time, when it was last asked.
+    expired: Stamp,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
 
@@ -82,6 +84,7 @@ impl Room {
             unopened_bytes: 0,
             has_skipped: false,
             latest: Stamp(0),
+            expired: Stamp(0),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),

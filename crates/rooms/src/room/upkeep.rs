@@ -13,8 +13,6 @@ use crate::{Network, RecordId};
 
 /// A move carries so many of the latest removals, in case the publish of one had failed.
 const CARRIED_REMOVALS: usize = 4;
-/// Twice as far as stores let a clock be ahead.
-const MAX_SKEW: Duration = Duration::from_secs(30 * 60);
 
 impl Room {
     /// The records that must last, and have had no copy since `due`. Any member may publish them again.
@@ -53,16 +51,17 @@ impl Room {
 
     /// What has had no copy since then concerns no message that is still kept.
     pub(super) fn horizon(&self, network: &Network) -> Stamp {
-        self.latest - self.retention(network).saturating_mul(2)
+        self.expired - self.retention(network)
     }
 
     pub(crate) fn retention(&self, network: &Network) -> Duration {
         self.retention.unwrap_or(network.retention)
     }
 
-    /// Forgets what has had its time. Returns the time before which messages have expired.
-    pub(crate) fn expire(&mut self, network: &Network) -> Stamp {
-        let (expired, horizon) = (self.latest - self.retention(network), self.horizon(network));
+    /// Forgets what has had its time. The network holds nothing of the room from before `expired`.
+    pub(crate) fn expire(&mut self, network: &Network, expired: Stamp) {
+        self.expired = expired;
+        let horizon = self.horizon(network);
         let lasting: Ids = self.fading(expired).map(|it| it.id).collect();
         let lapsed = self.records.values().filter(|(record, carrier)| {
             let end = if matches!(record.body.act, Act::Presence(_)) { expired } else { horizon };
@@ -81,8 +80,5 @@ impl Room {
             self.news.unsaved.insert(Part::Secret(id));
             self.news.keys = true;
         }
-        // A node that was away may have missed a deletion that has expired since. The message must go
-        // too, though a fast clock has dated it later than that.
-        expired + MAX_SKEW.min(self.retention(network) / 10)
     }
 }

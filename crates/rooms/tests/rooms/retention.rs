@@ -1,5 +1,6 @@
 //! Rooms outlive their first records.
 
+use base::Stamp;
 use rooms::record::Role;
 use rooms::*;
 
@@ -100,4 +101,144 @@ fn a_node_that_has_missed_an_expired_deletion_drops_its_message_though_a_fast_cl
     world.nodes[bob.node].is_cut_off = false;
     world.run(90 * SECOND);
     world.all_see(&all, room, &[]);
+}
+
+fn set_clocks(world: &mut World, clock: Stamp) {
+    world.nodes.iter_mut().for_each(|it| it.clock = clock);
+    world.run(60 * SECOND);
+}
+
+fn outlive_wrong_clocks(kind: Kind, wrong: impl Fn(Stamp) -> Stamp) {
+    let (mut world, [ada, bob, mal, di]) = World::of(["Ada", "Bob", "Mal", "Di"]);
+    let room = world.room(kind, &[ada, bob, mal]);
+    let [gone, _] = ["gone", "before"].map(|text| world.say(bob, room, text));
+    world.act(ada, room, Action::Delete(gone));
+    world.act(ada, room, remove(mal));
+    let right = world.nodes[ada.node].clock;
+    set_clocks(&mut world, wrong(right));
+    world.say(ada, room, "meanwhile");
+    set_clocks(&mut world, right);
+    world.say(ada, room, "after");
+    world.restart(bob.node);
+    world.admit(ada, room, di);
+    world.run(RETENTION * 9 / 10);
+    for who in [ada, bob, di] {
+        let mut texts = world.texts(who, room);
+        texts.sort();
+        assert_eq!(texts, ["after", "before", "meanwhile"]);
+        assert_eq!(world.names(who, room), ["Ada", "Bob", "Di"]);
+    }
+    world.run(5 * RETENTION);
+    world.all_see(&[ada, bob, di], room, &[]);
+}
+
+#[test]
+fn a_room_forgets_nothing_early_when_all_clocks_are_ahead_for_a_minute() {
+    for kind in [Kind::Public, Kind::Private] {
+        for error in [RETENTION * 4 / 3, 3 * RETENTION] {
+            outlive_wrong_clocks(kind, |right| right + error);
+        }
+    }
+}
+
+#[test]
+fn a_room_forgets_nothing_early_when_all_clocks_are_behind_for_a_minute() {
+    for kind in [Kind::Public, Kind::Private] {
+        for error in [RETENTION * 4 / 3, 3 * RETENTION] {
+            outlive_wrong_clocks(kind, |right| right - error);
+        }
+    }
+}
+
+#[test]
+fn an_invitation_outlives_one_that_came_while_all_clocks_were_ahead() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let right = world.nodes[ada.node].clock;
+    for next in [right + 3 * world.network().retention, right] {
+        let room = world.room(Kind::Private, &[ada]);
+        world.act(ada, room, Action::Invite(bob.id));
+        set_clocks(&mut world, next);
+    }
+    assert_eq!(world.invitations(bob).len(), 2);
+}
+
+/// Bob's node misses a deletion, which expires, and a message that is sent while all clocks are behind.
+fn be_away_while_clocks_are_behind(restarts: bool) -> (World, [Who; 2], RoomId) {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let message = world.say(bob, room, "gone");
+    world.nodes[bob.node].is_cut_off = true;
+    world.act(ada, room, Action::Delete(message));
+    world.run(RETENTION / 2);
+    let right = world.nodes[ada.node].clock;
+    set_clocks(&mut world, right - RETENTION);
+    world.say(ada, room, "held");
+    set_clocks(&mut world, right);
+    world.run(RETENTION / 2);
+    if restarts {
+        world.restart(bob.node);
+    }
+    world.nodes[bob.node].is_cut_off = false;
+    (world, all, room)
+}
+
+#[test]
+fn a_node_that_has_missed_an_expired_deletion_drops_its_message_though_an_earlier_one_is_held() {
+    for restarts in [false, true] {
+        let (mut world, [ada, bob], room) = be_away_while_clocks_are_behind(restarts);
+        world.all_see(&[ada], room, &["held"]);
+        assert!(!world.texts(bob, room).contains(&"gone"));
+    }
+}
+
+#[test]
+#[should_panic = "Bob"]
+fn a_node_that_was_away_for_a_retention_gets_what_was_sent_while_all_clocks_were_behind() {
+    let (mut world, all, room) = be_away_while_clocks_are_behind(false);
+    world.all_see(&all, room, &["held"]);
+}
+
+#[test]
+#[should_panic = "it is back"]
+fn a_message_that_was_sent_while_all_clocks_were_ahead_does_not_outlive_its_later_deletion() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let (room, right) = (world.room(Kind::Public, &[ada]), world.nodes[ada.node].clock);
+    set_clocks(&mut world, right + RETENTION * 4 / 3);
+    let message = world.say(ada, room, "gone");
+    set_clocks(&mut world, right);
+    world.act(ada, room, Action::Delete(message));
+    world.run(RETENTION + SECOND);
+    world.admit(ada, room, bob);
+    world.run(5 * SECOND);
+    assert!(world.texts(bob, room).is_empty(), "it is back");
+}
+
+#[test]
+fn an_idle_room_with_nothing_to_forget_reads_nothing() {
+    let (mut world, all @ [_, bob]) = World::of(["Ada", "Bob"]);
+    world.room(Kind::Private, &all);
+    world.run(SECOND);
+    let reads = world.nodes[bob.node].reads;
+    world.run(RETENTION / 4);
+    assert_eq!(world.nodes[bob.node].reads, reads);
+}
+
+#[test]
+fn a_node_that_restarts_often_does_not_pass_old_keys_on_for_ever() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &[ada]);
+    // The usual case: a node that starts expects the retention that its keepers will tell of.
+    let network = Network { retention: RETENTION, ..world.network().clone() };
+    world.nodes[ada.node].driver.set_network(network);
+    let reads_at_start = [(); 24].map(|()| {
+        world.admit(ada, room, bob);
+        world.act(ada, room, remove(bob));
+        world.run(RETENTION / 2);
+        let before = world.nodes[ada.node].reads;
+        world.restart(ada.node);
+        world.run(60 * SECOND);
+        world.nodes[ada.node].reads - before
+    });
+    let [earlier, later] = [8..16, 16..24].map(|it| reads_at_start[it].iter().sum::<usize>());
+    assert!(later <= earlier * 5 / 4, "{reads_at_start:?}");
 }

@@ -49,10 +49,17 @@ pub struct Stored {
     pub at: Instant,
 }
 
+impl Stored {
+    /// Stores count the time that passes, but date nothing before its own time.
+    fn is_held(&self, now: Instant) -> bool {
+        self.at.max(Instant(0) + (self.message.key.sent_at - DAWN)) + RETENTION > now
+    }
+}
+
 enum Event {
     Store(TopicId, base::Message),
     Acknowledge(Ticket, Result<Stamp, &'static str>),
-    Read(Ticket, TopicId, usize),
+    Read(Ticket, TopicId, usize, bool),
     Page(Ticket, Result<Page, &'static str>),
 }
 
@@ -305,8 +312,10 @@ impl World {
                 let rest = self.topics.get(topic).into_iter().flat_map(|all| &all[*next..]);
                 for stored in rest.take_while(|it| it.at + *lag < self.now).collect::<Vec<_>>() {
                     *next += 1;
-                    let message =
-                        (stored.at + RETENTION > self.now).then(|| stored.message.clone());
+                    let message = stored.is_held(self.now).then(|| stored.message.clone());
+                    if message.is_none() {
+                        driver.on_expired(*ticket);
+                    }
                     driver.on_event(*ticket, message, next.to_string());
                 }
             }
@@ -323,17 +332,23 @@ impl World {
             _ if life != node.life => {}
             Event::Acknowledge(ticket, result) => node.driver.on_published(ticket, result),
             Event::Page(ticket, page) => node.driver.on_page(ticket, page),
-            Event::Read(ticket, topic, from) => {
+            Event::Read(ticket, topic, from, first_only) => {
                 let all = self.topics.entry(topic).or_default();
-                let from = from.max(all.partition_point(|it| it.at + RETENTION <= self.now));
-                let end = all.len().min(from + self.rng.usize(20..200));
-                let mut messages: Vec<_> =
-                    all[from..end].iter().map(|it| it.message.clone()).collect();
+                let gone = all[from..].iter().take_while(|it| !it.is_held(self.now)).count();
+                let end = all.len().min(from + gone + self.rng.usize(20..200));
+                let held = |end| {
+                    all[from..end].iter().filter(|it| it.is_held(self.now)).map(|it| &it.message)
+                };
+                let mut messages: Vec<_> = match first_only {
+                    true => held(all.len()).min_by_key(|it| it.key).into_iter().cloned().collect(),
+                    false => held(end).cloned().collect(),
+                };
                 self.rng.shuffle(&mut messages);
                 let page = Page {
                     messages,
                     newer: end.to_string(),
                     more: end < all.len(),
+                    expired: held(end).count() < end - from,
                     retention: Some(RETENTION),
                 };
                 let (page, delay) = (self.luck(index).map(|()| page), self.delay());
@@ -367,10 +382,10 @@ impl World {
                 }
                 self.plan(index, there + back, Event::Acknowledge(ticket, result));
             }
-            Output::Read { ticket, topic, after } => {
+            Output::Read { ticket, topic, after, first_only } => {
                 *reads += 1;
                 let (from, delay) = (after.map_or(0, |it| it.parse().unwrap()), self.delay());
-                self.plan(index, delay, Event::Read(ticket, topic.id(), from));
+                self.plan(index, delay, Event::Read(ticket, topic.id(), from, first_only));
             }
             Output::Follow { ticket, topic, after } => {
                 streams.insert(ticket, (topic.id(), after.parse().unwrap()));

@@ -303,20 +303,24 @@ impl Engine {
                 let keyed = ticket.room().zip(keyed);
                 let first_try =
                     keyed.map_or(Ok(None), |(room, id)| self.timeline.first_try(room, id))?;
+                let is_stored =
+                    keyed.map_or(Ok(None), |(room, id)| self.timeline.post(room, id))?.is_some();
                 let gone =
                     || Refusal::new(Code::Unauthorized, "the account's user has been revoked");
                 let payer = self.user(payer).ok_or_else(gone);
-                let publish =
-                    |payer| self.uplink.publish(ticket, payer, topic, &payload, first_try);
+                let publish = |payer| {
+                    self.uplink.publish(ticket, payer, topic, &payload, first_try, is_stored)
+                };
                 match (payer.and_then(publish), keyed, first_try) {
                     (Ok(at), Some((room, id)), None) => self.timeline.note_try(room, id, at)?,
                     (Ok(_), ..) => {}
                     (Err(refusal), ..) => self.driver.on_published(ticket, Err(refusal)),
                 }
             }
-            Output::Read { ticket, topic, after } => {
+            Output::Read { ticket, topic, after, first_only } => {
+                let readers = self.readers(ticket);
                 if let Err(refusal) =
-                    self.uplink.read(ticket, &self.readers(ticket), topic, after.as_deref())
+                    self.uplink.read(ticket, &readers, topic, after.as_deref(), first_only)
                 {
                     self.driver.on_page(ticket, Err(refusal));
                 }

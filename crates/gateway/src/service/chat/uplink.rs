@@ -92,6 +92,7 @@ impl Uplink {
     }
 
     /// Returns the time that it gets. It leaves with the next [`release`](Self::release).
+    /// A retry `is_stored` if the node has had an earlier try acknowledged, or has read one.
     pub fn publish(
         &mut self,
         ticket: Ticket,
@@ -99,6 +100,7 @@ impl Uplink {
         topic: Topic,
         payload: &[u8],
         first_try: Option<Stamp>,
+        is_stored: bool,
     ) -> Result<Stamp, Refusal> {
         let redated = first_try.map(|at| rooms::Message::redate(payload, at));
         let payload = redated.as_deref().unwrap_or(payload);
@@ -106,6 +108,11 @@ impl Uplink {
         let Service { id, stamper, topics, hub, .. } = &*self.service;
         let own = stamper.next(now);
         let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
+        // A copy with an earlier time would date the message back. While the keepers' clocks are
+        // right, they take a time that they have taken before.
+        let taken =
+            first_try.filter(|it| is_stored && *it <= own + mesh::MAX_BEHIND + mesh::MAX_AHEAD);
+        let sent_at = sent_at.max(taken.unwrap_or_default());
         let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
         let record = topics.seal_alone(topic, draft)?;
         let charge = Charge::new(payer, place, payload)?;
@@ -131,10 +138,11 @@ impl Uplink {
         readers: &[Arc<User>],
         topic: Topic,
         after: Option<&str>,
+        first_only: bool,
     ) -> Result<(), Refusal> {
         let (place, start) = (topic.id().into(), Start::After(cursor(after, &topic)));
         may_read(readers, place)?;
-        let (limit, max_bytes) = (mesh::MAX_PAGE, MAX_PAGE_BYTES);
+        let (limit, max_bytes) = (if first_only { 1 } else { mesh::MAX_PAGE }, MAX_PAGE_BYTES);
         self.waiting.push((
             ticket.number,
             Command::History { topic, start, limit, max_bytes, partial: false },
@@ -207,7 +215,13 @@ impl Uplink {
                     }
                     let (newer, more, retention) =
                         (page.newer.encode(), page.more, page.retention());
-                    rooms::Page { messages: page.messages, newer, more, retention }
+                    rooms::Page {
+                        messages: page.messages,
+                        newer,
+                        more,
+                        expired: page.expired,
+                        retention,
+                    }
                 });
                 driver.on_page(ticket, page);
                 self.reading -= 1;
@@ -229,6 +243,7 @@ impl Uplink {
             (Reply::Notice(Notice::Interrupted(reason)), _) => {
                 return self.interrupt(ticket, Some(reason));
             }
+            (Reply::Notice(Notice::Expired), _) => return driver.on_expired(ticket),
             (Reply::Notice(Notice::Live), _) => return self.interrupt(ticket, None),
             _ => return,
         }
