@@ -31,4 +31,7 @@ The network must still be seen serving within 90 s, and with nothing at all outs
 **Checked.** With only this change, the seed passes on c7d9d2b6, with the same 523 messages and 687 repeats. Later commits shift its timing, so that it passes either way and is no test.
 `stores_that_take_places_in_turn_pause_briefly_refuse_nothing_and_come_to_rest` checks what the trial now assumes: among 12 stores no pause lasts 3 s, every publish and page is served, and the changes end.
 
+**Too wide at first.** That rule excused any violation for those 42 s, however long it had lasted. It now excuses only refusals and stores that are not ready, within 10 s of a look at which the network served.
+The seed still passes on c7d9d2b6.
+
 **Not known.** When the 40 stores would have finished growing.
