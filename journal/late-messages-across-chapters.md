@@ -18,3 +18,5 @@ A tester of the clients then found that a reader who named its last *live* messa
 
 What arrived in the second before the named message now counts as late too, and may be a repeat (`a_reader_that_names_a_live_message…`). Five seconds, after which a stream says that it is held up, were tried first.
 They closed the gap, and gave so many repeats that the first test failed. [Two kinds of reader](two-kinds-of-named-message.md) later settled that.
+
+That test left the overtaking to lost packets, and later failed its own check that some had occurred: in each of its three seeds the stream gave all 900 messages, in order. It now ends its traffic by holding back the home's part of the stream, so that a chapter's message overtakes one there.

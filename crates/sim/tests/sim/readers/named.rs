@@ -1,12 +1,15 @@
 //! A reader that has no cursor, and names the last message that it saw.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use base::{Key, MessageId, Set, Stamp};
-use mesh::{Command, Cursor, Reply, Start};
+use base::{Key, MessageId, Now, Set, Stamp};
+use lab::adversary::{Filter, Pass, filter};
+use mesh::{Command, Core, Cursor, Frame, Input, Reply, Start};
 use sim::{Disk, Settings, World};
 
-use super::{five, publish, read_on};
+use super::{five, publish, read_on, start_all};
 use crate::member::Member;
 use crate::{SECOND, ids, lossy, topic};
 
@@ -75,12 +78,49 @@ fn a_reader_that_names_its_last_message_gets_the_late_ones() {
 
 /// A stream's parts do not keep step, so it can give a message ahead of one that was stored before it.
 fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, listeners: usize) {
+    name_each_after_script(largest_chapter, rtt, seeds, listeners, |_, _, _| {});
+}
+
+/// Holds back the home's part of a node's stream, while `is_on`.
+struct HomeDelay {
+    is_on: Arc<AtomicBool>,
+    held: Vec<Input>,
+}
+
+impl Filter for HomeDelay {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if !self.is_on.load(Ordering::Relaxed) {
+            self.held.drain(..).for_each(|it| pass.inward(it));
+        } else if let Input::Frame { frame: Frame::Item { item, .. }, .. } = &input
+            && item.topic() == topic(0).id()
+        {
+            return self.held.push(input);
+        }
+        pass.inward(input);
+    }
+}
+
+/// `script` follows the traffic, and has the switch of the reader's [`HomeDelay`].
+fn name_each_after_script(
+    largest_chapter: u64,
+    rtt: Duration,
+    seeds: u64,
+    listeners: usize,
+    script: impl Fn(&mut World, &mut Member, &AtomicBool),
+) {
     let (mut overtaken, mut asked, mut refused) = (0, 0, 0);
     for seed in 0..seeds {
         let mut settings = Settings { largest_chapter, ..lossy(seed, 12, listeners.max(4)) };
         settings.wires.rtt = rtt;
-        let mut world = World::running(settings);
-        let relays = world.relays();
+        let mut world = World::new(settings);
+        let (relays, delay) = (world.relays(), Arc::new(AtomicBool::new(false)));
+        let is_on = delay.clone();
+        let build = move |setup, now| {
+            let delay = HomeDelay { is_on: is_on.clone(), held: Vec::new() };
+            filter(Box::new(Core::new(setup, now)), delay)
+        };
+        world.set_build(relays[0], Arc::new(build));
+        start_all(&mut world);
         let mut member = Member::join(&mut world, relays[0]);
         relays[1..listeners]
             .iter()
@@ -89,6 +129,7 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
             world.send(writer, &topic(0), &[7; 300]);
             world.run_for(SECOND / 30);
         }
+        script(&mut world, &mut member, &delay);
         world.run_for(10 * SECOND);
         member.listen(&mut world);
         let keys = member.shown.clone();
@@ -115,9 +156,19 @@ fn name_each_live_message(largest_chapter: u64, rtt: Duration, seeds: u64, liste
     assert!(overtaken > 0 && 10 * refused <= asked, "{refused} of {asked} are refused");
 }
 
+/// A message dated between the join and the first chapter goes to the home. The next, in a chapter, overtakes it.
 #[test]
 fn a_reader_that_names_a_live_message_gets_all_that_its_stream_had_yet_to_give() {
-    name_each_live_message(20_000, Duration::from_millis(40), 3, 1);
+    name_each_after_script(20_000, Duration::from_millis(40), 3, 1, |world, member, delay| {
+        let [_, slow, writer, ..] = world.relays()[..] else { unreachable!() };
+        delay.store(true, Ordering::Relaxed);
+        world.set_clock(slow, -29_900);
+        let sent = [slow, writer].map(|node| publish(world, node, 1)[0]);
+        world.run_for(SECOND / 2);
+        member.listen(world);
+        assert_eq!(sent.map(|id| member.shown.iter().any(|it| it.id == id)), [false, true]);
+        delay.store(false, Ordering::Relaxed);
+    });
 }
 
 #[test]
