@@ -287,3 +287,14 @@ async fn a_join_by_link_that_races_a_removal_holds_or_is_refused() {
     let void = acknowledged.iter().filter(|it| !members.contains(it)).count();
     assert!(void == 0 && !acknowledged.is_empty(), "{void} of {} are void", acknowledged.len());
 }
+
+#[tokio::test]
+async fn members_nodes_forget_a_message_once_stores_have() {
+    let (cluster, _dir) = network(&["store.retention=\"12s\""]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    ada.say(&room, "expires").await;
+    eventually(1, async || bob.texts(&room).await.len()).await;
+    for member in [ada, bob] {
+        eventually(0, async || member.texts(&room).await.len()).await;
+    }
+}
