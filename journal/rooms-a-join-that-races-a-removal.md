@@ -25,3 +25,16 @@ What is left: a modified holder of the link can admit another account between th
 It looks just like an innocent joiner. A test that is expected to fail shows it.
 
 **Checks.** A join is started at 24 moments around one or two removals, and is acknowledged exactly when it holds. 200 seeds add slow and failing calls. Both tests failed before. The private room's storm passes on seeds 100 to 399 too.
+
+## A crowd through one node
+
+One job at a time wrote to a room's log, so the extra publish was paid once for each joiner in turn. Sixty joins at 40 ms round trips went from 5.4 s to 8 or 9 s, and once 16 timed out.
+
+| option | result |
+|---|---|
+| Let go of the turn before the publish to the account's backup. | On paper: two publishes in turn again, so 5.4 s. |
+| Put a crowd's records in one publish. | On paper: one account would pay for all, and its refusal would fail all. |
+| **Joins of different accounts share the turn.** | Chosen. Timed alternately in the tests' build: 8.20, 8.14 and 8.08 s before, and 0.36, 0.35 and 0.36 s after. The worst of five was 0.40 s. |
+
+Each join still publishes and then reads, and joins through different nodes could always cross. Three things that the single turn gave are kept.
+They do not share while the key is not ready, or each would make one. Nor do they near the limit of members. And none begins while an earlier job of another kind waits for the turn, or a stream of joins would put off a removal.

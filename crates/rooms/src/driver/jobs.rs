@@ -1,8 +1,10 @@
 //! A room's requests, from the reads that they wait for to their last publish.
 //!
-//! One job at a time writes to the log, so each is planned on all that the last one did. Messages leave
-//! side by side, in the order in which they were asked for.
+//! One job at a time writes to the log, so each is planned on all that the last one did. Only joins share
+//! a turn, and then cross as they would through different nodes. Messages leave side by side, in the order
+//! in which they were asked for.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ use super::{Accounts, Cx, FRESH};
 use crate::crypto::Secret;
 use crate::record::About;
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_TEXT, Message, Scope};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Scope};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -62,6 +64,24 @@ pub(super) struct Finished<E> {
     pub result: Result<Outcome, Error<E>>,
 }
 
+/// Who may write to the log, during one pass over the jobs.
+#[derive(Default)]
+struct Turn {
+    /// The numbers of the jobs that have it, each with its account if it is a join.
+    holders: BTreeMap<u64, Option<AccountId>>,
+    /// An earlier job that is no join waits for it. Joins that kept coming would never let go.
+    is_wanted: bool,
+}
+
+impl Turn {
+    fn update<E>(&mut self, job: &Job<E>) {
+        match job.has_turn() {
+            true => self.holders.insert(job.number, job.is_join().then_some(job.account)),
+            false => self.holders.remove(&job.number),
+        };
+    }
+}
+
 impl<E> Job<E> {
     pub fn link_key(&self) -> Option<Identity> {
         let Task::Join(key) = &self.task else { return None };
@@ -72,9 +92,13 @@ impl<E> Job<E> {
         matches!(self.task, Task::Upkeep)
     }
 
+    fn is_join(&self) -> bool {
+        matches!(self.task, Task::Join(_))
+    }
+
     /// Whether it is a join whose grant is published.
     pub fn is_half_joined(&self) -> bool {
-        matches!(self.task, Task::Join(_)) && self.first_round.is_some()
+        self.is_join() && self.first_round.is_some()
     }
 
     fn is_waiting_send(&self) -> bool {
@@ -171,20 +195,18 @@ impl<E: Clone> Space<E> {
 
     pub fn run_jobs(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
         let mut jobs = mem::take(&mut self.jobs);
-        let mut turn = jobs.iter().find(|job| job.has_turn()).map(|job| job.number);
+        let mut turn = Turn::default();
+        jobs.iter().for_each(|job| turn.update(job));
         let (mut finished, mut is_send_held) = (Vec::new(), false);
         for job in &mut jobs {
-            let is_free = turn.is_none_or(|it| it == job.number);
             if !(is_send_held && job.is_waiting_send()) {
                 let account = accounts.get(&job.account).ok_or(Error::NoAccount);
-                if let Err(error) = account.and_then(|it| self.advance(cx, job, it, is_free)) {
+                if let Err(error) = account.and_then(|it| self.advance(cx, job, it, &mut turn)) {
                     job.stage = Stage::Over(Err(error));
                 }
             }
             is_send_held |= job.is_waiting_send();
-            if is_free {
-                turn = job.has_turn().then_some(job.number);
-            }
+            turn.update(job);
         }
         for job in jobs {
             match job {
@@ -197,13 +219,13 @@ impl<E: Clone> Space<E> {
         finished
     }
 
-    /// Takes `job` as far as it can go now. It may write to the log if that `is_free`.
+    /// Takes `job` as far as it can go now.
     fn advance(
         &mut self,
         cx: &mut Cx<E>,
         job: &mut Job<E>,
         account: &Account,
-        is_free: bool,
+        turn: &mut Turn,
     ) -> Result<(), Error<E>> {
         let log = Source::Log(self.room.id);
         loop {
@@ -213,10 +235,11 @@ impl<E: Clone> Space<E> {
                     if cx.now.instant >= job.deadline {
                         return Err(if is_in_doubt { Error::Closing } else { Error::Stale });
                     }
-                    if !self.is_read_for(cx, job, account)?
-                        || is_in_doubt
-                        || (!is_free && self.writes_log(cx, job))
-                    {
+                    if !self.is_read_for(cx, job, account)? || is_in_doubt {
+                        return Ok(());
+                    }
+                    if self.writes_log(cx, job) && !self.may_take(turn, job) {
+                        turn.is_wanted |= !job.is_join();
                         return Ok(());
                     }
                     match job.scope() {
@@ -258,6 +281,21 @@ impl<E: Clone> Space<E> {
                 Stage::Listing(_) | Stage::Publishing(..) | Stage::Over(_) => return Ok(()),
             };
         }
+    }
+
+    fn may_take(&self, turn: &Turn, job: &Job<E>) -> bool {
+        if !job.is_join() {
+            return turn.holders.keys().all(|it| *it == job.number);
+        }
+        // Two must not each make the next key, or each take the last place.
+        let can_cross = || {
+            self.room.address.kind != Kind::Private
+                || (self.room.keyring.is_ready()
+                    && self.room.roster.holders().count() + turn.holders.len() < MAX_MEMBERS)
+        };
+        !turn.is_wanted
+            && turn.holders.values().all(|it| it.is_some_and(|other| other != job.account))
+            && (turn.holders.is_empty() || can_cross())
     }
 
     fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {

@@ -291,3 +291,85 @@ fn the_retry_of_a_crashed_removal_admits_one_who_raced_it_though_another_has_clo
     world.run(FRESH);
     assert_eq!(world.names(ada, room), ["Ada", "Bob", "Cy"]);
 }
+
+/// Starts the joins of `count` new accounts on one new node.
+fn start_crowd(world: &mut World, link: Link, count: usize) -> (Vec<Who>, Vec<u64>) {
+    let node = world.add_node(true);
+    let crowd: Vec<_> = (0..count).map(|_| world.add_account(node, "Guest")).collect();
+    let joins = crowd.iter().map(|who| world.start(*who, Request::Join(link))).collect();
+    (crowd, joins)
+}
+
+#[test]
+fn sixty_joins_through_one_node_take_at_most_twice_as_long_as_one() {
+    for kind in [Kind::Private, Kind::Public] {
+        let (mut world, [ada]) = World::of(["Ada"]);
+        let room = world.room(kind, &[ada]);
+        let link = world.link(ada, room);
+        let [one, sixty] = [1, 60].map(|count| {
+            let (start, (_, joins)) = (world.now, start_crowd(&mut world, link, count));
+            joins.into_iter().for_each(|join| _ = world.finish(join).unwrap());
+            world.now - start
+        });
+        assert!(sixty <= 2 * one, "{sixty:?} against {one:?}");
+        assert_eq!(world.names(ada, room).len(), 62);
+    }
+}
+
+#[test]
+fn each_join_of_a_crowd_that_races_a_removal_holds_if_it_is_acknowledged() {
+    let mut answers = Vec::new();
+    for seed in 0..60 {
+        let (mut world, [ada, mal]) = World::of(["Ada", "Mal"]);
+        let room = world.room(Kind::Private, &[ada, mal]);
+        let link = world.link(ada, room);
+        (world.rng, world.is_stormy) = (fastrand::Rng::with_seed(seed), true);
+        let (crowd, joins) = start_crowd(&mut world, link, 8);
+        world.run(SECOND * (seed % 8) as u32 / 2);
+        _ = world.try_to(ada, room, ban(mal)).or_else(|_| world.try_to(ada, room, ban(mal)));
+        let joined: Vec<_> = joins.into_iter().map(|join| world.finish(join).is_ok()).collect();
+        world.is_stormy = false;
+        world.run(30 * SECOND);
+        for (who, _) in crowd.iter().zip(&joined).filter(|it| *it.1) {
+            let id = world.say(*who, room, "hello");
+            world.run(2 * SECOND);
+            assert!(world.shown(ada.node, room).iter().any(|it| it.post.id == id), "seed {seed}");
+        }
+        answers.extend(joined);
+    }
+    assert!(answers.contains(&true) && answers.contains(&false));
+}
+
+#[test]
+fn a_crowd_through_one_node_takes_no_room_past_its_limit() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let link = world.link(ada, room);
+    let mut host = Modified::of(&world, ada, room);
+    for guest in 6..MAX_MEMBERS {
+        let to = AccountId::of(&membership::mint::identity(1, "guest", guest));
+        host.publish(&mut world, record::Act::Grant { to, role: Role::Member, after: [].into() });
+    }
+    world.run(SECOND);
+    world.say(ada, room, "five more");
+    let (_, joins) = start_crowd(&mut world, link, 9);
+    let refusals: Vec<_> = joins.into_iter().filter_map(|it| world.finish(it).err()).collect();
+    assert_eq!(refusals, vec![Error::Full; 4]);
+    assert_eq!(world.members(ada, room).len(), MAX_MEMBERS);
+}
+
+#[test]
+fn joins_that_keep_coming_do_not_put_off_a_removal_through_the_same_node() {
+    let (mut world, [ada, mal]) = World::of(["Ada", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    let (link, mut removal) = (world.link(ada, room), 0);
+    for step in 0..40 {
+        let guest = world.add_account(ada.node, "Guest");
+        world.start(guest, Request::Join(link));
+        if step == 10 {
+            removal = world.start(ada, Request::In(room, remove(mal)));
+        }
+        world.run(SECOND / 10);
+    }
+    assert!(matches!(world.answers.get(&removal), Some((Ok(_), _))));
+}
