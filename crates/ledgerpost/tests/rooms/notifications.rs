@@ -277,6 +277,7 @@ async fn an_https_webhook_needs_a_trusted_certificate_and_uses_no_proxy() {
     ada.say(&room, "@bob hello").await;
     let list = async || bob.call("subscriptions", json!({})).await.to_string();
     eventually(true, async || list().await.contains("certificate")).await;
+    assert!(std::fs::read_to_string(&bob.node.log).unwrap().contains("invalid peer certificate"));
     assert!(hook.has_no_more());
 
     cluster.kill(RELAYS[1]);
@@ -418,4 +419,28 @@ async fn a_message_that_is_sent_just_after_a_join_notifies() {
         }
         hook.gets(&["@bob welcome", "@bob next"]).await;
     }
+}
+
+#[tokio::test]
+async fn only_the_log_tells_a_closed_port_from_a_silent_one_or_one_without_tls() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let plain = Receiver::start().await;
+    let urls =
+        [closed.local_addr(), silent.local_addr()].map(|it| format!("https://{}", it.unwrap()));
+    for url in urls.into_iter().chain([plain.url.replace("http:", "https:")]) {
+        bob.endpoint().add_webhook(&url).await.unwrap();
+    }
+    ada.say(&room, "@bob hello").await;
+    let problems =
+        async || each(&bob.call("subscriptions", json!({})).await["subscriptions"], "problem");
+    eventually(3, async || problems().await.len()).await;
+    let problems = problems().await;
+    assert!(problems.iter().all(|it| *it == problems[0]), "{problems:?}");
+    let log = std::fs::read_to_string(&bob.node.log).unwrap();
+    assert!(log.contains("Connection refused") && log.contains("no answer within"), "{log}");
+    assert!(!log.contains("/hook"), "a URL's path may be a secret");
 }

@@ -30,6 +30,8 @@ const MAX_PUSH: u32 = 4096;
 /// In a push's header. RFC 8291 wants it above the record's length, and the library writes just that length.
 const RECORD_SIZE: std::ops::Range<usize> = 16..20;
 const VAPID_LIFE: Duration = Duration::from_secs(12 * 3600);
+const UNREACHABLE: &str = "it could not be reached; check its host, port and certificate, \
+    or ask the operator, whose log has the cause";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Target {
@@ -130,7 +132,7 @@ impl Delivery {
         let head =
             match async { sender::post(&self.target.url, self.request()?, allowed).await }.await {
                 Ok(head) => head,
-                Err(error) => return Outcome::Failed(format!("{error:#}"), Duration::ZERO),
+                Err(error) => return Outcome::Failed(self.report(&error), Duration::ZERO),
             };
         let problem = format!("it answered {}", head.status);
         let wait = head.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
@@ -142,6 +144,13 @@ impl Delivery {
             400 | 413 | 422 => Outcome::Rejected(problem),
             _ => Outcome::Failed(problem, Duration::from_secs(wait.unwrap_or(0))),
         }
+    }
+
+    /// Logs the cause, and returns what the user is told. The cause would let them survey others' ports.
+    fn report(&self, error: &anyhow::Error) -> String {
+        let (receiver, cause) = (origin(&self.target.url), format!("{error:#}"));
+        tracing::info!(receiver, cause, "cannot deliver a notification");
+        if error.is::<Refusal>() { cause } else { UNREACHABLE.into() }
     }
 
     fn request(&self) -> Result<Request<Bytes>> {
