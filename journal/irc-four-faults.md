@@ -39,3 +39,9 @@ These are the times to each refusal before the change, in 40 s after a fault amo
 
 A private send waited for a read of the log, which takes its whole deadline to fail. It is now refused at once if the room's stream is interrupted and the last read failed, and starts the next read. That holds for every protocol.
 Either sign alone would refuse in vain: reads can work beside an interrupted stream, and a failure can be an hour old. The first two messages after a cut can still take 8 s each.
+
+## History as live lines, on rejoining
+
+Only history from before the login was left out, so one who rejoined while logged in got the messages of their absence as live lines. Now so is what was sent before the join, if it came with the first read or before the join's end.
+Going by the time alone would keep a slow clock's new messages from a newcomer for minutes.
+What is left: one who was removed from a private room can be back before the node has read the new key's topic. With 2,000 messages they then come live, which a test that is expected to fail shows. The engine would have to count that topic's first read as history.

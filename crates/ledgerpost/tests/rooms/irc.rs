@@ -491,3 +491,49 @@ async fn one_who_has_fetched_the_history_is_told_again_when_more_old_messages_co
         assert!(irc.history(&advice).await.contains(words));
     }
 }
+
+#[tokio::test]
+async fn one_who_rejoins_is_told_of_the_messages_from_their_absence_and_not_sent_them() {
+    for (kind, leaves) in
+        [("private", true), ("private", false), ("public", true), ("public", false)]
+    {
+        let (cluster, _dir) = network(&[]).await;
+        let (ada, bob, room) = pair(&cluster, kind).await;
+        let mut irc = Irc::log_in(&bob, "sasl").await;
+        let channel = irc.after(" JOIN ").await;
+        match leaves {
+            true => bob.call("leave", json!({ "room": room })).await,
+            false => ada.call("remove", json!({ "room": room, "who": bob.id().await })).await,
+        };
+        while !irc.heard.iter().any(|it| it.contains(" PART ") || it.contains(" KICK ")) {
+            irc.after(&channel).await;
+        }
+        ada.say(&room, "absent").await;
+        bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+        irc.after(" JOIN ").await;
+        ada.say(&room, "back").await;
+        assert_eq!(irc.after(" PRIVMSG ").await, format!("{channel} :back"), "{kind} {leaves}");
+        let advice = irc.heard.iter().find_map(|it| it.split_once("them: /quote CHATHISTORY "));
+        let advice = advice.unwrap_or_else(|| panic!("{:#?}", irc.heard)).1.trim().to_owned();
+        assert!(irc.history(&advice).await.contains("absentback"), "{:#?}", irc.heard);
+    }
+}
+
+/// The node is still reading the topic of the room's new key when the join ends.
+#[tokio::test]
+#[should_panic(expected = "an old one came live")]
+async fn one_who_was_removed_for_2000_messages_is_sent_none_of_them_on_rejoining() {
+    let (cluster, _dir) = network(&["impairment.rtt=10ms"]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let mut irc = Irc::log_in(&bob, "sasl").await;
+    let channel = irc.after(" JOIN ").await;
+    ada.call("remove", json!({ "room": room, "who": bob.id().await })).await;
+    irc.after(" KICK ").await;
+    for batch in 0..20 {
+        let texts: Vec<_> = (0..100).map(|number| format!("absent {batch} {number}")).collect();
+        futures_util::future::join_all(texts.iter().map(|it| ada.say(&room, it))).await;
+    }
+    bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+    ada.say(&room, "back").await;
+    assert_eq!(irc.after(" PRIVMSG ").await, format!("{channel} :back"), "an old one came live");
+}

@@ -263,6 +263,11 @@ impl Rooms {
         seat.latest = end.last().map_or(0, |it| it.position);
         if seat.is_channel() {
             seat.join(people, out);
+            // The cursor may have passed these while the user was out of the room.
+            let absence = self.reader.login.at.0..=seat.room.counts.read;
+            if self.reader.cursor.is_some() && absence.contains(&seat.latest) {
+                seat.advise(out);
+            }
         } else {
             let (counts, has_begun) = (seat.room.counts, self.reader.cursor.is_some());
             let unread = end.iter().filter(|it| has_begun && it.position > counts.read);

@@ -62,9 +62,11 @@ impl Engine {
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
             let kept = self.timeline.row(room, row)?;
-            if login.is_some_and(|login| self.precedes(asker, &kept, login)) {
+            if let Some(login) = login.filter(|login| self.precedes(asker, &kept, login)) {
+                // A join counts all before it as read.
                 let is_unread = kept.message.post.body.content.amendment().is_none()
-                    && kept.position > Some(self.account(asker).mark(room));
+                    && (kept.position > Some(self.account(asker).mark(room))
+                        || kept.message.sent_at >= login.at);
                 updates.left_out.extend(is_unread.then_some(room));
                 continue;
             }
@@ -98,15 +100,20 @@ impl Engine {
             .ok_or_else(|| Refusal::new(Code::Unavailable, problem))
     }
 
-    /// Whether the post came with its room's history, and was sent before the `login`.
+    /// Whether the post came with its room's history, and was sent before the `login` or the join.
     fn precedes(&self, asker: &Asker, kept: &Kept, login: &Login) -> bool {
+        let joined = &self.account(asker).rooms[&kept.room];
         // What came with a request is delivered as that is accepted.
-        let is_request = !login.rooms.contains(&kept.room)
-            && self.account(asker).rooms[&kept.room].address.kind == Kind::Direct;
-        kept.is_shown
-            && !is_request
-            && kept.number <= self.timeline.room(kept.room).history_number
-            && kept.message.sent_at < login.at
+        let is_request = !login.rooms.contains(&kept.room) && joined.address.kind == Kind::Direct;
+        let start = if kept.number <= self.timeline.room(kept.room).history_number {
+            login.at.max(joined.at)
+        } else if Some(&kept.number) < self.account_changes.get(&asker.account) {
+            // The node had it by the join. One that came later is live, however slow its sender's clock.
+            joined.at
+        } else {
+            return false;
+        };
+        kept.is_shown && !is_request && kept.message.sent_at < start
     }
 
     /// Adds what the post means for the account, and returns the size of that.
