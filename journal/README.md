@@ -53,6 +53,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Work is refused where it starts](admission-at-the-origin.md)
 - [One window, one grant of credit and one budget for retries](one-window-one-budget.md)
 - [A strained gate still passes light and usual loads](slow-is-not-overloaded.md)
+- [A gate hears of requests that are late in a queue](many-light-origins.md)
 - [Hot work has a queue of its own](hot-lanes.md)
 - [Short queues on a shared core are no overload](short-queues-and-floods.md)
 - [Reads and relayed work go by class too](creditors-behind-others.md)

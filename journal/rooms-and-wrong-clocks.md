@@ -30,6 +30,8 @@ An inbox now drops old invitations only when it is full.
 - Asking whenever the log's time had moved took 265 reads in the test of false keys, whose limit is 150. A room now knows the earliest time of what it has.
 - The simulated stores expired by arrival alone. Real ones date nothing before its own time, which matters here, so the simulated ones now do the same.
 - Reading the topics again after a gap looked like a way to lose nothing. But it would bring back a deleted message that a fast clock had dated after its deletion.
+- Nodes used to drop messages 30 minutes early. A review found what that had hidden: stores keep a message from a fast clock longer than its deletion, and a newcomer was now shown it for 306 s of an hour's retention, against 22 s before.
+  A node that saw the message come dated ahead now publishes its deletion again once that time has passed. It keeps those times in memory only, for up to 16,384 messages of a room.
 - Until it has asked, a node does not know which old keys are of no more use. It learnt them all again after each start, and listed them under the next key. It now leaves those from two retentions before its oldest record.
   As before, a node that starts reckons that with 30 days, even where the retention is shorter.
 
@@ -45,4 +47,5 @@ The first two have tests that are expected to fail.
 
 - A node that was away for a whole retention can drop what was sent while all clocks were far behind. It can drop more if they are far ahead just as it returns.
 - Stores keep a message that was sent while all clocks were far ahead for longer than a deletion from after that. It then shows again.
+  So can one from a single fast clock, to a newcomer just before it expires, if all nodes that saw it come had restarted before its time.
 - A message expires by its first try. If that failed while all clocks were far behind, a node can drop the message before stores drop its retry.

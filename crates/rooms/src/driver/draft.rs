@@ -133,6 +133,7 @@ impl<'a, E> Draft<'a, E> {
             // A move can wait for a sender, or every node would make one.
             self.needs_key &= room.keyring.current.is_some();
             self.records.extend(room.fading(self.due).cloned());
+            self.records.extend(room.outlived_deletions(self.cx.now.wall).cloned());
         }
     }
 

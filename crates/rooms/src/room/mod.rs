@@ -45,6 +45,8 @@ pub struct Room {
     pub(crate) latest: Stamp,
     /// The network held nothing of the room from before this time, when it was last asked.
     expired: Stamp,
+    /// The authors and times of messages that came dated ahead of this node's clock. Stores keep them longer.
+    postdated: BTreeMap<RecordId, (AccountId, Stamp)>,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
 
@@ -85,6 +87,7 @@ impl Room {
             has_skipped: false,
             latest: Stamp(0),
             expired: Stamp(0),
+            postdated: BTreeMap::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),

@@ -9,10 +9,12 @@ use base::Stamp;
 use super::{Part, Room};
 use crate::packet::Item;
 use crate::record::{Act, Change, Ids, Signed};
-use crate::{Network, RecordId};
+use crate::{Message, Network, RecordId};
 
 /// A move carries so many of the latest removals, in case the publish of one had failed.
 const CARRIED_REMOVALS: usize = 4;
+/// A node whose clock is slow takes every message for postdated.
+const MAX_POSTDATED: usize = 1 << 14;
 
 impl Room {
     /// The records that must last, and have had no copy since `due`. Any member may publish them again.
@@ -25,7 +27,27 @@ impl Room {
         self.records.values().filter(move |it| it.1.sent_at < due).map(|it| &it.0).filter(lasts)
     }
 
-    /// The same of credentials, which must outlast their nodes' messages, and this node's if it is missing.
+    pub(crate) fn note_postdated(&mut self, message: &Message) {
+        if self.postdated.len() < MAX_POSTDATED {
+            self.postdated.insert(message.post.id, (message.post.author, message.published));
+        }
+    }
+
+    /// The deletions that stores would drop before one of their messages, unless published again `now`.
+    pub(crate) fn outlived_deletions(&self, now: Stamp) -> impl Iterator<Item = &Signed<Change>> {
+        let outlived = self.records.values().filter(move |(record, carrier)| {
+            let Act::Delete(messages) = &record.body.act else { return false };
+            let times = messages.iter().filter_map(|id| {
+                let (author, published) = self.postdated.get(id)?;
+                (*author == record.author || self.roster.valid.contains(&record.id))
+                    .then_some(published)
+            });
+            times.max().is_some_and(|it| (carrier.sent_at..now).contains(it))
+        });
+        outlived.map(|(record, _)| record)
+    }
+
+    /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's if it is missing.
     pub(crate) fn fading_credentials(&self, network: &Network, due: Stamp) -> Vec<Item> {
         let is_here = |node| {
             self.records().any(|it| matches!(&it.body.act, Act::Presence(it) if it.node == node))
@@ -61,6 +83,7 @@ impl Room {
     /// Forgets what has had its time. The network holds nothing of the room from before `expired`.
     pub(crate) fn expire(&mut self, network: &Network, expired: Stamp) {
         self.expired = expired;
+        self.postdated.retain(|_, (_, published)| *published >= expired);
         let horizon = self.horizon(network);
         let lasting: Ids = self.fading(expired).map(|it| it.id).collect();
         let lapsed = self.records.values().filter(|(record, carrier)| {

@@ -242,3 +242,17 @@ fn a_node_that_restarts_often_does_not_pass_old_keys_on_for_ever() {
     let [earlier, later] = [8..16, 16..24].map(|it| reads_at_start[it].iter().sum::<usize>());
     assert!(later <= earlier * 5 / 4, "{reads_at_start:?}");
 }
+
+#[test]
+fn a_newcomer_is_not_shown_a_message_that_a_fast_clock_dated_after_its_deletion() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let (room, right) = (world.room(Kind::Public, &[ada, cy]), world.nodes[cy.node].clock);
+    world.nodes[cy.node].clock = right + 180 * SECOND;
+    let message = world.say(cy, room, "gone");
+    world.act(ada, room, Action::Delete(message));
+    world.run(RETENTION + SECOND);
+    world.admit(ada, room, bob);
+    for _ in 0..100 {
+        world.all_see(&[bob], room, &[]);
+    }
+}
