@@ -285,3 +285,35 @@ It covers all up to 378000fb, and was made by reading, by a model that wrote non
 |---|---|
 | three tests named `a_wild_try_is…` | They expect [the new refusal](a-void-try-that-came-back.md#that-fix-refused-far-too-much) in place of `BadClock`. |
 | the trials' check of refusals | It allows that refusal where it allowed `BadClock`: for a retry under a wrong time. So no trial finds one that is needless. |
+
+## The review of the changes since c7d9d2b6
+
+It covers 73d21233 to e7f0a2cf, and was made by a model that wrote none of those changes but the narrowing below. It went by reading, but where a run is given.
+The rows that only their author had checked, just above, are as described.
+
+**One check was loosened.** After a seed had failed, the trials excused any violation for 42 s more, if the network had once served and its ring had grown since.
+[The diagnosis is right](a-pause-taken-for-a-stall.md), but the excuse was too wide. It now covers only refusals and unready stores, within 10 s of a look at which the network served. That is still looser than before, and nobody else has checked it.
+
+| test | what had happened | verdict |
+|---|---|---|
+| the bench's and the trials' checkers | [share their rules](one-set-of-rules.md) | Stricter: an acknowledgement may name no false or repeated store, and a trial's last read is checked for order. |
+| `a_reader_that_names_a_live_message…` | Its traffic no longer had one message overtake another, so a script now does. | As strict: the seeds, the traffic and the assertions are the same. |
+| `a_flood_of_requests_from_one_node…` | Repeats are now listed once, so it also invites to 250 rooms. | As strict. |
+| `an_https_webhook_needs_a_trusted_certificate…` | Every failed connection's text now has the word that it waits for. | As strict: it finds the cause in the log. |
+| `a_message_does_not_overtake_its_senders_last…`, the two tests of a lap that loses a keeper, and those of revocations and sleep | share their steps | As strict. |
+| `a_private_message_goes_to_the_new_user…`, the test of the npm package, and those no longer expected to fail | get less help | Stricter. |
+| three ignored tests of `membership` | became an example | They asserted nothing. The example has no run of 600 stores. |
+| two tests of a turn's slice | deleted with their mechanism | Right. |
+| `tools/check`, and every other name that is gone | renamed | As strict. |
+
+**Expected failures.** The 19 that the simulator had gained by f47ec18f were run, and each fails for its stated reason. The rest were only read.
+
+**Weaker than it looks.** `a_cursor_that_a_power_cut_took…` drops only a transaction that was not committed, so no test fails if the timeline stops syncing.
+
+**Found in the product, and mended by its authors.**
+
+- An IRC client that had been told once of a room's old messages was not told of later ones. A new device with a revoked one's name got its trail.
+- A subscription's `problem` told closed ports from open ones.
+- With one sender three minutes fast, a newcomer was shown a deleted message for 306 s once its deletion had expired. Before rooms asked the network, a like run gave 22 s.
+
+**Wrong guess:** that a restarted home, which now claims to have held everything for less long, would let readers miss an island's messages. In 24 runs with all the rest restarted at the meeting, none did.
