@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use base::{Instant, Now};
+use base::{Instant, Map, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::Upstream;
 use mesh::{Command, Core, Frame, Input, Output, Reply};
@@ -135,4 +135,42 @@ fn a_busy_network_sends_few_tips_and_exposes_a_quiet_root_within_a_minute() {
     }
     assert!(streams.into_iter().all(|stream| world.events(stream).len() == 1));
     assert!(tips.load(Relaxed) < 4 * 600, "{tips:?} for 600 publishes");
+}
+
+/// Over `spread`, 16 nodes ask five slow stores for 1,024 streams. They retry those that are refused,
+/// and all must have started after two minutes.
+fn subscribe_at_slow_stores(spread: Duration) {
+    const STREAMS: usize = 1024;
+    let asks = |it: &Frame| matches!(it, Frame::Subscribe { from: Upstream::Root { .. }, .. });
+    let (mut world, asked) = world(lossy(1, 5, 16), Late::All, (|_| false, NEVER), asks);
+    let (stores, relays, began) = (world.stores(), world.relays(), world.now());
+    stores.into_iter().for_each(|store| world.set_frame_time(store, SECOND / 100));
+    let (mut unasked, mut waiting, mut live) = (Vec::from_iter(0..STREAMS), Map::default(), 0);
+    while live < STREAMS && world.now() - began < 120 * SECOND {
+        let passed = world.now() - began;
+        for number in unasked.extract_if(.., |it| spread * *it as u32 <= passed * STREAMS as u32) {
+            let subscribe = Command::Subscribe { topic: topic(number), after: None };
+            waiting.insert(world.command(relays[number % relays.len()], subscribe), number);
+        }
+        world.run_for(SECOND / 5);
+        for heard in world.replies() {
+            match (waiting.swap_remove(&heard.call), heard.reply) {
+                (Some(_), Reply::Subscribed(Ok(_))) => live += 1,
+                (refused, _) => unasked.extend(refused),
+            }
+        }
+    }
+    assert!(live == STREAMS, "too few streams started: {live}, for {asked:?} requests to roots");
+}
+
+#[test]
+fn a_crowd_that_subscribes_over_forty_seconds_at_slow_stores_gets_all_its_streams() {
+    subscribe_at_slow_stores(40 * SECOND);
+}
+
+/// See `journal/many-light-origins.md`.
+#[test]
+#[should_panic(expected = "too few streams started")]
+fn a_crowd_that_subscribes_at_once_at_slow_stores_gets_all_its_streams() {
+    subscribe_at_slow_stores(Duration::ZERO);
 }
