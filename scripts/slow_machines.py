@@ -264,6 +264,8 @@ def judge(args: argparse.Namespace, report: Json) -> list[str]:
         )
 
     print(f"start         {report['ready_after_s']:.0f} s, {args.nodes} nodes")
+    if late := report["subscriptions_late"]:
+        print(f"late          {late:.0f} subscriptions were not live when the traffic began")
     print(f"acknowledged  {share:.2%} of {offered}; {times(publishes)}")
     print(f"delivered     {deliveries['arrived']} of {deliveries['expected']}; {times(deliveries)}")
     print(f"pages         {history['answered']} of {history['offered']}; {times(history)}")
