@@ -28,6 +28,8 @@ const MEMORY: Duration = Duration::from_millis(300);
 const CALM: Duration = Duration::from_secs(2);
 /// The least floor. Its burst is a user who opens all their topics.
 const LIGHT: Rate = Rate::new(2.0, 32.0);
+/// An origin that is only so many errands ahead of its floor's rate loses no burst for their lateness.
+const FEW: f64 = 8.0;
 /// The floor has room for this many times the usual load.
 const HEADROOM: f64 = 1.25;
 /// A load is usual once it has met no queue for so many ticks, since a queue takes seconds to build.
@@ -127,9 +129,13 @@ impl Gate {
     /// An errand is late on a slow link, though its wait allowed for that. So the queue is growing, and
     /// the floor has no room for a burst: many origins' together would be seconds of work.
     pub fn on_late(&mut self, now: Instant) {
+        let rate = self.floor_rate();
+        let left = self.floor.left(now, rate);
+        if LIGHT.burst + self.usual - left <= FEW {
+            return self.observe(now, 4.0);
+        }
         if self.is_strained(now) {
-            let burst = self.floor.left(now, self.floor_rate()) - self.usual;
-            self.floor.spend(now, self.floor_rate(), burst.max(0.0));
+            self.floor.spend(now, rate, (left - self.usual).max(0.0));
         }
         self.on_shed(now);
     }
@@ -250,6 +256,20 @@ mod tests {
             );
         }
         (gate, now)
+    }
+
+    #[test]
+    fn a_few_late_errands_get_no_light_use_refused() {
+        let (mut gate, mut now) = (Gate::new(), Instant(1));
+        for errand in 0..5 {
+            assert_eq!(gate.enter(now, errand), Turn::Pass);
+        }
+        for _ in 0..5 {
+            now = now + TARGET;
+            gate.on_late(now);
+        }
+        assert!(gate.is_strained(now));
+        assert_eq!([5, 6, 7].map(|errand| gate.enter(now + PATIENCE, errand)), [Turn::Pass; 3]);
     }
 
     #[test]
