@@ -16,6 +16,7 @@ mod openers;
 mod reload;
 mod replies;
 mod shell;
+mod time_slice;
 pub mod transport;
 
 pub use clock::Clock;

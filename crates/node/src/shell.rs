@@ -18,6 +18,7 @@ use crate::known::Scribe;
 use crate::load::Meter;
 use crate::openers::Openers;
 use crate::replies::Replies;
+use crate::time_slice::TimeSlice;
 use crate::transport::{Event, Traffic, Transport};
 
 pub const SOCKET: mio::Token = mio::Token(0);
@@ -32,8 +33,6 @@ const USER_BYTES: usize = 128 << 10;
 const USER_BYTES_WHEN_BEHIND: usize = 64 << 10;
 /// Users get their share for each millisecond that the turn has taken, up to this many times.
 const LONG_TURN_SHARES: usize = 8;
-/// A slow CPU ends a turn's reading sooner, since what has just arrived may outrank the rest.
-const PEER_TIME: Duration = Duration::from_micros(1500);
 /// After this, a link waits for another turn with what is left of its batch.
 const LINK_TIME: Duration = Duration::from_micros(250);
 /// The core hears of changes in lateness of this size.
@@ -62,6 +61,7 @@ pub struct Shell {
     clock: Clock,
     /// Of the queue of commands.
     meter: Meter,
+    slice: TimeSlice,
     /// What the core was last told, in [`LATENESS_STEP`]s.
     lateness: u128,
     /// The time of this turn.
@@ -92,6 +92,7 @@ impl Shell {
             disk,
             scribe,
             meter: Meter::default(),
+            slice: TimeSlice::default(),
             lateness: 0,
             now: clock.read(),
             clock,
@@ -209,9 +210,9 @@ impl Shell {
     }
 
     fn serve_peers(&mut self) {
-        let (mut spent, start) = (0, self.clock.instant());
+        let (mut spent, end) = (0, self.slice.begin(self.clock.instant()));
         while spent < PEER_BYTES
-            && self.clock.instant() - start < PEER_TIME
+            && self.clock.instant() < end
             && let Some(event) = self.transport.poll(self.now.instant)
         {
             spent += EVENT_COST;
@@ -228,6 +229,9 @@ impl Shell {
                 }
                 event => event.into_input().into_iter().for_each(|input| self.handle(input)),
             }
+        }
+        if self.transport.is_behind() {
+            self.slice.cut_short(self.clock.instant());
         }
     }
 
