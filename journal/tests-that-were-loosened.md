@@ -288,7 +288,7 @@ It covers all up to 378000fb, and was made by reading, by a model that wrote non
 
 ## The review of the changes since c7d9d2b6
 
-It covers 73d21233 to e7f0a2cf, and was made by a model that wrote none of those changes but the narrowing below. It went by reading, but where a run is given.
+It covers 73d21233 to eced9fe1, and was made by a model that wrote none of those changes but the narrowing below. It went by reading, but where a run is given.
 The rows that only their author had checked, just above, are as described.
 
 **One check was loosened.** After a seed had failed, the trials excused any violation for 42 s more, if the network had once served and its ring had grown since.
@@ -303,7 +303,6 @@ The rows that only their author had checked, just above, are as described.
 | `a_message_does_not_overtake_its_senders_last…`, the two tests of a lap that loses a keeper, and those of revocations and sleep | share their steps | As strict. |
 | `a_private_message_goes_to_the_new_user…`, the test of the npm package, and those no longer expected to fail | get less help | Stricter. |
 | three ignored tests of `membership` | became an example | They asserted nothing. The example has no run of 600 stores. |
-| two tests of a turn's slice | deleted with their mechanism | Right. |
 | `tools/check`, and every other name that is gone | renamed | As strict. |
 
 **Expected failures.** The 19 that the simulator had gained by f47ec18f were run, and each fails for its stated reason. The rest were only read.
