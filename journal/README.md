@@ -54,6 +54,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [One window, one grant of credit and one budget for retries](one-window-one-budget.md)
 - [A strained gate still passes light and usual loads](slow-is-not-overloaded.md)
 - [A gate hears of requests that are late in a queue](many-light-origins.md)
+- [Streams that start or move in crowds can keep a network overloaded](an-overload-that-feeds-itself.md)
 - [Hot work has a queue of its own](hot-lanes.md)
 - [Short queues on a shared core are no overload](short-queues-and-floods.md)
 - [Reads and relayed work go by class too](creditors-behind-others.md)
