@@ -424,4 +424,4 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [expired-in-vain](expired-in-vain.md) | [notes-of-expiry](notes-of-expiry.md) |
 | [a-failed-publish-that-appears](a-failed-publish-that-appears.md), [strays-that-came-late](strays-that-came-late.md), [a-failed-publish-among-starved-keepers](a-failed-publish-among-starved-keepers.md), [two-seeds-that-still-fail](two-seeds-that-still-fail.md), [takers-through-repair](takers-through-repair.md) | [settled-copies](settled-copies.md) |
 | [copies-are-not-late](copies-are-not-late.md), [late-messages-across-chapters](late-messages-across-chapters.md), [a-message-that-came-round-by-a-spare](a-message-that-came-round-by-a-spare.md), [after-through-a-fast-topic](after-through-a-fast-topic.md), [a-named-message-that-was-retried](a-named-message-that-was-retried.md), [two-kinds-of-named-message](two-kinds-of-named-message.md), [a-named-message-known-by-its-copies](a-named-message-known-by-its-copies.md), [a-named-message-that-too-few-saw](a-named-message-that-too-few-saw.md), [an-answer-that-left-something-behind](an-answer-that-left-something-behind.md) | [a-trail-for-irc](a-trail-for-irc.md) |
-| [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md) | [promise-verdicts](promise-verdicts.md) |
+| [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md), [promise-verdicts-at-378000fb](promise-verdicts-at-378000fb.md) | [promise-verdicts](promise-verdicts.md) |
