@@ -322,6 +322,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A join and the closing of its link each publish, and then read](rooms-a-join-that-races-a-removal.md)
 - [A read mark carries digests of what its node had](rooms-digests-in-read-marks.md)
 - [A room asks the network before it forgets](rooms-and-wrong-clocks.md)
+- [A timeline syncs before its numbers run far ahead](numbers-given-twice.md)
 
 ## IRC
 
@@ -371,6 +372,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Three of its false alarms, and their replacements](false-alarms-of-the-outside-check.md)
 - [The bench and the trials judge by one set of rules](one-set-of-rules.md)
 - [A trial tells the pause of a growing ring from a stall](a-pause-taken-for-a-stall.md)
+- [What ten thousand fresh seeds found](ten-thousand-seeds.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 

@@ -35,3 +35,14 @@ The workload still takes 20 cores, at about 10% of a core a node, and its tail m
 
 The repeats were a real bug that the stalls brought out: a subscription forgot what it had given by the
 clock. Commit 32f008f forgets by the stream's marks.
+
+## 0.3.0 against it
+
+[Performance](../docs/performance.md#relayed-paths) has `main.toml`. `throughput.toml` ran in turn for 5 s, three times each. Today's publishes are stamped, and so signed one by one. The baseline's are not.
+
+| commit | rate | link-time optimisation | per CPU-second | the baseline's | p99, ms | the baseline's |
+|---|---|---|---|---|---|---|
+| eced9fe1 | 100,000 | no | 34,300, 32,400, 30,600 | 35,900, 39,700, 35,900 | 21, 22, 24 | 5, 5, 5 |
+| c7d9d2b6, on a host that withheld much CPU | 200,000 | each as packaged | 31,000, 28,800, 29,600 | 47,500, 46,800, 48,000 | 1,118, 1,682, 1,865 | 41, 508, 44 |
+
+**So the peak rate is below the baseline's,** and so is the speed of live deliveries on `main.toml`.

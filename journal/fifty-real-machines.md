@@ -117,3 +117,24 @@ They were most likely [minutes late, and not lost](a-source-and-its-entry-that-f
 
 **The questions.** Does a gate that hears of late requests keep more of the stress load on real cores, and what is the highest rate that holds? Does every delivery come under real faults, now that a stream's path is probed?
 The imitation has no tunnel and no disk, so it cannot give that rate. It takes the same 50 machines.
+
+A sixth set had quieter hosts, and was ready in 19 to 21 s. [The stress load's comparisons](many-light-origins.md#on-real-machines) ran on it too. *Early* is 7ae33de0 with the three changes for overload.
+
+| build | load | acknowledged | publish p99, ms | delivery p99, ms | packets a publish | median core |
+|---|---|---|---|---|---|---|
+| early | realistic | all | **193** | 440 | 113 | 56% |
+| | faults | 99.35% | 4,016 | 8,832 | 166 | 71% |
+| c7d9d2b6 | stress at 3,000, 4,000, 5,000 a second | all | 167, 342, 976 | | 22, 21, 20 | 52%, 72%, 80% |
+| early | the same | all, all, 99.99% | 235, 336, 928 | | 22, 21, 20 | 57%, 69%, 80% |
+| eced9fe1 | realistic | all | 205 | 510 | 113 | 57% |
+| | realistic | all | 272 | 832 | 113 | 58% |
+| | faults, after two stress loads | 99.34% | 7,168 | 15,296 | 181 | 77% |
+| | aged, on a new network | 98.6% | refused | 52,224 | 247 | 82% |
+
+The first row is the only run that has met all gates. In the three realistic runs, hosts took up to 15%, 29% and 33% from the slowest machines, and the p99 rose in that order. The two builds did not take turns, so the code may have a part.
+
+No delivery was found missing, though the runs with faults check only a sample of the doubtful ones. In those, 81 and 72 requests went unanswered, and all were sybils'. The named ones ran on the busiest machines, at low priority, so they probably starved.
+
+The aged load again came near [tipping over](an-overload-that-feeds-itself.md), but all its deliveries came.
+
+**We did not go on to 250 or 1,000 machines.** Each size is to run once the last has passed, and at 50 the median core is far above 40%.

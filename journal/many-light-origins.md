@@ -22,7 +22,7 @@ A temporary build logged each request's end, and each node's queues once a secon
 | *gate:* a request that is late on a slow link counts as shed, keeps its room and ends the floor's burst | 14.0 | |
 | *slice:* frames that are left waiting get four times as long as the rest of the turn took | 13.9 | |
 | gate and slice | 15.3 | 7.4 |
-| **gate and backlog,** which is at least twice what two waits in a row have reached | 18.2, 19.0 | 11.4 |
+| gate and *backlog,* which is at least twice what two waits in a row have reached | 18.2, 19.0 | 11.4 |
 | all three | 14.1, 15.2 | 9.2 |
 | all three, and resends back off threefold on a slow link | 16.9 | |
 | all three, and no retry for lateness under strain | | 8.1 |
@@ -35,7 +35,7 @@ A temporary build logged each request's end, and each node's queues once a secon
 
 At 150 µs the gate alone took the publishes that time out from 5,300 and 6,000 to 2,100. The backlog was not tried alone.
 
-**We kept the gate and the backlog.** The slice went in, and came out again. Run in turn at 175 µs, it gave 9.2 and 10.2 against 11.1 and 10.4 without it.
+**We kept all three,** after taking the slice out for a while: [real machines](#on-real-machines) need it, though the imitation does better without. Run in turn at 175 µs, it gave 9.2 and 10.2 against 11.1 and 10.4 without it.
 It empties the node's own queue, but the socket's grows instead: 8 to 11 nodes were still over 3 s behind at the end, against 10 to 13. So a drowned store still does not catch up while the load lasts.
 
 All three against the old build, one pair each. These were not repeated without the slice.
@@ -45,6 +45,23 @@ All three against the old build, one pair each. These were not repeated without 
 | stress at 115 µs: acknowledged; median publish | 67%; 1,296 ms | 75%; 466 ms |
 | realistic: publish p99; packets a publish | 217 ms; 114 | 180 ms; 115 |
 | aged at 175 µs: publishes; pages | 46%; 28% | 63%; 48% |
+
+## On real machines
+
+10,000 publishes a second for 15 s on one set of 50 machines. The first two rows took turns, and so did the next two, each run on a new network.
+
+| build | acknowledged |
+|---|---|
+| before | 30%, 32%, 32% |
+| all three, after a lighter run as above; and as a network's first load | 76%, 85%, 85%; 70% |
+| gate and backlog, as a first load | 35%, 39% |
+| those, sparing origins with few requests | 37%, 37% |
+| **all three, sparing those** (eced9fe1), on a network that had carried the realistic load | 73%, 78% |
+
+**The imitation had it backwards.** The slice lost in all six of its comparisons, and doubles the goodput here. We do not know why, and did not run the slice alone.
+
+**Sparing.** The gate's change took the burst even from an origin with a handful of requests, and we think that this refused a test's single user on an overloaded host.
+Lateness now leaves the floor alone while an origin is at most eight requests ahead of its rate. No cost of that shows.
 
 ## The limit
 
@@ -62,7 +79,7 @@ Packets a publish, with a past of 50 messages, which fills a page as 200 do:
 | aged at 175 µs, before | 70 | 55 | 37 | 23 | 242 |
 | the same, after | 59 | 39 | 27 | 16 | 202 |
 
-In calm, what age adds is the records of full pages. Under overload the streams add work, and that is **still open**. We suspect, from reading, that a link which stalls or ends moves all its quiet streams for one token or none.
+In calm, what age adds is the records of full pages. Under overload the streams add work, and that is **still open**. A link that stalls [moves all its quiet streams](an-overload-that-feeds-itself.md) for one token.
 Both overloaded runs ended with deliveries that had not come, 1,373 and 379, and with reads of acknowledged messages refused. We do not know whether those deliveries were late or lost.
 
 ## One drowned machine
