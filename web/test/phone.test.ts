@@ -171,3 +171,14 @@ test("an account is exported on a phone, and imported on one of another node", a
   await shows(bob.page, ["old node", "new node"]);
   assert.deepEqual(await bob.page.locator(".message .sender").allTextContents(), ["Ada"]);
 });
+
+test("the menu's button follows two taps within one frame", async (t) => {
+  const { page } = await person(t, relay, "Ada", PHONE);
+  const states = await page.evaluate(() =>
+    [1, 2].map(() => {
+      document.querySelector<HTMLElement>(".menu")?.click();
+      return document.querySelector(".menu")?.ariaExpanded;
+    }),
+  );
+  assert.deepEqual(states, ["true", "false"]);
+});

@@ -163,7 +163,7 @@ function menuButton(elsewhere: Channel[]): Element {
   const expanded = String(page.classList.contains("menu-open"));
   const hasNews = unreadRooms(account).length > 0 || !!account.me?.invitations.length;
   const label = ["Channels", badge(elsewhere) || (hasNews && h("span", "mark", "new"))];
-  return button(label, () => showMenu(expanded === "false"), {
+  return button(label, () => showMenu(!page.classList.contains("menu-open")), {
     class: "menu",
     "aria-controls": "channels",
     "aria-expanded": expanded,
@@ -247,6 +247,7 @@ function entry(channel: Channel): Element {
 /** On a narrow screen, the list of channels covers the messages. */
 function showMenu(open: boolean): void {
   page.classList.toggle("menu-open", open);
+  page.querySelector(".menu")?.setAttribute("aria-expanded", String(open));
   page.querySelector<HTMLElement>(open ? "[aria-current=true]" : "main textarea")?.focus();
   changed();
 }
