@@ -18,6 +18,8 @@ Each row is one run, on a host that had other work. The builds are from before 3
 
 Wherever the network recovered, every delivery came. In the longest run, 4,700 came later than 30 s after the load, and some 30 a second were still coming at its end. So no loss was shown, but none is ruled out there.
 
+Commit eced9fe1 then ran once, with drivers that listened for ten minutes. It acknowledged 66%. At the end **43 of 85,039 deliveries had not come, and four nodes' reads were still refused.** So we did not see it recover.
+
 ## Two ways in
 
 **A crowd that subscribes.** A subscription is refused after 8 s, and its channel closes. The retry begins anew, behind the same queue. In the first run all cores were full before the load began, and nodes then asked for 4,000 streams a second.
