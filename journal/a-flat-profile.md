@@ -70,3 +70,18 @@ Sampling page faults with their stacks showed who first touches the last. 37% is
 It [was 55%](short-queues-and-floods.md#refusing-was-not-free), and the target is 90%. **Wrong guess:** that the onset is the loss. The last 4 s have 74%, 86% and 79%.
 A served request takes 1.6 ms, so the missing quarter comes to 16 µs for each of the 32 that are refused beside it, and 90% would need 7. In one profile of 8 s the gateways took 26% of the CPU, of which 5 points signed publishes that the core mostly went on to refuse.
 Nothing was changed for this.
+
+## Beside the peer, on an idle machine
+
+Our ratios of 1.4 and 0.8 were from eight shared cores, without link-time optimisation, and 40 minutes apart. Commit 244e1f9 then ran with `--profile dist` on 32 idle cores, in turn with NATS.
+
+| offered a second | acknowledged | p99, ms | publishes a CPU-second |
+|---|---|---|---|
+| 160,000 | all | 207, 100, 217 | 30,200, 29,800, 32,200 |
+| 220,000 | all | 281, 85, 178 | 26,800, 29,500, 28,400 |
+| 280,000 | 89%, 91%, 98% | | 27,600, 27,900, 31,000 |
+| 360,000 | 86%, 70%, 80% | | 29,100, 25,600, 30,800 |
+
+The rate's ratio rose to 2.1. That is another machine and build, and no gain in the code.
+
+**Wrong guess:** that link-time optimisation, which had saved a quarter on eight cores, would take the second ratio past 1. It is still 0.8. These runs sync to a disk, and spread over more cores; we did not find which takes the gain.
