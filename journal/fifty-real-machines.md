@@ -138,3 +138,8 @@ No delivery was found missing, though the runs with faults check only a sample o
 The aged load again came near [tipping over](an-overload-that-feeds-itself.md), but all its deliveries came.
 
 **We did not go on to 250 or 1,000 machines.** Each size is to run once the last has passed, and at 50 the median core is far above 40%.
+
+## Quiet streams
+
+**The question.** Do a budget that counts streams, and a bound on their starts, keep the aged load and the faults from tipping real machines over?
+The imitation has misjudged changes for overload before. Both builds must run on one set of the same 50 machines, since smaller networks relay less.
