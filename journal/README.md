@@ -222,6 +222,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [It waits for keepers that are catching up](a-partial-page-from-one-spare.md)
 - [It reads once more before it settles for a minority](a-partial-page-asks-a-minority-twice.md)
 - [Keepers note what has expired in each topic](notes-of-expiry.md)
+- [Notes clear more cursors that have lost nothing](notes-that-clear-more.md)
 - [Stores tell each other how far they have expired](expiry-that-new-stores-missed.md)
 - [The clock is read for expiry only while a span is ready](a-clock-read-too-soon.md)
 - [A cursor from the start of history is told of expiry too](a-cursor-from-the-start-of-history.md)
