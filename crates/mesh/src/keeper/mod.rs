@@ -12,11 +12,13 @@ mod carried;
 mod floors;
 mod inspection;
 mod legibility;
+mod past_clocks;
 mod readings;
 mod retention;
 mod serve;
 pub mod stall;
 mod untimely;
+mod voided;
 mod weights;
 mod writes;
 
@@ -37,6 +39,7 @@ use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
 use self::stall::Stall;
+use self::voided::Voided;
 use self::weights::Weights;
 pub use self::weights::{Alarm, chapter_limit};
 use self::writes::Writes;
@@ -107,6 +110,7 @@ pub struct Keeper {
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
+    voided: Voided,
     /// The messages that it has taken from chapters while it was full.
     carried: base::Bucket,
     /// How the bundle that is now finishing has fared so far.
@@ -181,6 +185,7 @@ impl Keeper {
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
+            voided: Voided::default(),
             carried: base::Bucket::default(),
             so_far: Ok(()),
             copied: 0,

@@ -344,6 +344,72 @@ fn a_wild_try_that_nobody_took_is_void_after_restarts_a_join_and_a_leave() {
     }
 }
 
+/// Tries that were made while all clocks were `ahead_ms` off, and reached no keeper. Nobody can know
+/// that, since a store has a new disk. `put_right` sets one node's clock.
+fn assert_that_retries_outlast_wild_clocks(put_right: fn(&mut World, Node)) {
+    for (stores, ahead_ms) in [(3, DAYS_40), (5, DAYS_40), (5, -DAYS_40), (8, 3_600_000)] {
+        let mut world = World::running(lossy(1, stores, 1));
+        let origin = world.relays()[0];
+        world.nodes().for_each(|node| world.set_clock(node, ahead_ms));
+        world.run_for(5 * SECOND);
+        let seal = |number| world.seal(origin, world.now(), &topic(number), b"wild");
+        let records: Vec<_> = (0..10).map(seal).collect();
+        world.nodes().for_each(|node| put_right(&mut world, node));
+        world.kill(Node(0));
+        world.swap_disk(Node(0), sim::Disk::default());
+        world.start(Node(0));
+        world.run_for(30 * SECOND);
+        for (number, record) in records.iter().enumerate() {
+            // The new disk knows no earlier clock, so it must first copy from the other two.
+            if stores == 3 {
+                assert_eq!(try_once(&mut world, origin, record), Err(Refusal::BadClock));
+                world.run_for(Refusal::BadClock.retry_after());
+            }
+            assert_eq!(try_once(&mut world, origin, record), Ok(()), "{stores}, {ahead_ms}");
+            assert_eq!(ids(&world.history(origin, &topic(number)).unwrap()), [record.id()]);
+        }
+    }
+}
+
+#[test]
+fn a_retry_from_when_all_clocks_were_wild_is_acknowledged_though_a_disk_is_away() {
+    assert_that_retries_outlast_wild_clocks(|world, node| world.set_clock(node, 0));
+}
+
+#[test]
+fn a_retry_from_when_all_clocks_were_wild_is_acknowledged_though_all_have_restarted_since() {
+    assert_that_retries_outlast_wild_clocks(|world, node| {
+        world.set_clock(node, 0);
+        world.run_for(2 * SECOND);
+        restart(world, node, World::kill);
+    });
+}
+
+#[test]
+fn a_retry_from_when_all_clocks_were_wild_is_acknowledged_though_restarts_put_them_right() {
+    assert_that_retries_outlast_wild_clocks(|world, node| {
+        restart(world, node, |world, node| {
+            world.kill(node);
+            world.set_clock(node, 0);
+        })
+    });
+}
+
+/// Or anybody could pin messages to the top of a topic for weeks.
+#[test]
+fn keepers_take_the_wild_time_that_their_clocks_showed_only_while_it_can_be_retried() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let origin = world.relays()[0];
+    world.nodes().for_each(|node| world.set_clock(node, DAYS_40));
+    world.run_for(5 * SECOND);
+    let [soon, late] = [b"soon", b"late"].map(|it| world.seal(origin, world.now(), &topic(0), it));
+    world.nodes().for_each(|node| world.set_clock(node, 0));
+    world.run_for(600 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &soon), Ok(()));
+    world.run_for(310 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &late), Err(Refusal::NeverStored));
+}
+
 fn restart(world: &mut World, store: Node, end: fn(&mut World, Node)) {
     end(world, store);
     world.start(store);
