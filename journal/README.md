@@ -278,6 +278,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [A retry with a wrong time begins again if its group changes](a-wild-retry-in-a-changing-group.md)
 - [A try is void only if no absent disk can hold it](a-void-try-that-came-back.md)
+- [Keepers remember their clocks, so that a retry can be completed](past-clocks.md)
 
 ## The gateway
 
