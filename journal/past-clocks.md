@@ -25,3 +25,8 @@ A keeper remembers the last 16,384 such retries that it refused, each with its a
 Refusing the message for good would strand a retry whose time has come meanwhile. The list is in memory, so a try that also waits out its keeper's restart still gets in.
 
 **Tests.** `a_retry_from_when_all_clocks_were_wild…` (three), `keepers_take_the_wild_time…` and `a_try_that_was_called_void…` fail without these changes.
+
+## On real nodes
+
+One run each, with the same seed and faults. "An earlier try had a wrong time" came 144 times before the change, and never after. The longest run of refusals for a clock fell from 78 s to 12 s.
+The second run still failed "service recovers": 107 of 61,938 calm publishes were refused as overloaded, all before the first fault. Builds shared its four cores, which is the likely cause, but not a proven one.
