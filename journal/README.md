@@ -375,6 +375,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The bench and the trials judge by one set of rules](one-set-of-rules.md)
 - [A trial tells the pause of a growing ring from a stall](a-pause-taken-for-a-stall.md)
 - [What ten thousand fresh seeds found](ten-thousand-seeds.md)
+- [A read stops asking, but waits for answers that are on their way](reads-that-gave-up-early.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 
