@@ -6,8 +6,7 @@ use serde::Deserialize;
 
 use crate::arrivals::Watermark;
 use crate::generation::Generation;
-use crate::heirs;
-use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
+use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage, forget_oldest_heirs};
 
 const FORMAT: u8 = 4;
 /// It ends before [`Saved::watermark`], and each memory ends in a [`Cut`].
@@ -124,7 +123,7 @@ impl Saved {
         saved.roll.absent.here = here;
         // It dropped heirs without a note, and had none from before its own upgrade.
         saved.heirs.insert(0, Heirs::forgotten(saved.generation.into()));
-        heirs::forget_oldest(&mut saved.heirs);
+        forget_oldest_heirs(&mut saved.heirs);
         Some(saved)
     }
 
