@@ -21,14 +21,14 @@ All are **open**.
 
 | promise | run | what happened |
 |---|---|---|
-| P77, P80 | 9530035 | Two of a room's 571 messages were acknowledged while three keepers and a relay had clocks far off. Then all clocks went 40 days behind. Whole pages lacked both on one member's node, and one on another, even a minute after the clocks were right. The other two nodes had both. One of them also came twice in `updates`, with a new position and no `rebuilt`. The cause is not traced. |
+| P77, P80 | 9530035 | Two of a room's 571 messages first failed on a relay whose clock was 40 days behind. Their retries were acknowledged once it was right, but kept that date. All four members' nodes showed them. Then all clocks went 40 days behind. A minute after that ended, whole pages lacked both on one node, and one on another. The other two nodes had both. One of them also came twice in `updates`, with a new position and no `rebuilt`. This fits the known issue that such a message can expire early, but is not traced in the code. |
 | P81 | `clients`, 9530312 | A node was killed during the `accept` of a direct request. The retry, 0.8 s later, got `404`, "you know no such invitation". That was one of 160 pairs. The record does not show whether the first try had taken effect. |
 | P87 | 9530001, 9530035 | While all clocks were 40 days behind, an IRC client did not get a room's message as a live line: once in the first run, and twice in the second. `updates` had them. By the code, a message that is dated before the join can be taken for backlog, with a notice in its place. |
 | P72 | `expiry`, on both commits | With a retention of 60 s and two refilled keepers, old cursors from just after their last message heard `expired` in vain: 15 of 15, and on 3fa6efac 13 of 15. None of those taken 15 s later did, where all had on eced9fe1. Every cursor that had missed a message was warned. |
 
 ## The upgrade one at a time failed
 
-Runs 9530002 and 9530034 began on 244e1f9b. That is no release, and P76 begins with 0.3.0, so no written promise is broken. But **nothing here shows that P76 can be kept**, and two ordinary changes went against it:
+Runs 9530002 and 9530034 began on 244e1f9b. That is no release, and P76 begins with 0.3.0, so no written promise is broken. But **nothing here shows that P76 can be kept**, and two ordinary changes seem to have gone against it:
 
 - **An upgraded store was not ready until the last was upgraded.** Its health blamed its disk. The recorder went on after a minute for each, and 30% of publishes were refused meanwhile. No message was lost. By the code, b703cc5d changed a question of the catch-up on the wire.
 - **Notifications stopped for those who had set the level `all`:** 2,699 and 2,466 were missed. By the code, 2c5cb40f moved levels into the account and does not read the old ones. No release has rooms.
@@ -58,7 +58,7 @@ Restarts in turn on one program (9530005 and 9530040) had neither fault.
 | P68, for the Python and TypeScript packages | Two bots of each wrote and listened while their own nodes and the keepers were killed, stopped, paused, cut off and lost power. In 9530311 and 9530312, 19,316 messages had no gap, repeat or change of order, and no sure failure took effect. Nor did 20,251 on 416c7d61 (9530305 and 9530306). |
 | P69 | Each of a06651c, 4ed7657 and 04958a8 founded a network, took 20,000 messages and was upgraded under load. |
 | P78, P86, P89 | Deletions, removals, files and notifications, but for the upgrade above. Clocks that are weeks off no longer drop notifications. 33 near a lost disk are excused. |
-| P79 | A leave and a join refused none of 1,034 requests in 9530042. |
+| P79 | Two leaves and two joins refused none of 2,057 requests. |
 | P81, for joins | None of 216 that raced a removal or a closing was void. |
 | P90, new: a direct room is whole, has only its two people, and shows nothing before it is accepted | 40 pairs in each of the clients' four runs, under the same faults. All 48 pairs whose requests crossed got one room. The pair that heard `404` was not judged further. |
 
