@@ -222,7 +222,6 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [It waits for keepers that are catching up](a-partial-page-from-one-spare.md)
 - [It reads once more before it settles for a minority](a-partial-page-asks-a-minority-twice.md)
 - [Keepers note what has expired in each topic](notes-of-expiry.md)
-- [Notes clear more cursors that have lost nothing](notes-that-clear-more.md)
 - [Stores tell each other how far they have expired](expiry-that-new-stores-missed.md)
 - [The clock is read for expiry only while a span is ready](a-clock-read-too-soon.md)
 - [A cursor from the start of history is told of expiry too](a-cursor-from-the-start-of-history.md)
@@ -278,7 +277,6 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A refusal says if the try never left the node](a-try-that-never-left.md)
 - [A retry with a wrong time begins again if its group changes](a-wild-retry-in-a-changing-group.md)
 - [A try is void only if no absent disk can hold it](a-void-try-that-came-back.md)
-- [Keepers remember their clocks, so that a retry can be completed](past-clocks.md)
 
 ## The gateway
 
@@ -375,7 +373,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The bench and the trials judge by one set of rules](one-set-of-rules.md)
 - [A trial tells the pause of a growing ring from a stall](a-pause-taken-for-a-stall.md)
 - [What ten thousand fresh seeds found](ten-thousand-seeds.md)
-- [A read stops asking, but waits for answers that are on their way](reads-that-gave-up-early.md)
+- [Twenty fixes wait on a branch](fixes-that-wait-on-a-branch.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
 

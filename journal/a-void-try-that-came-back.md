@@ -74,5 +74,3 @@ Trial seeds 9600000 to 9600199 pass.
 | also ask it for beats | not run | That makes it a fellow, whose word counts for more, and any source can have a store listed. |
 
 The rest is open, with a test that is expected to fail (`…back_from_a_vote_over_long_links`). It needs a question that a store answers for one that is not its fellow.
-
-Keepers have since come to [complete most such retries, and to refuse a delayed try](past-clocks.md).

@@ -43,19 +43,4 @@ The second started 60 newcomers and hoped, and passed without the fix. It now pi
 
 The first two releases noted no heirs, so a store that is upgraded from one counts all until then as forgotten (`…that_an_earlier_release_did_not_note`, which failed without that).
 
-## What 0.2.0 forgot
-
-A store that has run 0.2.0 cannot tell what it had forgotten by then, or never noted. But its saved state has another format, so it can tell that it may have.
-
-| option | verdict |
-|---|---|
-| doubt only a list of exactly 64 | Reasoned: a later handover can shorten a list that has overflowed, and heirs from before 0.2.0 were never in it. |
-| count as forgotten only what is older than the oldest named group | Reasoned: that release dropped heirs in the order of their handovers, which need not be that of their generations. |
-| **count all up to the store's highest generation as forgotten** | Chosen, as for the first two releases. |
-
-Its farewells left heirs out silently too. So a farewell now always says whether it has, and one that does not say may lack any.
-
-**Tests.** `…forgot_without_a_note` used to cut the note out of today's format, which no release writes and no rule could tell from the truth. It now writes 0.2.0's format, with the same seed and load, and finds a read that
-misses a message without the fix. Old farewells have only a unit test, `only_a_will_that_says_so_has_forgotten_no_heirs`.
-
-**Cost.** A farewell grows by about 50 bytes. Newcomers that find three upgraded keepers of a group without the span also wait for `ffffffff`, until a true heir answers or it is given up.
+**What is left.** A store that has run 04958a8 cannot tell what it had forgotten by then, or never noted.

@@ -90,10 +90,6 @@ messages of 250 B at 66 a second, with the three kinds in turn, three times:
 
 A quiet private room, with no `typing`, took 85 to 87 ms, and once 161.
 
-**On a disk** a busy room's p99 was 1.08 to 1.18 times a topic's, so five of six pairs missed 1.1. I suspected the syncs of SQLite's checkpoints, and tried one for each 8,000 pages in place of 1,000.
-The p99 rose from 50-54 ms to 61-75 ms, though a build used the disk for some of that time, so it was dropped. Checkpoints on a thread of their own were not tried.
-With none of the file cached, the first `me` took 713, 791 and 626 ms, and the long phrase 484, 576 and 544 ms. Both miss 300 ms.
-
 ## What a fresh tester found
 
 Each had a script that failed against real nodes.

@@ -68,8 +68,7 @@ At 0.4 Mbit/s even a lone piece fails, and its tries get messages refused. That 
 Forty users of one node fetched the same 1.5 MB, with 300 ms round trips and 2% loss. All gave up, though pieces kept coming: the Rust client gave each piece a minute, and some piece always lost its turn for that long.
 The minute now begins again whenever another piece comes. The next run passed, but took only 41 s and so showed nothing. With each node's `uplink` at 200 kB/s, 2 of 40 got the file before, and 32 after.
 
-The rest lost their place in the node's line whenever a piece had waited 3 s, so turns went by chance. A user now goes to the back only when served.
-In one more run of each build on that slow line, 23 of 40 got the file before, and all 40 after, in 381 s. A crowd so large that a round of turns takes a minute still gives up.
+So it is only partly mended, and has no test. The likely cause of the rest is that a user whose piece has waited 3 s loses their place in the common line.
 
 ## A retry from the page
 

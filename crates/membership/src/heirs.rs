@@ -38,13 +38,9 @@ pub(crate) struct Will {
 }
 
 impl Will {
-    /// The generation of the forgotten groups, if there are none.
-    const NONE_FORGOTTEN: u64 = 0;
-
-    /// Takes as many as fit, from the last, and one more that stands for any others.
+    /// Takes as many as fit, from the last, and one more that stands for the rest.
     pub fn new(heirs: &[Heirs]) -> Self {
-        let (mut stores, mut groups) = (Set::default(), Vec::new());
-        let mut forgotten = Self::NONE_FORGOTTEN;
+        let (mut stores, mut groups, mut forgotten) = (Set::default(), Vec::new(), None);
         let mut add = |stores: &mut Set<NodeId>, Heirs { span, keepers, generation }: &Heirs| {
             let places = keepers.iter().map(|id| stores.insert_full(*id).0 as u8);
             groups.push((*span, places.collect(), *generation));
@@ -54,10 +50,10 @@ impl Will {
             if count < MAX_HEIRS && stores.len() + further <= MAX_HEIRS {
                 add(&mut stores, it);
             } else {
-                forgotten = forgotten.max(it.generation);
+                forgotten = forgotten.max(Some(it.generation));
             }
         }
-        add(&mut stores, &Heirs::forgotten(forgotten));
+        forgotten.into_iter().for_each(|it| add(&mut stores, &Heirs::forgotten(it)));
         Self { stores: stores.into_iter().collect(), groups }
     }
 
@@ -67,29 +63,12 @@ impl Will {
             && places.all(|&at| usize::from(at) < self.stores.len())
     }
 
-    /// Release 0.2.0 did not say whether it had left any out, so its wills may lack any.
     pub fn heirs(&self) -> impl Iterator<Item = Heirs> {
         let store = |at: &u8| self.stores.get(usize::from(*at)).copied();
-        let told = self.groups.iter().map(move |(span, places, generation)| Heirs {
+        self.groups.iter().map(move |(span, places, generation)| Heirs {
             span: *span,
             keepers: places.iter().filter_map(store).collect(),
             generation: *generation,
-        });
-        let untold = (!self.stores.contains(&Heirs::FORGOTTEN)).then(|| Heirs::forgotten(u64::MAX));
-        told.filter(|it| *it != Heirs::forgotten(Self::NONE_FORGOTTEN)).chain(untold)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_will_that_says_so_has_forgotten_no_heirs() {
-        let (span, heir) = (Span::ALL, NodeId([1; 32]));
-        let named = [Heirs { span, keepers: [heir].into_iter().collect(), generation: 7 }];
-        assert_eq!(Vec::from_iter(Will::new(&named).heirs()), named);
-        let old = Will { stores: vec![heir], groups: vec![(span, [0].into_iter().collect(), 7)] };
-        assert!(old.heirs().eq(named.into_iter().chain([Heirs::forgotten(u64::MAX)])));
+        })
     }
 }

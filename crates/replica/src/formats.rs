@@ -6,7 +6,7 @@ use serde::Deserialize;
 
 use crate::arrivals::Watermark;
 use crate::generation::Generation;
-use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage, forget_oldest_heirs};
+use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
 
 const FORMAT: u8 = 4;
 /// It ends before [`Saved::watermark`], and each memory ends in a [`Cut`].
@@ -121,9 +121,6 @@ impl Saved {
         let rest = Self { generation, seals, heirs, ..Self::upgraded() };
         let mut saved = Self { memories, seen, can_vouch, mended, anchor, roll, ..rest };
         saved.roll.absent.here = here;
-        // It dropped heirs without a note, and had none from before its own upgrade.
-        saved.heirs.insert(0, Heirs::forgotten(saved.generation.into()));
-        forget_oldest_heirs(&mut saved.heirs);
         Some(saved)
     }
 

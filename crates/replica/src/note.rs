@@ -23,8 +23,6 @@ use crate::memory::{Epoch, Past};
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
 pub(crate) const MAX_ENTRIES: usize = 2048;
-/// So many notes of what has expired take a few packets.
-const FEW_NOTES: usize = 64;
 pub(crate) const MAX_RANGES: usize = 128;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
@@ -56,9 +54,6 @@ impl Note {
 
     /// Whether it may wait behind other traffic.
     pub fn is_bulk(&self) -> bool {
-        if let Body::Reply { reply: Reply::Expired(outline), .. } = &self.0 {
-            return outline.parts().count() > FEW_NOTES;
-        }
         matches!(
             self.0,
             Body::Arrivals { .. }
@@ -262,8 +257,7 @@ pub(crate) enum Question {
         since: Stamp,
         after: Option<Entry>,
     },
-    /// What has expired from this place to the end of the span.
-    Expired(u64),
+    Expired,
     /// When the messages were sent that the source has appended since its log ended here. If that is
     /// unknown or no longer holds, it is about all of them.
     Appended(Option<LogEnd>),

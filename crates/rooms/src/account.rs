@@ -17,7 +17,6 @@ const EXPORT: &str = "account1.";
 const MAX_INVITATIONS: usize = 200;
 
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
-type Levels = BTreeMap<RoomId, Level>;
 
 /// How far an account has read a room. Each timeline has its own order, so this also says what was read.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,21 +38,6 @@ impl Mark {
     }
 }
 
-/// Which of a room's messages notify.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Level {
-    None,
-    Mentions,
-    All,
-}
-
-impl Level {
-    pub fn default_for(kind: Kind) -> Self {
-        if kind == Kind::Direct { Self::All } else { Self::Mentions }
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     #[serde(serialize_with = "write_key", deserialize_with = "read_key")]
@@ -65,9 +49,6 @@ pub struct Account {
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
     pub marks: Marks,
     pub(crate) versions: BTreeMap<Subject, Version>,
-    /// Only those that its user has chosen.
-    #[serde(deserialize_with = "read_levels")]
-    pub(crate) levels: Levels,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
     pub is_catching_up: bool,
@@ -96,20 +77,12 @@ pub struct Invited {
 
 impl Account {
     pub(crate) fn new(key: Identity, name: String) -> Self {
-        let (rooms, ignored, inbox, marks, versions, levels) = Default::default();
-        Self { key, name, rooms, ignored, inbox, marks, versions, levels, is_catching_up: false }
+        let (rooms, ignored, inbox, marks, versions) = Default::default();
+        Self { key, name, rooms, ignored, inbox, marks, versions, is_catching_up: false }
     }
 
     pub fn id(&self) -> AccountId {
         AccountId::of(&self.key)
-    }
-
-    /// That of a room on its list.
-    pub fn level(&self, room: RoomId) -> Level {
-        self.levels
-            .get(&room)
-            .copied()
-            .unwrap_or(Level::default_for(self.rooms[&room].address.kind))
     }
 
     /// How far it has read `room`. All from before it joined counts as read.
@@ -138,7 +111,7 @@ impl Account {
     pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
         let is_sound = |(_, it): &(NetworkId, Self)| {
             is_name(&it.name)
-                && it.rooms.len().max(it.ignored.len()).max(it.levels.len()) <= MAX_ROOMS
+                && it.rooms.len().max(it.ignored.len()) <= MAX_ROOMS
                 && it.inbox.len() <= MAX_INVITATIONS
                 && it.rooms.iter().all(|(id, joined)| *id == joined.address.id())
         };
@@ -147,11 +120,6 @@ impl Account {
             Some(_) => Err("that account belongs to another network"),
             None => Err("that is not a whole exported account; copy it again"),
         }
-    }
-
-    /// The invitations that await an answer, whether or not they are shown.
-    pub fn unanswered(&self) -> impl Iterator<Item = RecordId> {
-        self.inbox.iter().filter(|(_, it)| !it.is_answered).map(|(id, _)| *id)
     }
 
     /// Those that await an answer, from people who are not ignored, on nodes that are not revoked.
@@ -220,11 +188,6 @@ impl Invitation {
 
 fn is_loaded() -> bool {
     true
-}
-
-/// An account that was saved before accounts had levels ends here.
-fn read_levels<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Levels, D::Error> {
-    Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
 }
 
 fn write_key<S: Serializer>(key: &Identity, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,5 +1,5 @@
-//! An account's name, rooms, levels and ignored people as entries of a secret topic, its *backup*. A node
-//! whose disk is old, or which imports an old export, finds there what has changed since.
+//! An account's name, rooms and ignored people as entries of a secret topic, its *backup*. A node whose
+//! disk is old, or which imports an old export, finds there what has changed since.
 //!
 //! Each entry is about one subject, and the highest version holds.
 
@@ -11,17 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Rng, Secret};
 use crate::record::decode;
-use crate::{Account, AccountId, Joined, Level, MAX_ROOMS, Network, RoomId};
+use crate::{Account, AccountId, Joined, MAX_ROOMS, Network, RoomId};
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
-const MAX_SUBJECTS: usize = 6 * MAX_ROOMS;
+const MAX_SUBJECTS: usize = 4 * MAX_ROOMS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Name,
     Room(RoomId),
     Person(AccountId),
-    Level(RoomId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,8 +29,6 @@ pub(crate) enum Fact {
     /// `None` if the account has left it.
     Room(RoomId, Option<Box<Joined>>),
     Ignores(AccountId, bool),
-    /// `None` for the default.
-    Level(RoomId, Option<Level>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,7 +51,6 @@ impl Fact {
             Self::Name(_) => Subject::Name,
             Self::Room(room, _) => Subject::Room(room),
             Self::Ignores(person, _) => Subject::Person(person),
-            Self::Level(room, _) => Subject::Level(room),
         }
     }
 }
@@ -84,15 +80,10 @@ impl Account {
             Fact::Room(room, None) => _ = (self.rooms.remove(&room), self.marks.remove(&room)),
             Fact::Ignores(person, true) => _ = self.ignored.insert(person),
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
-            Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
-            Fact::Level(room, None) => _ = self.levels.remove(&room),
         }
         if self.versions.len() > MAX_SUBJECTS {
             let is_over = |it: &Subject| {
-                matches!(
-                    self.fact(*it),
-                    Fact::Room(_, None) | Fact::Ignores(_, false) | Fact::Level(_, None)
-                )
+                matches!(self.fact(*it), Fact::Room(_, None) | Fact::Ignores(_, false))
             };
             let oldest = self.subjects().filter(is_over).min_by_key(|it| self.version(*it).number);
             oldest.into_iter().for_each(|subject| _ = self.versions.remove(&subject));
@@ -130,7 +121,6 @@ impl Account {
         let people = self.ignored.iter().copied().map(Subject::Person);
         rooms
             .chain(people)
-            .chain(self.levels.keys().copied().map(Subject::Level))
             .chain(self.versions.keys().copied())
             .collect::<BTreeSet<_>>()
             .into_iter()
@@ -141,7 +131,6 @@ impl Account {
             Subject::Name => Fact::Name(self.name.clone()),
             Subject::Room(room) => Fact::Room(room, self.rooms.get(&room).cloned().map(Box::new)),
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
-            Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),
         }
     }
 

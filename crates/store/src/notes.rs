@@ -19,11 +19,11 @@ use crate::{Config, Disk, Entry, Expired, FileName, Outline, Store, envelope};
 /// They are written in turn, so that a power cut leaves one whole.
 const COPIES: u64 = 2;
 /// The most that a note takes in a copy.
-const NOTE_BYTES: u64 = 56;
+const NOTE_BYTES: u64 = 48;
 /// The copies take at most one part in this many of the cap.
 const DISK_SHARE: u64 = 100;
 /// All notes are in memory, and each save writes them all.
-pub const MAX_NOTES: u64 = 1 << 16;
+const MAX_NOTES: u64 = 1 << 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Notes {
@@ -49,7 +49,7 @@ pub type Note = (u64, Expired);
 /// A pointer stands for its chapter too, which ends and closes before the pointer's date.
 pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Note {
     let whole_chapter = || Expired::up_to(arrived + (stored_at - key.sent_at), stored_at);
-    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired::one(arrived, key) })
+    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired { arrived, key } })
 }
 
 fn note_of_row(row: &Row) -> Note {
@@ -58,17 +58,6 @@ fn note_of_row(row: &Row) -> Note {
 
 fn part((place, expired): Note) -> (Span, Expired) {
     (Span { first: place, last: place }, expired)
-}
-
-/// Those of `notes` whose places lie in a span, as parts of an [`Outline`].
-pub fn notes_within(
-    notes: &BTreeMap<u64, Expired>,
-    Span { first, last }: Span,
-) -> impl Iterator<Item = (Span, Expired)> {
-    let wraps = first > last;
-    let start = notes.range(first..=if wraps { u64::MAX } else { last });
-    let rest = notes.range(..=last).take_while(move |_| wraps);
-    start.chain(rest).map(|(place, it)| part((*place, *it)))
 }
 
 impl Notes {
@@ -93,8 +82,11 @@ impl Notes {
         }
     }
 
-    fn within(&self, span: Span) -> impl Iterator<Item = (Span, Expired)> {
-        notes_within(&self.each, span).chain([(Span::ALL, self.floor)])
+    fn within(&self, Span { first, last }: Span) -> impl Iterator<Item = (Span, Expired)> {
+        let wraps = first > last;
+        let start = self.each.range(first..=if wraps { u64::MAX } else { last });
+        let rest = self.each.range(..=last).take_while(move |_| wraps);
+        start.chain(rest).map(|(place, it)| part((*place, *it))).chain([(Span::ALL, self.floor)])
     }
 
     fn add(&mut self, (place, expired): Note, config: &Config) {

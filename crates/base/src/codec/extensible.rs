@@ -90,13 +90,6 @@ impl Rest {
     }
 }
 
-/// A field of one byte that is seldom sent.
-impl From<u8> for Rest {
-    fn from(byte: u8) -> Self {
-        Self([byte].into())
-    }
-}
-
 impl Serialize for Rest {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut tuple = to.serialize_tuple(self.0.len())?;

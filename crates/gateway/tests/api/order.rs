@@ -167,8 +167,6 @@ fn crash_and_restart(node: &mut Node) {
     node.restart();
 }
 
-/// A crash forgets the times that were shown and not saved. To save them first, pages and live
-/// messages from a clock that is ahead would have to wait for the disk.
 #[tokio::test]
 #[should_panic(expected = "the reply stands first")]
 async fn a_reply_follows_a_question_from_a_clock_that_is_ahead_though_its_node_crashes_between() {
@@ -194,8 +192,7 @@ async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_tha
     assert!(next > replied, "the later message stands first");
 }
 
-/// The client cannot know that its first try was not stored, and so keeps the stamp. Only the node
-/// could tell it, and across a crash only by syncing every stamp before it publishes.
+/// The client cannot know that its first try was not stored, and so keeps the stamp.
 #[tokio::test]
 #[should_panic(expected = "the later message stands first")]
 async fn a_sender_keeps_its_order_through_a_new_client_whose_first_try_gets_no_answer() {

@@ -62,8 +62,7 @@ impl Core {
     }
 
     pub(super) fn client_tick(&mut self) {
-        let (client, mut cx, _) = self.client();
-        client.tick(&mut cx);
+        self.client.tick(self.now.instant, &self.transfer);
     }
 
     pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {

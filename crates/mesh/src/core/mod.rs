@@ -128,7 +128,7 @@ impl Core {
             let saved = crate::keeper::Saved {
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
-                floors: saved.take(Shelf::Floors),
+                floors: saved.take_one(Shelf::Floors),
             };
             Box::new(Keeper::new(
                 now,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Identity, Key, NodeId, Refusal, Span, Stamp, TopicId, codec};
 use replica::Access;
-use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored};
+use store::{Answer, Direction, Entry, Query, Scan, Stored};
 
 use super::Duty;
 use crate::api::MAX_PAGE;
@@ -65,8 +65,6 @@ pub struct Answering {
     hidden: Stamp,
     /// The topic's place, while the log has yet to be asked what has expired there.
     unnoted: Option<Span>,
-    /// See [`Position::foreign`].
-    foreign: Stamp,
     /// While the log lists the page's keys, and some of their records are yet to be asked for.
     supplement: Option<Supplement>,
     /// Those records are what the log is asked for.
@@ -183,7 +181,6 @@ impl Answering {
             more: false,
             known: None,
             horizon: Some(at.horizon).filter(|it| *it < until),
-            inherited: None,
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {
@@ -205,7 +202,6 @@ impl Answering {
                 passed,
                 hidden,
                 unnoted,
-                foreign: at.foreign,
                 supplement,
                 is_supplementing: false,
             },
@@ -225,11 +221,6 @@ impl Answering {
             return Some(Query::Fetch { entries, max_bytes });
         }
         self.unnoted.take().map(Query::Expired)
-    }
-
-    /// Takes what covers `all` that has expired, and the part of it that is not from the log.
-    pub fn inherit(&mut self, all: Expired, inherited: Expired) {
-        self.finding.inherited = (all.arrived >= self.foreign).then(|| inherited.into());
     }
 
     fn lacking(

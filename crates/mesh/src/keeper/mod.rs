@@ -12,13 +12,11 @@ mod carried;
 mod floors;
 mod inspection;
 mod legibility;
-mod past_clocks;
 mod readings;
 mod retention;
 mod serve;
 pub mod stall;
 mod untimely;
-mod voided;
 mod weights;
 mod writes;
 
@@ -39,7 +37,6 @@ use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
 use self::stall::Stall;
-use self::voided::Voided;
 use self::weights::Weights;
 pub use self::weights::{Alarm, chapter_limit};
 use self::writes::Writes;
@@ -63,8 +60,8 @@ pub enum Action {
     Spans(Option<Vec<Span>>),
     /// Replaces [`Saved::count`].
     SaveCount(Vec<u8>),
-    /// Changes [`Saved::floors`].
-    SaveFloors(floors::Save),
+    /// Replaces [`Saved::floors`].
+    SaveFloors(Vec<u8>),
     Send(NodeId, KeeperNote),
     /// A leg that [`Keeper::serve`] took has ended.
     Served(Served),
@@ -98,7 +95,7 @@ pub enum Action {
 pub struct Saved {
     pub replica: Option<Vec<u8>>,
     pub count: Option<Vec<u8>>,
-    pub floors: Vec<(Vec<u8>, Vec<u8>)>,
+    pub floors: Option<Vec<u8>>,
 }
 
 pub struct Keeper {
@@ -110,7 +107,6 @@ pub struct Keeper {
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
-    voided: Voided,
     /// The messages that it has taken from chapters while it was full.
     carried: base::Bucket,
     /// How the bundle that is now finishing has fared so far.
@@ -158,8 +154,7 @@ impl Keeper {
     ) -> Self {
         let StoreSetup { condition, holdings, largest_chapter, retention, replica: config, intact } =
             setup;
-        // One that has lost these values learns from its fellows what has expired, as a new one does.
-        let has_past = saved.replica.is_some() || saved.count.is_some();
+        let has_past = saved.replica.is_some() || condition.last_arrival > Stamp(0);
         let replica = replica::Setup {
             config,
             identity: identity.clone(),
@@ -173,19 +168,14 @@ impl Keeper {
             Retention::new(now, retention, condition.last_stored, saved.count.as_deref());
         replica.left_off().into_iter().for_each(|clock| retention.resume(clock));
         let unnoted = if has_past { retention.expired_before() } else { Expired::default() };
-        let floors = Floors::new(&saved.floors, unnoted);
-        if saved.count.is_none() && floors.is_empty() {
-            retention.claim_no_expiry();
-        }
         Self {
             id: identity.id(),
             replica,
             retention,
-            floors,
+            floors: Floors::new(saved.floors.as_deref(), unnoted),
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
-            voided: Voided::default(),
             carried: base::Bucket::default(),
             so_far: Ok(()),
             copied: 0,
@@ -333,12 +323,9 @@ impl Keeper {
             self.replica.damaged(now);
         }
         self.legibility.on_answered(ticket, matches!(result, Err(StoreError::Io(_))));
-        let (mut lookup, span) = self.lookups.remove(ticket).unzip();
+        let (lookup, span) = self.lookups.remove(ticket).unzip();
         if let (Ok(Answer::Expired(outline)), Some(span)) = (&mut result, span.flatten()) {
-            *outline = outline.with(span, self.floors.within(span));
-            if let Some(Lookup::Read(read)) = &mut lookup {
-                read.inherit(outline.total(), Expired::of(self.floors.within(span).map(|it| it.1)));
-            }
+            self.floors.add_to(span, outline);
         }
         match lookup {
             Some(Lookup::Read(read)) => self.on_read(read, result),

@@ -14,7 +14,6 @@ use base::{COPIES, Instant, Map, NodeId, Now, Stamp, TopicId, codec};
 use serde::{Deserialize, Serialize};
 use store::{Expired, Expiry};
 
-use super::past_clocks::PastClocks;
 use super::readings::{Calm, MAX_TOLD, Readings};
 use crate::api::{MAX_AHEAD, RETENTION};
 use crate::wire::chapter::{Pace, SMALL_STEP, head_start, longest_span};
@@ -77,8 +76,6 @@ pub struct Retention {
     /// A fellow has told its own since they were last compared.
     has_news: bool,
     calm: Calm,
-    /// Here since it is saved with the count.
-    pub past_clocks: PastClocks,
     next_save: Instant,
 }
 
@@ -108,8 +105,8 @@ struct Heard {
     ran: Duration,
 }
 
-/// The values of `gone`, `dawn`, `readings`, `born` and `past_clocks` follow it, except from releases
-/// that did not keep them. Whatever comes after those is ignored.
+/// The values of `gone`, `dawn`, `readings` and `born` follow it, except from releases that did not
+/// keep them. Whatever comes after those is ignored.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     count: Option<Stamp>,
@@ -132,9 +129,8 @@ impl Retention {
         let (gone, rest) = codec::decode_prefix(rest).unwrap_or((guess, &[]));
         let (dawn, rest) = codec::decode_prefix(rest).unwrap_or((dawn, &[]));
         let (readings, rest) = codec::decode_prefix(rest).unwrap_or_default();
-        let (born, rest) =
+        let (born, _) =
             codec::decode_prefix(rest).unwrap_or(((!is_reborn).then_some(Stamp(0)), &[]));
-        let (past_clocks, _) = codec::decode_prefix(rest).unwrap_or_default();
         let fellow = |setting| Fellow { setting: Some(setting), ..Fellow::default() };
         Self {
             setting,
@@ -161,15 +157,8 @@ impl Retention {
             last_reading: None,
             has_news: false,
             calm: Calm::new(now.instant),
-            past_clocks: PastClocks::resume(now, past_clocks),
             next_save: now.instant,
         }
-    }
-
-    /// Takes back the guess that its own setting has let messages go. That holds only at an upgrade
-    /// from before fellows had a say.
-    pub fn claim_no_expiry(&mut self) {
-        self.gone = Stamp(0);
     }
 
     /// Its disk has turned out to lack some of its past, as one from a backup does.
@@ -395,9 +384,6 @@ impl Retention {
     /// Call about twice a second, with the stores that share a span with this one. Returns those to
     /// ask for their reckoning.
     pub fn tick(&mut self, now: Now, fellows: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-        if self.past_clocks.tick(now) {
-            self.next_save = now.instant;
-        }
         let step = self.step(now.instant);
         if step == MAX_STEP {
             self.headroom.set(Duration::MAX);
@@ -440,8 +426,7 @@ impl Retention {
             // The clock steps if the whole group starts again.
             let mut readings = self.readings.clone();
             self.last_reading.into_iter().for_each(|last| readings.end_run(last));
-            let past_clocks = self.past_clocks.save();
-            codec::encode(&(saved, gone, self.dawn.get(), readings, self.born, past_clocks))
+            codec::encode(&(saved, gone, self.dawn.get(), readings, self.born))
         })
     }
 

@@ -12,11 +12,12 @@ use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
 use super::writes::{Cause, Finished};
 use super::{Action, Keeper, Lookup};
+use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Attempt, Question, Read, Reading, Work};
+use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
 /// Origins slow down well before this, unless they are too many.
@@ -48,8 +49,6 @@ pub struct Duty {
     view: View,
     since: Instant,
     queued: Duration,
-    /// See [`Bundle::is_untimely`].
-    is_untimely: bool,
 }
 
 impl Keeper {
@@ -61,9 +60,7 @@ impl Keeper {
     /// the queue that a publish will join on its way to subscribers.
     pub fn serve(&mut self, now: Now, host: &mut impl Host, service: &Service, queued: Duration) {
         let result = self.accept(now.instant, host, service).and_then(|duty| match &service.work {
-            Work::Store(bundle) => {
-                self.store(now, host, Duty { queued, ..duty }, bundle, service.attempt)
-            }
+            Work::Store(bundle) => self.store(now, host, Duty { queued, ..duty }, bundle),
             Work::Read(read) => self.read(now, host, duty, read),
         });
         if let Err(reason) = result {
@@ -96,20 +93,7 @@ impl Keeper {
             return Err(Refusal::Invalid);
         }
         let (arrived, queued) = Default::default();
-        let is_untimely = matches!(work, Work::Store(it) if it.is_untimely() && !it.is_carried());
-        Ok(Duty {
-            owner,
-            leg,
-            key,
-            access,
-            arrived,
-            proof,
-            topic,
-            view,
-            since: now,
-            queued,
-            is_untimely,
-        })
+        Ok(Duty { owner, leg, key, access, arrived, proof, topic, view, since: now, queued })
     }
 
     fn store(
@@ -118,14 +102,13 @@ impl Keeper {
         host: &impl Host,
         duty: Duty,
         bundle: &Bundle,
-        attempt: Attempt,
     ) -> Result<(), Refusal> {
         if bundle.is_carried() {
             self.admit_carried(now, host, bundle)?;
         }
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
-            if !self.takes_time(now, record, duty.is_untimely, attempt) {
+            if !is_timely(record.sent_at(), now.wall) {
                 return self.look_for_untimely(now, host, duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
@@ -224,10 +207,6 @@ impl Keeper {
         }
         if let Ok(Added::Record | Added::Arrival) = result {
             self.replica.stored(now, Entry { topic, key: record.key() }, arrived);
-        }
-        // A home with a new disk knows no earlier clock, and acknowledges only what it holds.
-        if matches!((&cause, &result), (Cause::Publish { duty, .. }, Ok(_)) if duty.is_untimely) {
-            self.replica.spread(now, Entry { topic, key: record.key() }, arrived);
         }
         let result = result.map(drop);
         if result.is_ok() {

@@ -14,32 +14,14 @@ use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 use super::backlog::{Line, Party};
 use super::serve::{Duty, MAX_WAITING, refusal_for};
 use super::{Host, Keeper, Lookup};
-use crate::api::{MAX_AHEAD, MAX_BEHIND, is_timely};
+use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::wire::bundle::Bundle;
 use crate::wire::chapter::{Pointer, longest_lease};
-use crate::wire::frame::Attempt;
 
 /// Wrong clocks do not last for more chapters than this.
 const MAX_POINTERS: usize = 64;
 
 impl Keeper {
-    /// Whether `record` may be written though we lack it. Its origin says if it `is_retry` from before a step.
-    pub(super) fn takes_time(
-        &mut self,
-        now: Now,
-        record: &Record,
-        is_retry: bool,
-        attempt: Attempt,
-    ) -> bool {
-        let (key, is_retry) = (record.key(), is_retry && !record.topic().is_contents());
-        let suits = is_timely(key.sent_at, now.wall)
-            || is_retry && self.retention.past_clocks.was_timely(key.sent_at);
-        if is_retry && !suits {
-            self.voided.on_refused(key, attempt);
-        }
-        suits && !self.voided.bars(key, attempt)
-    }
-
     pub(super) fn look_for_untimely(
         &mut self,
         now: Now,

@@ -14,8 +14,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 const BLOCK: usize = 1024;
 /// An origin fills a bundle up to this many blocks, unless one record is longer.
 const MAX_BLOCKS: usize = 32;
-/// As the first byte of `rest`, where it is under the lock, and costs other bundles nothing.
-const UNTIMELY: u8 = 1;
 
 /// One to 32 records of one origin. Cheap to clone.
 #[derive(Clone, Debug, Serialize)]
@@ -29,15 +27,6 @@ impl Bundle {
     /// A message that was too late for its chapter, and that `carrier` takes to its topic's home.
     pub fn carried(record: Record, carrier: NodeId) -> Self {
         Self { carrier: Some(carrier.into()), ..record.into() }
-    }
-
-    /// Says that it is a retry, whose time is far from its origin's clock by now.
-    pub fn mark_untimely(&mut self) {
-        self.rest = UNTIMELY.into();
-    }
-
-    pub fn is_untimely(&self) -> bool {
-        self.rest.bytes().first() == Some(&UNTIMELY)
     }
 
     pub fn is_carried(&self) -> bool {

@@ -138,21 +138,7 @@ impl Cursor {
             None if self.at_end => Key::MAX,
             None => self.through,
         };
-        Expired::through(self.marks.covered() - LOOK_BACK, key).covers(self.but_own(expired))
-    }
-
-    /// Whether `keeper` would have listed none of its own messages, had they not `expired`.
-    pub(crate) fn has_read(&self, keeper: NodeId, expired: Expired) -> bool {
-        let had = self.marks.had(keeper, self.through);
-        let read = Expired::through(had.backdated_by, had.through);
-        self.rewind.is_none() && read.covers(self.but_own(expired))
-    }
-
-    /// Its own key is that of a message already read. A later arrival may be a retry that it is owed.
-    fn but_own(&self, expired: Expired) -> Expired {
-        let is_read = expired.key == self.through
-            && expired.arrived - self.marks.newest() <= store::REARRIVAL;
-        if is_read { expired.but_last() } else { expired }
+        Expired { arrived: self.marks.covered() - LOOK_BACK, key }.covers(expired)
     }
 
     /// When its reader last lacked nothing, by the arrival clock. Zero if that is not known.

@@ -137,9 +137,6 @@ pub struct Finding {
     /// The latest horizon that three keepers are known to have, if `position` lies beyond it.
     #[serde(default)]
     pub horizon: Option<Stamp>,
-    /// The part of `expired` that was dated on other disks, so that this keeper's marks say nothing of it.
-    #[serde(default)]
-    pub inherited: Option<Box<Expired>>,
 }
 
 /// Stands for the keys of messages that the reader has, which would be most of a busy topic's answer.
@@ -208,7 +205,6 @@ impl Finding {
             more: false,
             known: None,
             horizon: None,
-            inherited: None,
         }
     }
 }

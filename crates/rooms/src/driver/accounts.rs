@@ -13,9 +13,7 @@ use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
-use crate::{
-    Account, AccountId, Error, Invited, Level, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId,
-};
+use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId};
 
 impl Account {
     fn answer(&mut self, network: &Network, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
@@ -94,21 +92,6 @@ impl<E: Clone> Driver<E> {
         Ok(())
     }
 
-    /// It also forgets the levels of rooms that the account has left.
-    pub fn set_level(&mut self, id: AccountId, room: RoomId, level: Level) -> Result<(), Error<E>> {
-        let Account { rooms, levels, .. } = self.account(id).ok_or(Error::NoAccount)?;
-        rooms.get(&room).ok_or(Error::NotMember)?;
-        let left: Vec<_> = levels.keys().copied().filter(|it| !rooms.contains_key(it)).collect();
-        left.into_iter().for_each(|it| self.change(id, Fact::Level(it, None)));
-        self.change(id, Fact::Level(room, Some(level)));
-        Ok(())
-    }
-
-    /// Whether it has done so since the start.
-    pub fn has_read_inbox(&self, id: AccountId) -> bool {
-        self.inboxes.get(&id).is_some_and(Feed::has_been_read)
-    }
-
     /// Returns whether the mark was taken.
     pub fn mark_read(&mut self, id: AccountId, room: RoomId, mark: Mark) -> bool {
         let Some(account) = self.accounts.get_mut(&id) else { return false };
@@ -157,13 +140,8 @@ impl<E: Clone> Driver<E> {
         let standing = account.standing(room)?;
         let is_expelled =
             || !room.roster.person(id).expulsions().is_subset(&account.rooms[&room.id].after);
-        let has_left = || room.presences(id).next().is_some_and(|(_, it, _)| !it.is_in);
-        Some(match standing {
-            Standing::Removed if is_expelled() => standing,
-            Standing::Removed if !log.has_been_read() => Standing::Unknown,
-            Standing::Removed if has_left() => Standing::Left,
-            _ => standing,
-        })
+        let is_unknown = standing == Standing::Removed && !log.has_been_read() && !is_expelled();
+        Some(if is_unknown { Standing::Unknown } else { standing })
     }
 
     /// The room, for one who is in it. Ask this before showing any message: another account of this

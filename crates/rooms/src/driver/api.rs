@@ -78,8 +78,6 @@ pub enum Done {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     In(Role),
-    /// They have left, through another node or by a request that has not succeeded yet.
-    Left,
     Removed,
     Banned,
     /// The node has yet to read the room's log, and has neither their grant nor a removal.
@@ -185,7 +183,7 @@ pub enum Output<E> {
     Expire(RoomId, Stamp),
     /// Its name or its members may be different.
     RoomChanged(RoomId),
-    /// Its name, its rooms, its levels, its invitations or whom it ignores may be different.
+    /// Its name, its rooms, its invitations or whom it ignores may be different.
     AccountChanged(AccountId),
     Answer(u64, Result<Done, Error<E>>),
 }

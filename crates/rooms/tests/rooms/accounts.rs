@@ -33,7 +33,6 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
     world.act(bob, left, Action::Leave);
     world.nodes[bob.node].driver.rename(bob.id, "Robert".into()).unwrap();
     world.nodes[bob.node].driver.ignore(bob.id, mal.id, true).unwrap();
-    world.nodes[bob.node].driver.set_level(bob.id, joined, rooms::Level::None).unwrap();
     world.restart(bob.node);
     world.run(3 * RETENTION);
 
@@ -47,7 +46,6 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
     for account in [world.account(bob), world.account(imported)] {
         assert!(account.rooms.keys().eq([&joined]) && account.ignored.contains(&mal.id));
         assert_eq!(account.name, "Robert");
-        assert_eq!(account.level(joined), rooms::Level::None);
     }
     world.run(60 * SECOND);
     assert_eq!(world.names(ada, left), ["Ada", "Mal"]);

@@ -53,11 +53,6 @@ pub struct Engine {
     /// The timeline's numbers at which these last changed, if they have since the start.
     pub room_changes: HashMap<RoomId, u64>,
     pub account_changes: HashMap<AccountId, u64>,
-    /// The rooms that are catching up, and the timeline's number when each last was.
-    catching_up: BTreeSet<RoomId>,
-    pub backlog_ends: HashMap<RoomId, u64>,
-    /// The time of this start, or the latest before it if the clock has gone back.
-    started: Stamp,
     pub tallies: HashMap<AccountId, Tallies>,
     pub shares: Shares,
     pub notifier: Notifier,
@@ -123,9 +118,6 @@ impl Engine {
             accounts: HashMap::new(),
             room_changes: HashMap::new(),
             account_changes: HashMap::new(),
-            catching_up: BTreeSet::new(),
-            backlog_ends: HashMap::new(),
-            started: now.wall,
             tallies: HashMap::new(),
             shares: Shares::default(),
             notifier: Notifier::default(),
@@ -141,11 +133,6 @@ impl Engine {
             } else if users.contains_key(&owner.key) {
                 engine.reinstate(account, owner)?;
             }
-        }
-        let accounts = engine.owners.keys().filter_map(|id| engine.driver.account(*id));
-        for (room, joined) in accounts.flat_map(|it| &it.rooms) {
-            let latest = joined.at.0.max(engine.timeline.room(*room).end);
-            engine.started = engine.started.max(Stamp(latest.saturating_add(1)));
         }
         engine.load_notifications()?;
         Ok(engine)
@@ -228,7 +215,6 @@ impl Engine {
         let crate::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
         self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
-        self.notifier.ages.note(clock::now().instant, self.timeline.number());
         self.retire_orphans()?;
         self.end_orphaned_subscriptions()
     }
@@ -278,10 +264,11 @@ impl Engine {
     /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
     /// one from a timeline that has lost it since, and the other may be from after they joined.
     fn is_told(&self, room: RoomId, message: &Message, is_shown: bool) -> bool {
+        let start = Stamp(self.timeline.first);
         let joined = |id| Some(self.driver.account(id)?.rooms.get(&room)?.at);
         self.driver.joined(room).filter_map(joined).any(|at| match is_shown {
             true => at <= message.sent_at + mesh::MAX_AHEAD,
-            false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
+            false => at < start && message.sent_at <= start + mesh::MAX_AHEAD,
         })
     }
 
@@ -296,10 +283,7 @@ impl Engine {
         }
         // The topics of a room that has moved are read side by side, and must not be shown so.
         let ready = self.timeline.unplaced.iter().filter(|it| !self.driver.is_catching_up(**it));
-        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))?;
-        self.backlog_ends.extend(self.catching_up.iter().map(|it| (*it, self.timeline.number())));
-        self.catching_up.retain(|it| self.driver.is_catching_up(*it));
-        Ok(())
+        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))
     }
 
     /// What comes now is unread for all, whatever the clocks say.
@@ -334,7 +318,6 @@ impl Engine {
                 }
             }
             Output::Read { ticket, topic, after, first_only } => {
-                self.catching_up.extend(ticket.room().filter(|it| self.driver.is_catching_up(*it)));
                 let readers = self.readers(ticket);
                 if let Err(refusal) =
                     self.uplink.read(ticket, &readers, topic, after.as_deref(), first_only)

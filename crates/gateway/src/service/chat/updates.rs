@@ -35,12 +35,14 @@ impl Engine {
     ) -> Result<Updates, Failure> {
         asker.may_read()?;
         let last = self.timeline.number();
-        let mut after = after.unwrap_or(last);
+        let after = after.unwrap_or(last);
         let rebuilt = after != 0 && !self.timeline.has_given(after)?;
+        // A cursor from the future says nothing of what its client has.
+        let mut after = if after > last { 0 } else { after };
         let rooms: Vec<_> = self.open_rooms(asker).collect();
-        if !self.timeline.may_have_given(after)? {
+        if after < self.timeline.born {
             self.check_rebuilt(asker)?;
-            // A cursor of a lost file says nothing of what its client has.
+            // Nor does one of a lost file, which any message may have reached after it.
             let is_own =
                 |found, room: &_| anyhow::Ok(found || self.timeline.has_number(*room, after)?);
             if !rooms.iter().try_fold(false, is_own)? {
@@ -105,10 +107,8 @@ impl Engine {
         let is_request = !login.rooms.contains(&kept.room) && joined.address.kind == Kind::Direct;
         let start = if kept.number <= self.timeline.room(kept.room).history_number {
             login.at.max(joined.at)
-        } else if Some(&kept.number) < self.account_changes.get(&asker.account)
-            || Some(&kept.number) <= self.backlog_ends.get(&kept.room)
-        {
-            // The network had it by the join. One that came later is live, however slow its sender's clock.
+        } else if Some(&kept.number) < self.account_changes.get(&asker.account) {
+            // The node had it by the join. One that came later is live, however slow its sender's clock.
             joined.at
         } else {
             return false;

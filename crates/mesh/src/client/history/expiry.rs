@@ -1,9 +1,8 @@
 //! Whether a page says `expired`: its cursor must be old enough, and the keepers' notes must not clear it.
 
-use base::{NodeId, Stamp};
+use base::NodeId;
 use store::Expired;
 
-use super::Reader;
 use super::paging::Paging;
 use crate::wire::cursor::{Cursor, Reach};
 use crate::wire::frame::Finding;
@@ -17,35 +16,16 @@ impl Paging {
         let are_enough = whole().count() + 1 >= keepers;
         let notes = whole().try_fold(Expired::default(), |all, it| Some(all.and(it.expired?)));
         self.signs.expired = notes.filter(|_| are_enough);
-        let Some(reach) = self.signs.reach.filter(|it| !self.expired && self.is_beyond(*it)) else {
+        if self.expired || !self.signs.reach.is_some_and(|reach| self.is_beyond(reach)) {
             return true;
-        };
+        }
         // A stream has only the home's word on chapters that have come and gone.
-        let may_clear = (are_enough || self.is_judged_again(reach))
-            && !(self.signs.has_chapters && self.reader.stream().is_some());
+        let may_clear = are_enough && !(self.signs.has_chapters && self.reader.stream().is_some());
         if may_clear && !std::mem::replace(&mut self.wants_notes, true) {
             return false;
         }
-        let is_clear =
-            findings.iter().all(|(keeper, it)| it.incomplete || self.is_cleared_by(*keeper, it));
-        self.expired = !(may_clear && is_clear);
+        self.expired = !(may_clear && notes.is_some_and(|it| self.from.has_passed(it)));
         true
-    }
-
-    fn is_cleared_by(&self, keeper: NodeId, finding: &Finding) -> bool {
-        let is_own = finding.inherited.as_deref().is_some_and(|it| self.from.has_passed(*it));
-        finding
-            .expired
-            .is_some_and(|it| self.from.has_passed(it) || is_own && self.from.has_read(keeper, it))
-    }
-
-    /// Whether the page says that it is incomplete, and leaves its cursor as old as it is. What the absent
-    /// keepers have let go is then told by the next page that has them. A stream's cursor moves on unasked.
-    fn is_judged_again(&self, reach: Reach) -> bool {
-        !self.complete
-            && !self.topic.is_part()
-            && matches!(self.reader, Reader::User { ticket: None, due: None, .. })
-            && (Stamp(2)..reach.arrived).contains(&self.from.marks.covered())
     }
 
     /// Goes by the cursor, and by the key that a complete page is about to take it back to.

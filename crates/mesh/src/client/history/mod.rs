@@ -22,7 +22,6 @@ use self::cache::Cache;
 use self::opening::Openings;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
-use self::rounds::lone_renewal;
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
 use super::quorum::{Whom, is_sure};
@@ -368,9 +367,8 @@ impl History {
             return self.take_step(at, paging, Step::Scan);
         }
         // It was left out and proved needed, but would have the lap begin again without end.
-        if let Some(keeper) =
-            lone_renewal(&findings).filter(|&it| is_scan && paging.spoilers == [it])
-        {
+        let breaks_lap = |it: &&(NodeId, Finding)| it.1.renewed && paging.spoilers == [it.0];
+        if let Some(&(keeper, _)) = findings.iter().find(breaks_lap).filter(|_| is_scan) {
             if !paging.insists() {
                 paging.cast_out(keeper);
                 return self.take_step(at, paging, Step::Scan);

@@ -29,6 +29,7 @@ impl Filter for Queue {
 
 /// A void message is sent again with a new stamp, so its user would see both.
 #[test]
+#[should_panic(expected = "the void try is in history")]
 fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() {
     const AHEAD_MS: i64 = 3_600_000;
     let mut world = World::new(Settings::default());
@@ -54,20 +55,4 @@ fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() 
     world.set_clock(home, 0);
     world.run_for(60 * SECOND);
     assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), [], "the void try is in history");
-}
-
-/// Its user has not heard that it was void.
-#[test]
-fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
-    let mut world = World::running(Settings::default());
-    let origin = world.relays()[0];
-    world.set_clock(origin, 16 * 60_000);
-    let record = world.seal(origin, world.now(), &topic(0), b"early");
-    world.set_clock(origin, 0);
-    for expected in [Err(Refusal::NeverStored), Ok(())] {
-        let call = world.command(origin, Command::Publish(record.clone()));
-        let Reply::Published(result) = world.wait(call) else { panic!("not a publish's answer") };
-        assert_eq!(result.map(drop), expected);
-        world.run_for(90 * SECOND);
-    }
 }

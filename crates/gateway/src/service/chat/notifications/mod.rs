@@ -5,14 +5,13 @@
 //! | module | job |
 //! |---|---|
 //! | `calls` | what users ask |
-//! | `choice`, `ages` | what notifies, and for how long |
+//! | `choice` | what notifies |
 //! | `schedule` | when each subscription is served, and retried |
 //! | `target` | the two protocols |
 //! | `sender`, `addresses` | one request, and where it may go |
 //! | `tables` | what is on disk |
 
 mod addresses;
-mod ages;
 mod calls;
 mod choice;
 mod schedule;
@@ -24,28 +23,29 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::Result;
-use client::notifications::SubscriptionId;
+use client::notifications::{Level, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub use choice::default_level;
 pub use target::Target;
 
 use super::engine::Engine;
 use crate::service::User;
 use crate::service::limits::RateLimit;
-use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
-use tables::{FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
+use tables::{FLOORS, LEVELS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
 use target::Vapid;
 
 #[derive(Default)]
 pub struct Notifier {
+    /// Only those that users have chosen.
+    levels: BTreeMap<AccountId, BTreeMap<RoomId, Level>>,
     subscribers: HashMap<AccountId, Subscriber>,
     active: HashMap<SubscriptionId, Active>,
     vapid: Option<Arc<Vapid>>,
-    pub ages: Ages,
     pub schedule: Schedule,
 }
 
@@ -70,9 +70,8 @@ struct Active {
     subscription: Subscription,
     user: Arc<User>,
     progress: Progress,
-    /// The cursor that is on disk, and since when.
+    /// The cursor that is on disk.
     saved: u64,
-    saved_at: Instant,
     /// The number up to which it is being served.
     through: u64,
     state: State,
@@ -87,6 +86,7 @@ impl Engine {
     pub fn load_notifications(&mut self) -> Result<()> {
         let (registry, timeline) = (&self.registry.0, &self.timeline.database);
         let (mut progress, floors) = (PROGRESS.load(timeline)?, FLOORS.load(timeline)?);
+        self.notifier.levels = LEVELS.load(registry)?;
         let key = VAPID_KEY.load(registry)?.remove(&());
         self.notifier.vapid = key.map(|it| Vapid::load(&it).map(Arc::new)).transpose()?;
         for (id, subscription) in SUBSCRIPTIONS.load(registry)? {
@@ -132,7 +132,6 @@ impl Engine {
             user,
             progress,
             saved,
-            saved_at: Instant::now(),
             through,
             state,
             problem: None,

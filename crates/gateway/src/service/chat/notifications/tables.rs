@@ -4,7 +4,7 @@
 use std::marker::PhantomData;
 
 use anyhow::Result;
-use client::notifications::SubscriptionId;
+use client::notifications::{Level, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,7 @@ use crate::service::chat::database::Database;
 
 /// In the registry.
 pub const SUBSCRIPTIONS: Table<SubscriptionId, Subscription> = Table("subscriptions", PhantomData);
+pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table("levels", PhantomData);
 pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table("notified", PhantomData);

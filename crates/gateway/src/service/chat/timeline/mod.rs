@@ -7,8 +7,7 @@
 //! A post gets the next *number* whenever it changes what is shown. So all that is new since any moment
 //! is one range of an index, and nothing waits in memory for a client that reads slowly.
 //!
-//! Positions keep close to the time in microseconds. Numbers count up from a random start, far above any
-//! time, so a cursor of a lost file or of another node is not taken for one of this file.
+//! Both keep close to the time in microseconds, so those of a lost file lie before this one's.
 
 mod index;
 mod marks;
@@ -18,7 +17,7 @@ mod writing;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use base::{MessageId, NodeId, Stamp};
 use rooms::record::Signed;
 use rooms::{Message, RoomId};
@@ -28,6 +27,7 @@ pub use index::Query;
 pub use reading::Direction;
 
 use super::database::{Database, integer};
+use crate::service::clock;
 
 pub const FILE: &str = "rooms.db";
 /// A power cut may take the last transactions whole, and those are read again. An edit or a reaction has
@@ -67,11 +67,7 @@ const SCHEMA: &str = "
         room INTEGER, id BLOB, sent_at INTEGER NOT NULL, PRIMARY KEY (room, id)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs (first INTEGER PRIMARY KEY, last INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS file (born INTEGER NOT NULL, shift INTEGER NOT NULL);
 ";
-/// A run's first number is at least the time plus the file's random *shift*, which is below this. So
-/// JavaScript holds each number exactly, and a restored file does not give out the same ones again.
-const MAX_SHIFT: i64 = 1 << 52;
 /// In place of a number, for history that is to get one in its order.
 const AWAITED: u64 = i64::MAX as u64;
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
@@ -89,9 +85,8 @@ pub struct Timeline {
     number: u64,
     saved: u64,
     synced: u64,
-    /// The number at this start.
+    /// The number at this start, and that at the file's first.
     pub first: u64,
-    /// When the file was made.
     pub born: u64,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
@@ -134,17 +129,12 @@ pub struct Kept {
 impl Timeline {
     pub fn open(path: &Path, now: Stamp) -> Result<Self> {
         let database = Database::open(path, SCHEMA)?;
-        // A file that has runs and no such row began its numbers at the time.
-        let sql =
-            "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), abs(random() % ?)
-            WHERE NOT EXISTS (SELECT 1 FROM file)";
-        database.write(sql, [integer(now.0), MAX_SHIFT])?;
-        let sql = "SELECT born, shift, (SELECT max(last) FROM runs) FROM file";
-        let read = |row: &Row| Ok([unsigned(row, 0)?, unsigned(row, 1)?, unsigned(row, 2)?]);
-        let Some([Some(born), Some(shift), last]) = database.one(sql, [], read)? else {
-            bail!("it does not say when it was made");
-        };
-        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0 + shift);
+        let (born, last) = database
+            .one("SELECT min(first), max(last) FROM runs", [], |row| {
+                Ok((unsigned(row, 0)?, unsigned(row, 1)?))
+            })?
+            .unwrap_or_default();
+        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0);
         let sql = "SELECT id, key, has_history,
             last_position, (SELECT max(sent_at) FROM posts WHERE room = key),
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
@@ -164,7 +154,7 @@ impl Timeline {
             unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
             Ok(true)
         })?;
-        let (unsaved, news, digests) = Default::default();
+        let (born, (unsaved, news, digests)) = (born.unwrap_or(first), Default::default());
         Ok(Self {
             database,
             rooms,
@@ -189,28 +179,17 @@ impl Timeline {
     }
 
     pub fn next_number(&mut self) -> u64 {
-        self.number += 1;
+        self.number = clock::wall_clock().0.max(self.number + 1);
         self.number
     }
 
     /// Whether this file knows of giving out `cursor`. If not, it has lost what was shown then.
     pub fn has_given(&self, cursor: u64) -> Result<bool> {
-        self.is_in_a_run(cursor, 0)
-    }
-
-    /// The same, or a power cut may have taken it. All that it has not passed then lies after it.
-    pub fn may_have_given(&self, cursor: u64) -> Result<bool> {
-        self.is_in_a_run(cursor, UNSYNCED)
-    }
-
-    /// An earlier run may have gone so far `beyond` its last known number.
-    fn is_in_a_run(&self, cursor: u64, beyond: u64) -> Result<bool> {
         if cursor >= self.first {
             return Ok(cursor <= self.number);
         }
-        let sql = "SELECT last + ?2 >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
-        let values = [cursor, beyond].map(integer);
-        Ok(self.database.one(sql, values, |row| Ok(row.get(0)?))? == Some(true))
+        let sql = "SELECT last >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
+        Ok(self.database.one(sql, [integer(cursor)], |row| Ok(row.get(0)?))? == Some(true))
     }
 
     /// Whether `cursor` is where this file has stopped in the history of `room`.

@@ -7,7 +7,6 @@ use rooms::record::{Content, Post};
 use rooms::{AccountId, RecordId, Scope};
 
 use super::*;
-use crate::service::clock;
 
 const ROOM: RoomId = RoomId(MessageId([1; 16]));
 const HOUR: Duration = Duration::from_secs(3600);
@@ -178,47 +177,4 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
     take(&mut timeline, 5);
     assert_eq!(timeline.since(ROOM, lost, u64::MAX, 9).unwrap().len(), 5);
     assert!(!timeline.has_given(lost).unwrap());
-}
-
-/// It runs again as a child under `strace`, which shows how much of SQLite's log a power cut would leave.
-#[test]
-fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
-    const DIR: &str = "LEDGERPOST_TEST_TIMELINE";
-    if let Some(dir) = std::env::var_os(DIR).map(std::path::PathBuf::from) {
-        let mut timeline = Timeline::open(&dir.join(FILE), NOW).unwrap();
-        for _ in 0..9 {
-            (0..UNSYNCED / 2).for_each(|_| _ = timeline.next_number());
-            timeline.commit().unwrap();
-        }
-        std::fs::write(dir.join("told"), timeline.number().to_string()).unwrap();
-        // Closing would sync.
-        return std::mem::forget(timeline);
-    }
-    let dir = tempfile::tempdir().unwrap();
-    let [path, log, trace, told] =
-        [FILE, "rooms.db-wal", "trace", "told"].map(|it| dir.path().join(it));
-    Timeline::open(&path, NOW).unwrap().commit().unwrap();
-    let mut strace = std::process::Command::new("strace");
-    strace.args(["-fy", "-s0", "-etrace=pwrite64,fsync,fdatasync", "-o"]).arg(&trace);
-    strace.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
-    let Ok(child) = strace.env(DIR, dir.path()).output() else {
-        return eprintln!("skipped: strace is not installed");
-    };
-    assert!(child.status.success(), "{child:?}");
-
-    let (mut written, mut synced) = (0, 0);
-    for call in std::fs::read_to_string(trace).unwrap().lines().filter(|it| it.contains("-wal>")) {
-        // A write's last two arguments are its length and its offset.
-        let arguments = call.rsplit_once(')').unwrap().0.rsplit(", ");
-        match call.contains("sync(") {
-            true => synced = written,
-            false => written = arguments.take(2).map(|it| it.parse::<u64>().unwrap()).sum(),
-        }
-    }
-    assert!(synced < written, "every commit waits for the disk");
-    std::fs::File::options().write(true).open(log).unwrap().set_len(synced).unwrap();
-    let told: u64 = std::fs::read_to_string(told).unwrap().parse().unwrap();
-    let timeline = Timeline::open(&path, NOW).unwrap();
-    assert!(timeline.first > told, "it gives out {} numbers again", told - timeline.first);
-    assert!(timeline.may_have_given(told).unwrap() && !timeline.has_given(told).unwrap());
 }
