@@ -143,3 +143,5 @@ The aged load again came near [tipping over](an-overload-that-feeds-itself.md), 
 
 **The question.** Do a budget that counts streams, and a bound on their starts, keep the aged load and the faults from tipping real machines over?
 The imitation has misjudged changes for overload before. Both builds must run on one set of the same 50 machines, since smaller networks relay less.
+
+**It is not answered.** The runs were started, but the machines were closed before we had fetched any results.
