@@ -4,6 +4,7 @@ mod attestation;
 mod bucket;
 mod budget;
 pub mod codec;
+pub mod duration;
 mod fading;
 mod hash;
 mod ids;

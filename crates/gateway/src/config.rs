@@ -34,7 +34,7 @@ pub struct Config {
     /// furthest behind, when all together hold twice this.
     pub max_backlog: ByteSize,
     /// A client that reads nothing of what it is sent for this long is disconnected.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub write_timeout: Duration,
     /// The most idempotency keys remembered at once.
     pub max_keys: usize,

@@ -18,7 +18,7 @@ pub struct Config {
     pub operator: Option<String>,
     /// The most that this node sends to other nodes in a `month`.
     pub monthly_traffic: Size,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub month: Duration,
     /// Whether each operator is held to its share of that, and of the disk.
     pub allowances: bool,
@@ -31,7 +31,7 @@ pub struct Config {
     #[serde(skip_serializing_if = "is_uncapped")]
     pub gift: u64,
     /// The longest that any work stays unsigned.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub checkpoint_interval: Duration,
     /// The most that a member may owe, before traffic grows its limits. It is throttled at half that.
     pub opening_limit: u64,
@@ -44,7 +44,7 @@ pub struct Config {
     /// Units a second that refill it even on an idle node.
     pub newcomer_floor: u64,
     /// The standing queue at which a newcomer is shed. The other classes bear multiples of it.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub overload_wait: Duration,
 }
 

@@ -15,10 +15,10 @@ pub struct Config {
     /// Bytes a second that this store copies in, and that it hands out, for catch-up and repair.
     pub repair_rate: u64,
     /// How long a keeper is silent before its messages are copied to a spare.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub repair_after: Duration,
     /// How long a keeper is silent before this store votes it out.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub vote_out_after: Duration,
     /// Stores that, on the operator's word, will never run again. Nothing else can tell the dead
     /// from those that are cut off and still answer.

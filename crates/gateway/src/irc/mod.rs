@@ -46,7 +46,7 @@ const MAX_LINE: usize = 512;
 pub struct IrcConfig {
     pub listen: SocketAddr,
     /// A client that is silent for this long is pinged, and after as long again disconnected.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub ping_after: Duration,
     /// If absent, the API's certificate serves.
     // Off by default. It gives IRC a certificate of its own; no gain was measured. It is off

@@ -17,7 +17,7 @@ pub struct Args {
     /// The message, up to 64 KiB [default: standard input, as it is]
     text: Option<OsString>,
     /// How long to retry a temporary refusal. Retries never make a second message.
-    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = base::duration::parse)]
     retry_for: Duration,
     #[command(flatten)]
     format: Format,

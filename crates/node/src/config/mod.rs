@@ -107,16 +107,16 @@ impl Default for Config {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StoreConfig {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub retention: Duration,
     pub max_bytes: Size,
     /// Of catch-up and repair, each way.
     pub repair_rate: Rate,
     /// How long a keeper is silent before its messages are copied to a spare.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub repair_after: Duration,
     /// How long a keeper is silent before this store votes it out of the directory.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub vote_out_after: Duration,
     /// Stores that will never run again, and are not to be waited for.
     // Off by default. It ends a group's wait for a store; the time saved was not measured. It is
@@ -162,27 +162,27 @@ impl StoreConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Impairment {
     /// The round trip of each link. Each end adds half.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub rtt: Duration,
     /// A random extra of up to this much on the round trip. It reorders packets.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub jitter: Duration,
     /// Of packets, each way.
     pub loss_percent: f64,
     /// If not zero, that loss comes as outages of this length.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub burst: Duration,
     /// A slow line that all the node's packets share, unknown to the node.
     pub bottleneck: Option<Rate>,
     /// The longest that a packet waits for that line before it is dropped.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub queue: Duration,
     /// A file of peers that are cut off, which may change at any time or be absent. Each line is
     /// `ADDRESS` for both ways, `to ADDRESS` or `from ADDRESS`.
     pub blocked: Option<PathBuf>,
     pub seed: Option<u64>,
     /// A slow CPU: how long the event loop takes over each publish or read of a peer.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "base::duration")]
     pub request_time: Duration,
     /// A slow disk: how fast the log takes records.
     pub disk: Option<Rate>,

@@ -180,8 +180,8 @@ pub enum Call {
         #[arg(long = "room", value_name = "ROOM")]
         rooms: Option<Vec<String>>,
         /// Such as 12h.
-        #[arg(long, value_parser = humantime::parse_duration)]
-        #[serde(default, with = "humantime_serde")]
+        #[arg(long, value_parser = base::duration::parse)]
+        #[serde(default, with = "base::duration::optional")]
         expires_in: Option<Duration>,
     },
     /// Ends a device's token and its connections.
@@ -196,8 +196,8 @@ pub enum Call {
         #[arg(long)]
         uses: Option<u32>,
         /// [default: 7d]
-        #[arg(long, value_parser = humantime::parse_duration)]
-        #[serde(default, with = "humantime_serde")]
+        #[arg(long, value_parser = base::duration::parse)]
+        #[serde(default, with = "base::duration::optional")]
         expires_in: Option<Duration>,
     },
     /// Ends all such codes. For the admin.
