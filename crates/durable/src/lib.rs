@@ -64,6 +64,27 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     }
 }
 
+/// Unlike [`Path::exists`], this takes neither a failing disk nor a broken link for an absence.
+pub fn exists(path: &Path) -> io::Result<bool> {
+    Ok(unless_absent(path, path.symlink_metadata())?.is_some())
+}
+
+/// `None` only if there is no such file. One that cannot be read may be sound, and must be kept.
+pub fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    unless_absent(path, std::fs::read(path))
+}
+
+/// Turns the `result` of reading `path` into `None` if that is not there, and names it in any other error.
+pub fn unless_absent<T>(path: &Path, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => Ok(None),
+        Err(error) => {
+            Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+        }
+    }
+}
+
 /// Makes it durable that `path` exists.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()

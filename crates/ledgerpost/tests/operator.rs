@@ -4,6 +4,8 @@
 mod acme;
 #[path = "operator/addresses.rs"]
 mod addresses;
+#[path = "operator/failing_disks.rs"]
+mod failing_disks;
 #[path = "operator/founding.rs"]
 mod founding;
 #[path = "operator/monitoring.rs"]

@@ -31,7 +31,7 @@ pub fn write_key(path: &Path, identity: &Identity) -> Result<()> {
 
 /// Reads the key at `path`, after making one if there is none.
 pub fn read_or_create_key(path: &Path) -> Result<Identity> {
-    if !path.exists() {
+    if !durable::exists(path)? {
         write_key(path, &Identity::from_seed(random()))?;
     }
     read_key(path)

@@ -51,24 +51,25 @@ pub fn begin(config: &Config, network: NetworkId, first: &Directory) -> Result<P
 pub fn begin_again(config: &Config, network: NetworkId) -> Result<PathBuf> {
     let is_spent = foundings(config).iter().any(|path| rollback::is_spent(path));
     ensure!(
-        !is_spent && !config.home.join(FILE).exists(),
+        !is_spent && !durable::exists(&config.home.join(FILE))?,
         "this node has met the network, which must not begin twice"
     );
-    let found = foundings(config).into_iter().find_map(|path| read(&path, network));
-    let ((_, first), _): ((Birth, _), _) =
-        found.context("this is not the first node of a network that has yet to begin")?;
+    let found = foundings(config).into_iter().find_map(|path| read(&path, network).transpose());
+    let ((_, first), _): ((Birth, _), _) = found
+        .transpose()?
+        .context("this is not the first node of a network that has yet to begin")?;
     begin(config, network, &first)
 }
 
 /// Whether the node can begin the network, or has noted its stores.
 pub fn exists(config: &Config, network: NetworkId) -> bool {
-    foundings(config).iter().any(|path| read_founding(path, network).is_some())
+    foundings(config).iter().any(|path| read_founding(path, network).is_ok_and(|it| it.is_some()))
         || config.home.join(FILE).exists()
 }
 
 /// The directory as the node last noted it, if it has.
-pub fn stores(config: &Config, network: NetworkId) -> Option<Directory> {
-    read(&config.home.join(FILE), network).map(|(directory, _)| directory)
+pub fn stores(config: &Config, network: NetworkId) -> Result<Option<Directory>> {
+    Ok(read(&config.home.join(FILE), network)?.map(|(directory, _)| directory))
 }
 
 /// Where a founding belongs, and where it is if `data` has been changed since `join`.
@@ -80,20 +81,20 @@ fn foundings(config: &Config) -> [PathBuf; 2] {
 pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Scribe)> {
     let ([founding, stray], file) = (foundings(config), config.home.join(FILE));
     if stray.canonicalize().is_ok_and(|it| founding.canonicalize().ok() != Some(it))
-        && let Some(first) = read_founding(&stray, network)
+        && let Some(first) = read_founding(&stray, network)?
     {
         begin(config, network, &first)?;
         remove(&stray).with_context(|| format!("cannot remove {}", stray.display()))?;
     }
-    let known = stores(config, network).unwrap_or_default();
-    let directory = known.and(&read_founding(&founding, network).unwrap_or_default());
+    let known = stores(config, network)?.unwrap_or_default();
+    let directory = known.and(&read_founding(&founding, network)?.unwrap_or_default());
     Ok((directory, Scribe::start(file, founding, network, known.version())?))
 }
 
 /// Only the file that [`begin`] wrote counts, once, and until the machine restarts. Any other may be
 /// from a backup or a snapshot, and the network may have run since.
-fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
-    let ((birth, first), boot): ((Birth, _), _) = read(path, network)?;
+fn read_founding(path: &Path, network: NetworkId) -> Result<Option<Directory>> {
+    let Some(((birth, first), boot)) = read::<(Birth, _)>(path, network)? else { return Ok(None) };
     let doubt = if !birth.is_at(path) {
         "is a copy"
     } else if rollback::is_spent(path) {
@@ -101,14 +102,14 @@ fn read_founding(path: &Path, network: NetworkId) -> Option<Directory> {
     } else if !rollback::boot().is_ok_and(|it| codec::encode(&it) == boot) {
         "is from before this machine started"
     } else {
-        return Some(first);
+        return Ok(Some(first));
     };
     tracing::warn!(
         "{} {doubt}, so this node waits for the network. Only if that has never had three stores, \
          run `ledgerpost begin` and restart the node",
         path.display()
     );
-    None
+    Ok(None)
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
@@ -120,11 +121,14 @@ fn encode(network: NetworkId, contents: &impl Serialize) -> Vec<u8> {
     [blake3::hash(&body).as_bytes(), &body[..]].concat()
 }
 
-/// An unusable file counts as none, since other nodes have the directory too. Also returns the bytes
-/// that follow the value.
-fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Option<(T, Vec<u8>)> {
-    let read = || {
-        let bytes = std::fs::read(path)?;
+/// A file with unusable contents counts as none, since other nodes have the directory too. Also
+/// returns the bytes that follow the value.
+fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Result<Option<(T, Vec<u8>)>> {
+    let bytes = match durable::read_if_there(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::IsADirectory => None,
+        bytes => bytes?,
+    };
+    let decode = |bytes: Vec<u8>| {
         let (hash, body) = bytes.split_first_chunk().context("it is cut short")?;
         ensure!(blake3::hash(body) == *hash, "it is damaged");
         let ((format, of), contents) = codec::decode_prefix::<(u8, NetworkId)>(body)?;
@@ -133,7 +137,7 @@ fn read<T: DeserializeOwned>(path: &Path, network: NetworkId) -> Option<(T, Vec<
         Ok((value, rest.to_vec()))
     };
     let ignore = |error: anyhow::Error| tracing::warn!("ignoring {}: {error:#}", path.display());
-    path.exists().then(read)?.map_err(ignore).ok()
+    Ok(bytes.and_then(|it| decode(it).map_err(ignore).ok()))
 }
 
 /// Keeps the file current, on a thread of its own. Dropping it writes what is left.
@@ -170,7 +174,8 @@ impl Scribe {
                 let keep = || {
                     // Most nodes have no founding, and some machines no such memory.
                     _ = rollback::spend(&founding);
-                    let spent = if founding.exists() { remove(&founding) } else { Ok(()) };
+                    let spent = durable::exists(&founding)
+                        .and_then(|is_there| if is_there { remove(&founding) } else { Ok(()) });
                     files::write_private(&file, &encode(network, &directory))?;
                     spent.with_context(|| format!("cannot remove {}", founding.display()))
                 };
@@ -241,7 +246,7 @@ mod tests {
     fn only_a_sound_file_of_the_same_network_is_read() {
         let home = tempfile::tempdir().unwrap();
         let ((config, [.., three]), file) = (first_node(home.path()), home.path().join(FILE));
-        let version = |network| read::<Directory>(&file, network).map(|it| it.0.version());
+        let version = |network| read::<Directory>(&file, network).unwrap().map(|it| it.0.version());
         assert_eq!(version(NETWORK), None);
         run(&config, &three);
         assert_eq!(version(NETWORK), Some(three.version()));

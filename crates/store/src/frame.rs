@@ -1,5 +1,6 @@
 //! A segment is a run of frames, one for each arrival. `docs/internals/storage.md` has the layout.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::disk::salvage;
+use crate::disk::{is_device_error, read_bytes};
 use crate::row::Row;
 use crate::{Disk, Entry, FileName};
 
@@ -24,6 +25,8 @@ const LEN_BITS: u32 = 24;
 
 /// How much a scan reads at a time.
 const WINDOW: usize = 1 << 20;
+/// The least that a device fails to read.
+const PAGE: usize = 4096;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -107,7 +110,7 @@ fn is_whole(bytes: &[u8], segment: u64, offset: u32) -> bool {
 /// Whether `hole` is one damaged frame from end to end, so that what follows was not inside it.
 pub fn fills(disk: &dyn Disk, segment: u64, hole: &Range<u32>, len: u32) -> io::Result<bool> {
     let size = ((len - hole.start) as usize).min(MAX_FRAME);
-    let mut bytes = salvage(disk, FileName::Segment(segment), hole.start.into(), size)?;
+    let mut bytes = read_bytes(disk, FileName::Segment(segment), hole.start.into(), size)?;
     let Ok((header, _)) = Header::ref_from_prefix(&bytes) else { return Ok(false) };
     let (shape, declared) = (header.shape.get(), header.kind_and_len());
     // A flipped bit in the length itself could make it end just where a sender has put a frame.
@@ -144,6 +147,51 @@ pub fn scan(
     segment: u64,
     range: Range<u32>,
     len: u32,
+    visit: impl FnMut(Frame),
+) -> io::Result<Scanned> {
+    let read = |at: u32, size| read_bytes(disk, FileName::Segment(segment), at.into(), size);
+    scan_with(read, segment, range, len, visit)
+}
+
+/// Like [`scan`], but steps over the pages that the device fails to read. It returns the stretches
+/// around those apart from the holes, since nothing is known of them.
+pub fn scan_readable(
+    disk: &dyn Disk,
+    segment: u64,
+    range: Range<u32>,
+    len: u32,
+    visit: impl FnMut(Frame),
+) -> io::Result<(Scanned, Vec<Range<u32>>)> {
+    let (name, mut failed) = (FileName::Segment(segment), BTreeSet::new());
+    let read = |mut at: u32, size: usize| {
+        let mut bytes = vec![0; size];
+        if disk.read(name, at.into(), &mut bytes).is_err() {
+            let (head, rest) = bytes.split_at_mut(size.min(PAGE - at as usize % PAGE));
+            for page in std::iter::once(head).chain(rest.chunks_mut(PAGE)) {
+                match disk.read(name, at.into(), page) {
+                    Err(error) if is_device_error(&error) => {
+                        page.fill(0);
+                        failed.insert(at as usize / PAGE);
+                    }
+                    other => other?,
+                }
+                at += page.len() as u32;
+            }
+        }
+        Ok(bytes)
+    };
+    let Scanned { holes, end } = scan_with(read, segment, range, len, visit)?;
+    let pages = |hole: &Range<u32>| hole.start as usize / PAGE..(hole.end as usize).div_ceil(PAGE);
+    let (unread, holes) =
+        holes.into_iter().partition(|it| failed.range(pages(it)).next().is_some());
+    Ok((Scanned { holes, end }, unread))
+}
+
+fn scan_with(
+    mut read: impl FnMut(u32, usize) -> io::Result<Vec<u8>>,
+    segment: u64,
+    range: Range<u32>,
+    len: u32,
     mut visit: impl FnMut(Frame),
 ) -> io::Result<Scanned> {
     let mut holes: Vec<Range<u32>> = Vec::new();
@@ -154,7 +202,7 @@ pub fn scan(
         if window.len() - ((at - window_at) as usize) < left.min(MAX_FRAME) {
             let wanted = (range.end.saturating_sub(at) as usize).clamp(MAX_FRAME, WINDOW);
             let size = left.min(wanted + MAX_FRAME);
-            window = salvage(disk, FileName::Segment(segment), at.into(), size)?.into();
+            window = read(at, size)?.into();
             window_at = at;
         }
         let place = (at - window_at) as usize;

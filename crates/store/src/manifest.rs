@@ -10,7 +10,7 @@ use std::io;
 use base::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Chore, Owing, salvage};
+use crate::disk::{Chore, Owing, read_bytes};
 use crate::envelope::{self, Unreadable};
 use crate::notes::Noted;
 use crate::{Disk, FileName};
@@ -70,12 +70,22 @@ pub struct Saved {
 
 impl Saved {
     pub fn load(disk: &Owing, files: &BTreeMap<FileName, u64>) -> io::Result<Self> {
+        let saved = Self::read(disk, files)?;
+        // It may be a draft, and the other copy is about to be overwritten.
+        if !saved.is_absent() {
+            disk.owe(Chore::Sync(FileName::Manifest(saved.generation % COPIES)))?;
+        }
+        Ok(saved)
+    }
+
+    /// For a caller that will not save.
+    pub fn read(disk: &dyn Disk, files: &BTreeMap<FileName, u64>) -> io::Result<Self> {
         let mut saved = Self::default();
         for copy in 0..COPIES {
             let name = FileName::Manifest(copy);
             let Some(&len) = files.get(&name) else { continue };
             saved.exists[copy as usize] = true;
-            let bytes = salvage(disk, name, 0, len.min(MAX_BYTES) as usize)?;
+            let bytes = read_bytes(disk, name, 0, len.min(MAX_BYTES) as usize)?;
             match unwrap(&bytes) {
                 Ok(((generation, manifest), noted)) if generation > saved.generation => {
                     (saved.generation, saved.manifest) = (generation, manifest);
@@ -91,10 +101,6 @@ impl Saved {
                     )));
                 }
             }
-        }
-        // It may be a draft, and the other copy is about to be overwritten.
-        if !saved.is_absent() {
-            disk.owe(Chore::Sync(FileName::Manifest(saved.generation % COPIES)))?;
         }
         Ok(saved)
     }

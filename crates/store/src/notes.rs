@@ -10,7 +10,7 @@ use std::sync::Arc;
 use base::{Key, Span, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{salvage, unless_gone};
+use crate::disk::{read_bytes, unless_gone};
 use crate::index::Blocks;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
@@ -65,7 +65,7 @@ impl Notes {
         let mut notes = Self::default();
         for (name, len) in disk.list()?.into_iter().filter(|it| matches!(it.0, FileName::Notes(_)))
         {
-            let bytes = salvage(disk, name, 0, len.min(2 * MAX_NOTES * NOTE_BYTES) as usize)?;
+            let bytes = read_bytes(disk, name, 0, len.min(2 * MAX_NOTES * NOTE_BYTES) as usize)?;
             let copy = envelope::unwrap::<Self>(&bytes).ok();
             notes = copy.filter(|it| it.generation > notes.generation).unwrap_or(notes);
         }

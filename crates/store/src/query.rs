@@ -76,7 +76,8 @@ fn draw(reader: &mut Reader<'_>, stored: Period, lot: u64) -> Result<Option<Held
             continue;
         };
         let (before, mut last) = (at.saturating_sub(frame::MAX_FRAME as u32)..at + 1, None);
-        frame::scan(reader.blocks.disk, facts.number, before, facts.len, |it| last = Some(it.row))?;
+        frame::scan(reader.blocks.disk, facts.number, before, facts.len, |it| last = Some(it.row))
+            .map_err(|error| Fault::reading(facts.number, error))?;
         let row = last.filter(|row| stored.contains(row.stored_at()));
         return row.map_or(Ok(None), |row| reader.find(row.entry()));
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use base::Stamp;
 
-use crate::disk::{Chore, Owing, salvage};
+use crate::disk::{Chore, Owing, read_bytes};
 use crate::index::FileIndex;
 use crate::manifest::{History, Saved};
 use crate::row::Row;
@@ -78,7 +78,7 @@ impl Survey {
         }
         // After a failed sync the kernel still serves the bytes, but will never write them.
         // Only writing them again makes the next sync mean something.
-        let doubtful = salvage(disk, name, synced.into(), (self.len - synced) as usize)?;
+        let doubtful = read_bytes(disk, name, synced.into(), (self.len - synced) as usize)?;
         disk.owe(Chore::Rewrite(name, synced.into(), doubtful))
     }
 }
@@ -96,7 +96,7 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
         history.count_damage(1, now);
     }
     for (number, extent) in &saved.manifest.segments {
-        let is_short = lengths.get(number).is_none_or(|&len| len < extent.len.into());
+        let is_short = lengths.get(number).unwrap_or(&0) < &extent.len.into();
         let held_any = extent.last_stored > Stamp(0);
         history.count_damage((is_short && held_any).into(), extent.last_stored);
     }
@@ -104,25 +104,29 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
     let (mut segments, mut resumes) = (Vec::new(), false);
     for (&number, &len) in &lengths {
         let is_last = lengths.range(number..).nth(1).is_none();
-        let (segment, lost) = match open_sealed(disk, &files, number, len)? {
-            Some(segment) => (segment, 0),
-            None => {
-                disk.owe(Chore::Remove(FileName::Index(number)))?;
-                let mut survey = Survey::take(disk, number, len)?;
-                if is_last {
-                    let promised = saved.manifest.segments.get(&number).map_or(0, |it| it.len);
-                    survey.settle_tail(disk, promised)?;
-                    resumes = survey.holes.is_empty()
-                        && survey.len >= promised
-                        && !config.is_guessable(number);
+        let (segment, lost) =
+            match open_sealed(disk, &files, number).filter(|it| u64::from(it.facts.len) <= len) {
+                Some(segment) => (segment, 0),
+                None => {
+                    let mut survey = Survey::take(disk, number, len)?;
+                    disk.owe(Chore::Remove(FileName::Index(number)))?;
+                    let extent = saved.manifest.segments.get(&number).copied().unwrap_or_default();
+                    if is_last {
+                        survey.settle_tail(disk, extent.len)?;
+                        resumes = survey.holes.is_empty()
+                            && survey.len >= extent.len
+                            && !config.is_guessable(number);
+                    }
+                    let lost = survey.holes.len() as u64;
+                    let mut segment = survey.into_segment(config);
+                    if extent.last_stored > Stamp(0) {
+                        segment.facts.stored.add(extent.last_stored);
+                    }
+                    // Sealed at once, so that memory holds one segment's rows at a time. On a full
+                    // disk they stay in memory, and upkeep tries again.
+                    (if resumes { segment } else { segment.sealed(disk).unwrap_or(segment) }, lost)
                 }
-                let lost = survey.holes.len() as u64;
-                let segment = survey.into_segment(config);
-                // Sealed at once, so that memory holds one segment's rows at a time. On a full
-                // disk they stay in memory, and upkeep tries again.
-                (if resumes { segment } else { segment.sealed(disk).unwrap_or(segment) }, lost)
-            }
-        };
+            };
         // Segments newer than the manifest are numbered without gaps.
         let skipped = number > history.next_segment && !saved.is_absent();
         history.count_damage(lost + u64::from(skipped), now.max(segment.facts.stored.last));
@@ -150,15 +154,13 @@ pub fn segment_lengths(files: &BTreeMap<FileName, u64>) -> BTreeMap<u64, u64> {
     segments.collect()
 }
 
-/// `None` unless the segment has an index that fits it.
-fn open_sealed(
+/// The segment as its index describes it. `None` unless that can be read, and is whole.
+pub fn open_sealed(
     disk: &dyn Disk,
     files: &BTreeMap<FileName, u64>,
     number: u64,
-    len: u64,
-) -> io::Result<Option<Segment>> {
-    let Some(&index_len) = files.get(&FileName::Index(number)) else { return Ok(None) };
-    let opened = FileIndex::open(disk, number, index_len)?;
-    let fitting = opened.filter(|(facts, _)| u64::from(facts.len) <= len);
-    Ok(fitting.map(|(facts, index)| Segment::new(facts, Index::File(Arc::new(index)))))
+) -> Option<Segment> {
+    let index_len = *files.get(&FileName::Index(number))?;
+    let (facts, index) = FileIndex::open(disk, number, index_len).ok()??;
+    Some(Segment::new(facts, Index::File(Arc::new(index))))
 }

@@ -68,7 +68,8 @@ impl Store {
             let facts = &segment.facts;
             let start = if facts.number == number { offset.min(facts.len) } else { 0 };
             let step = start..start.saturating_add(budget);
-            let scanned = frame::scan(&*self.disk, facts.number, step, facts.len, drop)?;
+            let scanned = frame::scan_readable(&*self.disk, facts.number, step, facts.len, drop);
+            let (scanned, _) = scanned.map_err(|error| Fault::reading(facts.number, error))?;
             if !scanned.holes.iter().all(|hole| facts.has_counted(hole)) {
                 return Err(Fault::Damaged(facts.number));
             }

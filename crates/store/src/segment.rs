@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::TopicId;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{is_loss, unless_gone};
+use crate::disk::{is_device_error, is_loss, unless_gone};
 use crate::index::{Blocks, FileIndex, Filter, MemoryIndex};
 use crate::row::{Period, Row, Selection};
 use crate::{Direction, Disk, FileName};
@@ -27,6 +27,11 @@ pub enum Fault {
 impl Fault {
     pub fn reading(segment: u64, error: io::Error) -> Self {
         if is_loss(&error) { Self::Damaged(segment) } else { Self::Io(error) }
+    }
+
+    /// An index can be built again, so one that the device fails to read need not be waited for.
+    pub fn reading_index(segment: u64, error: io::Error) -> Self {
+        if is_device_error(&error) { Self::Damaged(segment) } else { Self::reading(segment, error) }
     }
 }
 

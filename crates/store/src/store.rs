@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use base::{Map, MessageId, Stamp, TopicId};
+use base::{Map, Stamp, TopicId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::append::Writer;
@@ -14,7 +14,7 @@ use crate::disk::Owing;
 use crate::manifest::{Extent, History, Manifest, Saved};
 use crate::notes::Notes;
 use crate::reader::Reader;
-use crate::recover::{Survey, recover, segment_lengths};
+use crate::recover::recover;
 use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
 use crate::shed::Duty;
@@ -288,28 +288,4 @@ impl State {
         }
         totals
     }
-}
-
-/// Calls `each` for every whole record on a stopped store's disk, expired or not. It reads the
-/// records themselves, trusts no index, and changes nothing.
-pub fn list_ids(disk: &impl Disk, mut each: impl FnMut(MessageId)) -> Result<(), StoreError> {
-    for (number, len) in segment_lengths(&disk.list()?.into_iter().collect()) {
-        let rows = Survey::take(disk, number, len)?.rows;
-        rows.iter().filter(|row| row.has_record()).for_each(|row| each(row.id()));
-    }
-    Ok(())
-}
-
-/// The same with the records, and when each was stored.
-pub fn list_records(
-    disk: &impl Disk,
-    mut each: impl FnMut(base::Record, Stamp),
-) -> Result<(), StoreError> {
-    for (number, len) in segment_lengths(&disk.list()?.into_iter().collect()) {
-        let len = len.try_into().unwrap_or(u32::MAX);
-        crate::frame::scan(disk, number, 0..len, len, |frame| {
-            frame.record.into_iter().for_each(|record| each(record, frame.row.stored_at()))
-        })?;
-    }
-    Ok(())
 }

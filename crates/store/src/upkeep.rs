@@ -132,6 +132,8 @@ impl Store {
         let len = file.map_or(0, |(_, len)| *len).min(old.facts.len.into());
         let mut new = Survey::take(&*self.disk, number, len)?.into_segment(&self.config);
         new.edition = old.edition + 1;
+        // What seems lost may read again, so the file stays until that would have expired.
+        new.facts.stored.join(old.facts.stored);
         // The rows alone do not tell, since some that were unreadable may be back.
         let has_more_damage = new.facts.len < old.facts.len
             || !new.facts.holes.iter().all(|hole| old.facts.has_counted(hole));

@@ -134,8 +134,8 @@ impl Service {
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
         let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(config, &host));
         let pools = Pools::new(config, connections);
-        let trails = Trails::open(host.data.join(trails::FOLDER));
-        let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE));
+        let trails = Trails::open(host.data.join(trails::FOLDER))?;
+        let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
         let max_backlog = limits::bytes(config.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =

@@ -66,14 +66,17 @@ impl Topics {
 /// When this node first ran a release that signs.
 fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
     let paths = [&host.home, &host.data].map(|folder| folder.join(SIGNS_SINCE));
-    let (kept, missing): (Vec<_>, _) = paths.into_iter().partition(|path| path.exists());
+    let (mut kept, mut missing) = (Vec::new(), Vec::new());
+    for path in paths {
+        if durable::exists(&path)? { kept.push(path) } else { missing.push(path) }
+    }
     let since = match kept.first() {
         Some(path) => match durable::read_text(path)?.trim() {
             "" => Stamp(0),
             text => (text.parse().map(Stamp))
                 .with_context(|| format!("{} is damaged; remove it", path.display()))?,
         },
-        None if host.data.join(super::KEYS_FOLDER).exists() => clock::wall_clock(),
+        None if durable::exists(&host.data.join(super::KEYS_FOLDER))? => clock::wall_clock(),
         None => Stamp(0),
     };
     // A node must start on a full disk, or with its config on a read-only one.

@@ -36,21 +36,22 @@ struct State {
 }
 
 impl Trails {
-    /// A file that cannot be read costs its channel's users a warning.
-    pub fn open(folder: PathBuf) -> Arc<Self> {
+    /// A damaged file costs its channel's users a warning.
+    pub fn open(folder: PathBuf) -> io::Result<Arc<Self>> {
         let mut state = State::default();
-        for path in std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path()) {
-            match std::fs::read(&path).map(|bytes| decode(&bytes)) {
-                Ok(Some((topic, mut trail))) if path == file_of(&folder, topic) => {
+        for entry in durable::unless_absent(&folder, folder.read_dir())?.into_iter().flatten() {
+            let path = entry?.path();
+            let bytes = if path.is_dir() { None } else { durable::read_if_there(&path)? };
+            match bytes.and_then(|bytes| decode(&bytes)) {
+                Some((topic, mut trail)) if path == file_of(&folder, topic) => {
                     trail.reopen(clock::wall_clock());
                     state.all.insert(topic, trail);
                     state.unsaved.insert(topic);
                 }
-                Ok(_) => _ = std::fs::remove_file(&path),
-                Err(error) => tracing::warn!(%error, ?path, "cannot read a channel's trail"),
+                _ => _ = std::fs::remove_file(&path),
             }
         }
-        Arc::new(Self { folder: Mutex::new(folder), state: Mutex::new(state) })
+        Ok(Arc::new(Self { folder: Mutex::new(folder), state: Mutex::new(state) }))
     }
 
     pub async fn run(self: &Arc<Self>) {

@@ -108,7 +108,7 @@ impl Users {
         let commons = Arc::new(Commons::default());
         commons.set_default_quota(config.user_quota.amounts());
         let usage_files = UsageFiles::new(data);
-        let (mut days, mut places) = usage_files.load();
+        let (mut days, mut places) = usage_files.load()?;
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
         let metrics_token = MetricsToken::new(identity, &admin_hash);
         let admin = admin(&config.admin_name, &admin_hash);

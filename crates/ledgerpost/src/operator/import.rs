@@ -1,6 +1,7 @@
 //! `ledgerpost import`.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{InvalidData, NotFound};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -36,8 +37,14 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     let config = target.local_config()?;
     let log = data_dir.join(node::LOG_FOLDER);
     ensure!(log.is_dir(), "{} has no log; give a store's data folder", data_dir.display());
-    let network = |data: &Path| durable::read_text(&data.join(node::NETWORK_LABEL)).ok();
-    let networks = network(&data_dir).zip(network(&config.resolve(&config.data)));
+    let network = |data: &Path| {
+        let label = data.join(node::NETWORK_LABEL);
+        match durable::read_text(&label) {
+            Err(error) if matches!(error.kind(), NotFound | InvalidData) => Ok(None),
+            text => text.map(Some).with_context(|| format!("cannot read {}", label.display())),
+        }
+    };
+    let networks = network(&data_dir)?.zip(network(&config.resolve(&config.data))?);
     let is_ours = networks.is_none_or(|(theirs, ours)| theirs.trim() == ours.trim());
     ensure!(is_ours, "{} holds the data of another network", data_dir.display());
 
@@ -68,12 +75,21 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
         eprintln!("{found} messages read, {} added", total.added);
     }
     let read = reader.join().expect("reading does not panic");
-    read.with_context(|| format!("cannot read {}", data_dir.display()))?;
+    let gaps = read.with_context(|| format!("cannot read {}", data_dir.display()))?;
+    gaps.iter().for_each(|gap| eprintln!("{gap}"));
     ensure!(
         total.lacking == 0,
         "keepers did not take {} messages; keep the folder, check this store's allowance in \
          `ledgerpost status` and that the stores have room, and run this again",
         total.lacking
+    );
+    ensure!(
+        gaps.is_empty(),
+        "{} is damaged or cannot all be read, so messages may have been left out. The network holds \
+         the {found} that were read, of which {} were added. Keep the folder, mend its disk or copy \
+         it again, and run this again",
+        data_dir.display(),
+        total.added
     );
     Ok(say!("The network holds all {found} unexpired messages; {} were added.", total.added)?)
 }

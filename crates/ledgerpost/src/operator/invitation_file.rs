@@ -54,7 +54,11 @@ impl InvitationFile {
 }
 
 pub fn ensure_absent(path: &Path) -> Result<()> {
-    ensure!(!path.exists(), "{} exists already; move it, or choose another place", path.display());
+    ensure!(
+        !durable::exists(path)?,
+        "{} exists already; move it, or choose another place",
+        path.display()
+    );
     Ok(())
 }
 

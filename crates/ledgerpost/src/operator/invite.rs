@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
 /// one of them. Its own take half the room at most, or later invitees would all inherit the same.
 fn ways_in(own: &Invitation, node: Option<&Config>) -> Vec<String> {
     let directory =
-        node.and_then(|it| known::stores(it, own.charter.network())).unwrap_or_default();
+        node.and_then(|it| known::stores(it, own.charter.network()).ok()?).unwrap_or_default();
     let mut stores: Vec<_> = directory.stores().collect();
     fastrand::shuffle(&mut stores);
     let by_operator: base::Map<_, _> =

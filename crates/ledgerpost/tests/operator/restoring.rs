@@ -60,6 +60,13 @@ fn an_import_brings_in_what_only_a_stopped_stores_folder_holds() {
         assert_eq!(said.contains("; 0 were added"), is_repeat, "{said}");
         assert_eq!(network.json(0, "history t").len(), 2);
     }
+    copy(&network, "kept", "short");
+    succeed(
+        Command::new("sh")
+            .args(["-c", "truncate -s 9 short/log/*.log"])
+            .current_dir(&network.folder),
+    );
+    network.refused(&at(2, "import short"), "Keep the folder");
     network.refused(&at(2, "import n0"), "give a store's data folder");
     fs::write(network.path("kept/network"), "0".repeat(64)).unwrap();
     network.refused(&at(2, "import kept"), "another network");

@@ -17,7 +17,7 @@ pub const NODE: &str = "node";
 pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<bool> {
     let labels = [(super::NETWORK_LABEL, charter.network().to_string()), (NODE, me.to_string())];
     let [network, node] = labels.each_ref().map(|(name, ours)| says(&data.join(name), ours));
-    let (network, node, had_label) = (network?, node?, data.join(NODE).exists());
+    let (network, node, had_label) = (network?, node?, durable::exists(&data.join(NODE))?);
     ensure!(
         network.unwrap_or_else(|| !mesh::is_foreign(charter, saved)),
         "{} holds the data of another network than {:?}; set `data` to an empty folder, or \

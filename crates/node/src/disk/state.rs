@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use redb::backends::{FileBackend, InMemoryBackend};
+use redb::backends::InMemoryBackend;
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend};
 use redb::{TableDefinition, TableError};
 use rustix::io::Errno;
@@ -49,7 +49,8 @@ pub struct State {
 
 impl State {
     /// Reads every value. A damaged file is moved aside, because a node can recover from an empty
-    /// one: its neighbours hold the same checkpoints.
+    /// one: its neighbours hold the same checkpoints. A file that cannot be read is an error, since it
+    /// may be sound, and theirs may be on the same storage.
     pub fn open(path: PathBuf) -> Result<(Self, Saved)> {
         Self::open_with(path, |from, to| std::fs::rename(from, to))
     }
@@ -59,7 +60,7 @@ impl State {
         rename: impl FnOnce(&Path, &Path) -> std::io::Result<()>,
     ) -> Result<(Self, Saved)> {
         let version = Version { writer: u32::from_le_bytes(crate::files::random()), writes: 0 };
-        let unmade = !path.exists() || path.metadata()?.len() == 0;
+        let unmade = durable::unless_absent(&path, path.metadata())?.is_none_or(|it| it.len() == 0);
         let found = Version::default();
         let mut state = Self { path, found, version, database: None, unmade, is_unsynced: false };
         if unmade {
@@ -119,7 +120,12 @@ impl State {
         &mut self,
         opened: Result<Database, redb::Error>,
     ) -> Result<(u32, Saved), redb::Error> {
-        let is_refusal = |error: &_| matches!(error, redb::Error::Io(it) if store::is_refusal(it));
+        let is_refusal = |error: &_| match error {
+            redb::Error::Io(it) => {
+                store::is_refusal(it) || Errno::from_io_error(it) == Some(Errno::IO)
+            }
+            _ => false,
+        };
         let database = match opened {
             // redb writes and syncs as it opens a file, and such a failure says nothing of the
             // contents. In memory only they can fail.
@@ -153,7 +159,7 @@ impl State {
             return Ok(database);
         }
         let mut options = File::options();
-        let options = options.read(true).write(true).create(true).truncate(self.unmade);
+        let options = options.read(true).write(true).create(self.unmade).truncate(self.unmade);
         let file = options.open(&self.path)?;
         let database = open_database(Reserved::new(file)?)?;
         durable::sync_name(&self.path)?;
@@ -170,28 +176,23 @@ fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
 /// Puts on the disk what the file reads as. After a failed sync, in this process or an earlier one,
 /// Linux goes on showing pages that it will never write, and later commits would build on them.
 fn write_again(file: &impl StorageBackend) -> Result<(), BackendError> {
-    copy_pages(file, file)?;
-    file.sync_data()
-}
-
-fn copy_pages(from: &impl StorageBackend, to: &impl StorageBackend) -> Result<(), BackendError> {
-    let (length, mut buffer) = (from.len()?, [0; PAGE]);
+    let (length, mut buffer) = (file.len()?, [0; PAGE]);
     for offset in (0..length).step_by(PAGE) {
         let page = &mut buffer[..PAGE.min((length - offset) as usize)];
         // A page that cannot be read may be a free one. If not, redb will say so.
         // Holes stay holes, so this needs no room.
-        if from.read(offset, page).is_ok() && page.iter().any(|&byte| byte != 0) {
-            to.write(offset, page)?;
+        if file.read(offset, page).is_ok() && page.iter().any(|&byte| byte != 0) {
+            file.write(offset, page)?;
         }
     }
-    Ok(())
+    file.sync_data()
 }
 
-/// A page that cannot be read stays zero, for redb's checksums to notice if it is in use.
+/// Every page must be read. With zeros in place of one, redb could go back to an earlier commit.
 fn copy_to_memory(path: &Path) -> Result<InMemoryBackend, redb::Error> {
-    let (file, copy) = (FileBackend::new(File::open(path)?), InMemoryBackend::new());
-    copy.set_len(file.len()?)?;
-    copy_pages(&file, &copy)?;
+    let (bytes, copy) = (std::fs::read(path)?, InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
     Ok(copy)
 }
 
@@ -199,7 +200,6 @@ fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => {
             matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-                || Errno::from_io_error(error) == Some(Errno::IO)
         }
         redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
         _ => false,
@@ -290,7 +290,7 @@ mod tests {
     }
 
     #[test]
-    fn a_page_that_cannot_be_read_is_either_free_or_damage() {
+    fn a_page_that_cannot_be_read_is_either_free_or_an_error_and_never_damage() {
         let file = Cached::default();
         for _ in 0..2 {
             open_cached(&file).unwrap().write(&set(0..40)).unwrap();
@@ -305,7 +305,7 @@ mod tests {
                     assert_eq!(saved.len(), 40);
                     free += 1;
                 }
-                Err(error) => assert!(is_damage(&error), "page {page}: {error}"),
+                Err(error) => assert!(!is_damage(&error), "page {page}: {error}"),
             }
         }
         assert!(free > 0);
@@ -438,6 +438,23 @@ mod tests {
         state.write(&set(0..2)).unwrap();
         drop(state);
         assert_eq!(State::open(path).unwrap().1.len(), 2);
+    }
+
+    #[test]
+    fn a_file_that_is_away_for_a_while_is_not_made_afresh() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, away] = ["state.redb", "away"].map(|it| folder.path().join(it));
+        let saved = filled(&path);
+        let (mut state, _) = State::open(path.clone()).unwrap();
+        state.database = None;
+        std::fs::rename(&path, &away).unwrap();
+        assert!(state.write(&set(100..101)).is_err());
+        std::os::unix::fs::symlink("unmounted", &path).unwrap();
+        assert!(State::open(path.clone()).is_err());
+        std::fs::rename(&away, &path).unwrap();
+        state.write(&set(100..101)).unwrap();
+        drop(state);
+        assert_eq!(State::open(path).unwrap().1.len(), saved.len() + 1);
     }
 
     #[test]

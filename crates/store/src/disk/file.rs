@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
-use super::{Disk, FileName, is_refusal};
+use super::{Disk, FileName, is_refusal, naming};
 
 /// Leaves most of the usual limit of 1,024 descriptors to sockets.
 const MAX_OPEN_FILES: usize = 256;
@@ -73,7 +73,14 @@ impl Disk for FileDisk {
         for entry in entries {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
-                files.push((name, entry.metadata()?.len()));
+                // A link is followed. One that leads nowhere may be to a disk that is not mounted yet.
+                match fs::metadata(entry.path()) {
+                    Ok(file) => files.push((name, file.len())),
+                    Err(error)
+                        if error.kind() == io::ErrorKind::NotFound
+                            && !entry.file_type()?.is_symlink() => {}
+                    Err(error) => return Err(naming(name, &error)),
+                }
             }
         }
         files.sort_unstable();
@@ -91,7 +98,8 @@ impl Disk for FileDisk {
             Err(error) if is_refusal(&error) => Arc::new(File::open(self.path_of(name))?),
             file => file?,
         };
-        file.read_exact_at(buffer, at)
+        // A descriptor from before an outage may never work again.
+        file.read_exact_at(buffer, at).inspect_err(|_| drop(self.open.write().remove(&name)))
     }
 
     #[cfg(target_os = "linux")]

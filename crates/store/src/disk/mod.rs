@@ -74,11 +74,14 @@ impl fmt::Display for FileName {
     }
 }
 
-/// Whether a failed read means that the bytes are gone, so that asking again would not help.
+/// Whether a failed read shows that the bytes are not there. Any other failure says nothing of them.
 pub(crate) fn is_loss(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
     matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
-        || error.raw_os_error() == Some(EIO)
+}
+
+/// Whether the device itself failed, as a bad sector makes it do for good.
+pub(crate) fn is_device_error(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 /// Whether a disk has refused a write that it may take later, and can be read meanwhile.
@@ -95,22 +98,18 @@ pub(crate) fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     }
 }
 
-/// Reads `len` bytes, with zeros in place of those that are lost, for a checksum to notice.
-pub(crate) fn salvage(disk: &dyn Disk, name: FileName, at: u64, len: usize) -> io::Result<Vec<u8>> {
-    const PAGE: usize = 4096;
+/// Reads `len` bytes, or fails with an error that names the file.
+pub(crate) fn read_bytes(
+    disk: &dyn Disk,
+    name: FileName,
+    at: u64,
+    len: usize,
+) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len];
-    match disk.read(name, at, &mut bytes) {
-        Err(error) if is_loss(&error) => {}
-        other => return other.map(|()| bytes),
-    }
-    let (head, rest) = bytes.split_at_mut(len.min(PAGE - at as usize % PAGE));
-    let mut at = at;
-    for page in std::iter::once(head).chain(rest.chunks_mut(PAGE)) {
-        match disk.read(name, at, page) {
-            Err(error) if is_loss(&error) => page.fill(0),
-            other => other?,
-        }
-        at += page.len() as u64;
-    }
+    disk.read(name, at, &mut bytes).map_err(|error| naming(name, &error))?;
     Ok(bytes)
+}
+
+fn naming(name: FileName, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read {name}: {error}"))
 }

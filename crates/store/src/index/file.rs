@@ -10,7 +10,7 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::stretch::{Stretch, Stretches};
 use super::{Filter, MemoryIndex, visit_toward};
-use crate::disk::salvage;
+use crate::disk::read_bytes;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Facts, Fault};
 use crate::tally::{Tallies, Tally};
@@ -89,7 +89,7 @@ impl<'a> Blocks<'a> {
             buffer.resize(rows, Row::new_zeroed());
             let (bytes, at) = (buffer.as_mut_bytes(), (block * BLOCK_BYTES) as u64);
             let read = self.read(FileName::Index(index.number), at, bytes);
-            read.map_err(|error| Fault::reading(index.number, error))?;
+            read.map_err(|error| Fault::reading_index(index.number, error))?;
             if crc32fast::hash(bytes) != index.blocks[block].checksum {
                 return Err(Fault::Damaged(index.number));
             }
@@ -163,10 +163,10 @@ impl FileIndex {
     pub fn open(disk: &dyn Disk, number: u64, file_len: u64) -> io::Result<Option<(Facts, Self)>> {
         let name = FileName::Index(number);
         let Some(end) = file_len.checked_sub(TRAILER) else { return Ok(None) };
-        let trailer = salvage(disk, name, end, TRAILER as usize)?;
+        let trailer = read_bytes(disk, name, end, TRAILER as usize)?;
         let len = u32::from_le_bytes(trailer.try_into().expect("four bytes were read"));
         let Some(start) = end.checked_sub(len.into()) else { return Ok(None) };
-        let footer = salvage(disk, name, start, len as usize)?;
+        let footer = read_bytes(disk, name, start, len as usize)?;
         let Ok((mut facts, mut index)) = envelope::unwrap::<(Facts, Self)>(&footer) else {
             return Ok(None);
         };
@@ -273,7 +273,9 @@ impl FileIndex {
 
     fn groups(&self, disk: &dyn Disk) -> Result<Vec<Vec<Tally>>, Fault> {
         let name = FileName::Index(self.number);
-        let bytes = salvage(disk, name, self.tallies_at(), self.tallies_len as usize)?;
+        let mut bytes = vec![0; self.tallies_len as usize];
+        let read = disk.read(name, self.tallies_at(), &mut bytes);
+        read.map_err(|error| Fault::reading_index(self.number, error))?;
         let groups = envelope::unwrap::<Vec<_>>(&bytes).ok();
         let whole = groups.filter(|groups| groups.len() == self.rows as usize / GROUP_ROWS);
         whole.ok_or(Fault::Damaged(self.number))

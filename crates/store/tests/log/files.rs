@@ -91,3 +91,21 @@ fn a_query_that_must_not_wait_is_answered_rightly_or_not_at_all() {
     assert_eq!(store.query_cached(&small), None);
     assert_eq!(store.query(&small), Err(store::StoreError::Damaged));
 }
+
+#[test]
+fn a_segment_may_be_a_link_and_one_that_leads_nowhere_is_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open(FileDisk::open(dir.path()).unwrap(), small_segments(), START);
+    let store = open().unwrap();
+    publishes(START, 200).chunks(10).for_each(|batch| store.append(batch).unwrap());
+    store.upkeep();
+    drop(store);
+    let [segment, away, target] =
+        ["0000000001.log", "away", "target"].map(|it| dir.path().join(it));
+    std::fs::rename(&segment, &away).unwrap();
+    std::os::unix::fs::symlink(&target, segment).unwrap();
+    assert!(open().err().unwrap().to_string().contains("0000000001.log"));
+    std::fs::rename(away, target).unwrap();
+    let store = open().unwrap();
+    assert_eq!((store.upkeep().damage, listed(&store).len()), (0, 200));
+}

@@ -7,6 +7,7 @@ mod files;
 mod limits;
 mod model;
 mod notes;
+mod outages;
 mod planting;
 mod positions;
 mod random;

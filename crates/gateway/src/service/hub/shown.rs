@@ -39,15 +39,15 @@ struct Times {
 
 impl Shown {
     /// Takes up the times that were [saved](Self::save) in `file`.
-    pub fn open(now: Stamp, file: PathBuf) -> Self {
-        let bytes = std::fs::read(&file).unwrap_or_default();
+    pub fn open(now: Stamp, file: PathBuf) -> std::io::Result<Self> {
+        let bytes = durable::read_if_there(&file)?.unwrap_or_default();
         let saved: Vec<(TopicId, Stamp)> = codec::decode(&bytes).unwrap_or_default();
         let (topics, latest, receipts, on_disk, unsaved) = Default::default();
         let shown = Self { file: file.into(), topics, latest, receipts, saved: on_disk, unsaved };
         for (topic, time) in saved.into_iter().filter(|it| it.1 - now <= MAX_AHEAD) {
             shown.raise(now, topic, time, |times| times.receipt = time);
         }
-        shown
+        Ok(shown)
     }
 
     /// The node may be back from a stop or a crash before its clock has passed what it has stamped.

@@ -4,10 +4,10 @@
 //! replaces their days from the first that it names.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use base::Stamp;
 use serde::de::DeserializeOwned;
@@ -41,14 +41,14 @@ impl UsageFiles {
         }
     }
 
-    pub fn load(&self) -> (HashMap<String, Days>, HashMap<String, Focus>) {
+    pub fn load(&self) -> io::Result<(HashMap<String, Days>, HashMap<String, Focus>)> {
         let mut all = HashMap::<_, Days>::new();
-        for (key, newer) in self.entries::<Days>(USAGE_FILE) {
+        for (key, newer) in self.entries::<Days>(USAGE_FILE)? {
             let days = all.entry(key).or_default();
             days.retain(|day, _| Some(day) < newer.keys().next());
             days.extend(newer);
         }
-        (all, self.entries(FOCUS_FILE).collect())
+        Ok((all, self.entries(FOCUS_FILE)?.collect()))
     }
 
     /// The `active` among the `users` have used something since the last save.
@@ -104,11 +104,12 @@ impl UsageFiles {
     fn entries<T: DeserializeOwned>(
         &self,
         name: &str,
-    ) -> impl Iterator<Item = (String, T)> + use<T> {
-        let bytes = fs::read(self.folder.join(name)).unwrap_or_default();
+    ) -> io::Result<impl Iterator<Item = (String, T)> + use<T>> {
+        let bytes = durable::read_if_there(&self.folder.join(name))?.unwrap_or_default();
         let warn = |error: &_| tracing::warn!(%error, "{name} is damaged; counting what comes before that");
         let lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<HashMap<String, T>>();
-        Vec::from_iter(lines.map_while(|line| line.inspect_err(warn).ok())).into_iter().flatten()
+        let lines = Vec::from_iter(lines.map_while(|line| line.inspect_err(warn).ok()));
+        Ok(lines.into_iter().flatten())
     }
 }
 
