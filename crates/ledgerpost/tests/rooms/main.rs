@@ -1,5 +1,6 @@
 //! Accounts and rooms on real nodes, through each interface.
 
+mod backups;
 mod command_line;
 mod daily;
 mod devices;

@@ -1,5 +1,10 @@
 //! What the two SQLite files share: how they are opened, their transactions, and the driver's rows.
 
+mod image;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
 use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
@@ -9,9 +14,12 @@ use rooms::Saved;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Params, Row};
 
+use image::Image;
+
 const FORMAT: u32 = 1;
 
-pub struct Database(Connection);
+/// With an [`Image`], the connection is to a copy in memory.
+pub struct Database(Connection, Option<RefCell<Image>>);
 
 impl Database {
     /// Creates it if it is missing, so that only its owner can read it.
@@ -21,23 +29,38 @@ impl Database {
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
                 durable::sync_name(path)?;
             }
-            let connection = Connection::open(path)?;
-            connection.set_prepared_statement_cache_capacity(64);
-            // It would otherwise compile a statement again for each new value of a range.
-            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-            let format: u32 =
-                connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-            ensure!(format <= FORMAT, "a later release has written it");
-            connection.execute_batch(schema)?;
-            connection.execute_batch(
-                "CREATE TABLE IF NOT EXISTS saved (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
-            )?;
-            if format < FORMAT {
-                connection.pragma_update(None, "user_version", FORMAT)?;
-            }
-            Ok(Self(connection))
+            Self::prepare(Connection::open(path)?, schema, FORMAT, None)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// The same, for a file that may be copied while it is in use. Each write must follow from its
+    /// parameters and the rows alone, since the next start may run it again.
+    pub fn open_image(path: &Path, schema: &str) -> Result<Self> {
+        Image::load(path)
+            .and_then(|(image, memory)| Self::prepare(memory, schema, image::FORMAT, Some(image)))
+            .with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    fn prepare(
+        connection: Connection,
+        schema: &str,
+        latest: u32,
+        image: Option<Image>,
+    ) -> Result<Self> {
+        connection.set_prepared_statement_cache_capacity(64);
+        // It would otherwise compile a statement again for each new value of a range.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        ensure!(format <= latest, "a later release has written it");
+        connection.execute_batch(schema)?;
+        connection.execute_batch(
+            "CREATE TABLE IF NOT EXISTS saved (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
+        )?;
+        if format < latest {
+            connection.pragma_update(None, "user_version", latest)?;
+        }
+        Ok(Self(connection, image.map(RefCell::new)))
     }
 
     /// Returns how many rows it changed. It is on the disk after the next [`commit`](Self::commit).
@@ -45,7 +68,19 @@ impl Database {
         if self.0.is_autocommit() {
             self.0.execute_batch("BEGIN")?;
         }
-        Ok(self.0.prepare_cached(sql)?.execute(params)?)
+        let mut statement = self.0.prepare_cached(sql)?;
+        let Some(image) = &self.1 else { return Ok(statement.execute(params)?) };
+        let before = self.changes()?;
+        let rows = statement.execute(params)?;
+        if self.changes()? != before {
+            image.borrow_mut().push(statement.expanded_sql().context("a row is too large")?);
+        }
+        Ok(rows)
+    }
+
+    /// Counts of the changes to rows, and to tables.
+    fn changes(&self) -> Result<(u64, Option<i64>)> {
+        Ok((self.0.total_changes(), self.one("PRAGMA schema_version", [], |row| Ok(row.get(0)?))?))
     }
 
     /// Returns the new row's id.
@@ -54,7 +89,10 @@ impl Database {
     }
 
     pub fn commit(&self) -> Result<()> {
-        if self.0.is_autocommit() { Ok(()) } else { Ok(self.0.execute_batch("COMMIT")?) }
+        if !self.0.is_autocommit() {
+            self.0.execute_batch("COMMIT")?;
+        }
+        self.1.iter().try_for_each(|image| image.borrow_mut().commit(&self.0))
     }
 
     /// Syncs all that has been committed, in a file whose commits do not.
@@ -109,6 +147,16 @@ impl Database {
             None => self.write("DELETE FROM saved WHERE key = ?", [key]),
         }
         .map(drop)
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        if let Some(image) = &mut self.1
+            && self.0.is_autocommit()
+        {
+            image.get_mut().close(&self.0);
+        }
     }
 }
 

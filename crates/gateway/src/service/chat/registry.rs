@@ -12,7 +12,6 @@ use super::database::{Database, integer};
 
 pub const FILE: &str = "accounts.db";
 const SCHEMA: &str = "
-    PRAGMA synchronous = EXTRA;
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
@@ -39,7 +38,7 @@ pub struct SignUp {
 
 impl Registry {
     pub fn open(path: &Path) -> Result<Self> {
-        Database::open(path, SCHEMA).map(Self)
+        Database::open_image(path, SCHEMA).map(Self)
     }
 
     /// With those of retired accounts whose users have gone, and may be back.
