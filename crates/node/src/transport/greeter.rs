@@ -126,7 +126,7 @@ impl Greeter {
         let route = Route { address, number: random(), dialed: true };
         let local = local && self.dials.len() < LARGE_CALLS;
         let mut handshake = self.noise.begin(true);
-        let message = handshake.write(None);
+        let message = handshake.write(None).expect("the first message uses no key of the peer");
         self.dials.insert(
             route,
             Dial { handshake, message, expected, cookie: None, local, attempts: vec![now] },
@@ -203,7 +203,7 @@ impl Greeter {
             }
             let mut handshake = self.noise.begin(false);
             handshake.read_call(call.noise).then_some(())?;
-            let message = handshake.write(Some(self.noise.introduce(route, Duration::ZERO, 0)));
+            let message = handshake.write(Some(self.noise.introduce(route, Duration::ZERO, 0)))?;
             self.calls.insert(route, (handshake, message, ANSWERS_A_CALL));
             self.ends.push_back((now + CALL_LIFE, route));
         }
@@ -261,12 +261,13 @@ impl Greeter {
         let dial = self.dials.get_mut(&route)?;
         let trip = now - *dial.attempts.get(usize::from(attempt))?;
         let peer = Introduction { trip, carried: size, ..dial.handshake.read(noise)? };
-        if dial.expected.is_some_and(|key| key != peer.id) {
+        let is_expected = dial.expected.is_none_or(|key| key == peer.id);
+        let own = is_expected.then(|| self.noise.introduce(route, trip, peer.carried));
+        let Some(finish) = own.and_then(|own| dial.handshake.write(Some(own))) else {
             self.fail(route);
             return None;
-        }
-        let mut handshake = self.dials.swap_remove(&route)?.handshake;
-        let finish = handshake.write(Some(self.noise.introduce(route, trip, peer.carried)));
+        };
+        let handshake = self.dials.swap_remove(&route)?.handshake;
         self.admission.remember(route.address);
         Some(Greeted { keys: handshake.finish(), peer, finish: Some(finish) })
     }

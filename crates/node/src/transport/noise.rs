@@ -76,13 +76,13 @@ pub fn is_same(a: &Token, b: &Token) -> bool {
 pub struct Handshake(Box<HandshakeState>);
 
 impl Handshake {
-    /// The next message. The first has no introduction.
-    pub fn write(&mut self, introduction: Option<Introduction>) -> Vec<u8> {
+    /// The next message. The first has no introduction. `None` if the peer has sent a key of low order.
+    pub fn write(&mut self, introduction: Option<Introduction>) -> Option<Vec<u8>> {
         let mut message = vec![0; MAX_MESSAGE];
         let payload = introduction.map(|it| codec::encode(&it)).unwrap_or_default();
-        let length = self.0.write_message(&payload, &mut message).expect("it is our turn");
+        let length = self.0.write_message(&payload, &mut message).ok()?;
         message.truncate(length);
-        message
+        Some(message)
     }
 
     pub fn read_call(&mut self, message: &[u8]) -> bool {
@@ -116,10 +116,23 @@ mod tests {
         let route = Route { address: ([127, 0, 0, 1], 1).into(), number: [0; 4], dialed: false };
         let heard = |claimed: u8| {
             let (mut dialer, mut host) = (node(1).begin(true), node(2).begin(false));
-            assert!(host.read_call(&dialer.write(None)));
+            assert!(host.read_call(&dialer.write(None).unwrap()));
             let answer = host.write(Some(node(claimed).introduce(route, Duration::ZERO, 0)));
-            dialer.read(&answer).map(|introduction| introduction.id)
+            dialer.read(&answer.unwrap()).map(|introduction| introduction.id)
         };
         assert_eq!([heard(2), heard(3)], [Some(Identity::from_seed([2; 32]).id()), None]);
+    }
+
+    #[test]
+    fn a_call_with_a_key_of_low_order_gets_no_answer() {
+        let noise = Noise::new(Arc::new(Identity::from_seed([1; 32])), NetworkId([0; 32]));
+        let is_answered = |first: u8, middle: u8, last: u8| {
+            let mut host = noise.begin(false);
+            assert!(host.read_call(&[&[first][..], &[middle; 30], &[last]].concat()));
+            host.write(None).is_some()
+        };
+        assert!(is_answered(9, 0, 0));
+        assert!(![0, 1].iter().any(|it| is_answered(*it, 0, 0)));
+        assert!(![0xec, 0xed, 0xee].iter().any(|it| is_answered(*it, 0xff, 0x7f)));
     }
 }
