@@ -14,6 +14,8 @@ export const BINARY =
   process.env.LEDGERPOST ?? join(import.meta.dirname, "../../target/debug/ledgerpost");
 /** Far longer than anything takes: a test waits for a result, and never judges its speed. */
 export const PATIENCE_MS = 90_000;
+/** Twice as long as a node may take to notice a partition's file. */
+const CUT_DELAY_MS = 100;
 
 export interface Node extends Endpoint {
   url: string;
@@ -24,8 +26,8 @@ export interface Node extends Endpoint {
 }
 
 /** Repeats `check` until it no longer throws. */
-export async function eventually<T>(check: () => T | Promise<T>): Promise<T> {
-  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(100)) {
+export async function eventually<T>(check: () => T | Promise<T>, ms = PATIENCE_MS): Promise<T> {
+  for (const deadline = Date.now() + ms; ; await sleep(100)) {
     try {
       return await check();
     } catch (error) {
@@ -95,6 +97,7 @@ export async function startCluster(...options: string[]) {
     async partition(node: Node, meanwhile: () => Promise<unknown>) {
       execFileSync(BINARY, ["cluster", "partition", "--dir", dir, node.name]);
       try {
+        await sleep(CUT_DELAY_MS);
         await meanwhile();
       } finally {
         execFileSync(BINARY, ["cluster", "heal", "--dir", dir]);

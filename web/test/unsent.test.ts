@@ -105,8 +105,11 @@ test("a tab that was open already sends what a closed one left before its own", 
 test("what a tab left long ago with no stamp is not sent unasked, since a crash loses stamps", async (t) => {
   const page = await openChat(t, "crashed", bob);
   const network = await outage(page);
-  for (const text of ["tried", "doubtful"]) await say(page, text);
-  await page.getByText("Retrying.").nth(1).waitFor();
+  // Until the first has failed, the second would be tried too, and so get a stamp.
+  for (const [index, text] of ["tried", "doubtful"].entries()) {
+    await say(page, text);
+    await page.getByText("Retrying.").nth(index).waitFor();
+  }
   const next = await page.context().newPage();
   await page.close();
   network.isDown = false;
