@@ -22,20 +22,17 @@ struct Network {
 }
 
 impl Network {
-    fn open() -> Option<Self> {
+    fn open() -> Self {
         let library =
             format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-        if !Path::new(&library).exists() {
-            eprintln!("skipped: {library} is not installed");
-            return None;
-        }
+        assert!(Path::new(&library).exists(), "install faketime: there is no {library}");
         let dir = tempfile::tempdir().unwrap();
         let cluster = Cluster::open(Path::new(BINARY), dir.path(), &Shape::new(4, 3), &[]).unwrap();
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(60));
         let http = http.build().unwrap();
         let network = Self { processes: Vec::new(), cluster, library, http, dir };
         network.set_clocks(0..4, "+0");
-        Some(network)
+        network
     }
 
     fn start(&mut self, nodes: Range<usize>) {
@@ -84,7 +81,7 @@ impl Network {
 
 #[tokio::test]
 async fn a_key_whose_first_try_left_with_a_wild_time_makes_one_message() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     // With no link, the relay cannot know better. Nobody takes this one.
     network.set_clocks(RELAY..4, "+40d");
     network.start(RELAY..4);
@@ -109,7 +106,7 @@ async fn a_key_whose_first_try_left_with_a_wild_time_makes_one_message() {
 
 #[tokio::test]
 async fn a_clients_publish_that_was_refused_for_the_clock_succeeds_once_that_is_right() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
     network.set_clocks(RELAY..4, "+1h");
@@ -125,7 +122,7 @@ async fn a_clients_publish_that_was_refused_for_the_clock_succeeds_once_that_is_
 
 #[tokio::test]
 async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
     let node = &network.cluster.nodes()[RELAY];
@@ -161,7 +158,7 @@ async fn an_hour_ahead_for_one_publish_leaves_no_trace() {
 
 #[tokio::test]
 async fn a_waiting_sender_keeps_its_order_after_a_step_forward() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.set_clocks(RELAY..4, "-20");
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
@@ -179,7 +176,7 @@ async fn a_waiting_sender_keeps_its_order_after_a_step_forward() {
 
 #[tokio::test]
 async fn in_a_room_a_reply_from_a_slow_clock_follows_its_question_though_the_room_moves() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.set_clocks(RELAY..4, "-8");
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
@@ -211,7 +208,7 @@ async fn in_a_room_a_reply_from_a_slow_clock_follows_its_question_though_the_roo
 
 #[tokio::test]
 async fn a_cursor_of_a_lost_timeline_gets_a_message_that_is_dated_minutes_before_it() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.set_clocks(RELAY..4, "+3m");
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
@@ -239,7 +236,7 @@ async fn a_cursor_of_a_lost_timeline_gets_a_message_that_is_dated_minutes_before
 
 #[tokio::test]
 async fn a_rooms_message_keeps_its_time_when_it_is_retried_after_the_clock_was_set_back() {
-    let Some(mut network) = Network::open() else { return };
+    let mut network = Network::open();
     network.start(0..4);
     network.cluster.wait_until_ready(0..4).await.unwrap();
     let room =

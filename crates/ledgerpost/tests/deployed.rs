@@ -124,9 +124,7 @@ async fn a_renewed_certificate_is_served_without_a_word() {
 
 #[tokio::test]
 async fn the_nginx_example_carries_everything() {
-    if Command::new("nginx").arg("-v").output().is_err() {
-        return eprintln!("skipped: nginx is not installed");
-    }
+    Command::new("nginx").arg("-v").output().expect("install nginx");
     let (cluster, dir) = cluster().await;
     let (node, home) = (&cluster.nodes()[0], dir.path().display());
     let (roots, (_claim, ports)) = (certify(dir.path()), Claim::fresh(1).unwrap());
