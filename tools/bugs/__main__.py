@@ -1,0 +1,79 @@
+"""Runs the scripts that show bugs, side by side, and compares each with its row in cases.toml."""
+
+import argparse
+import os
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
+from textwrap import indent
+
+from ..check.releases import built
+from . import sandbox
+from .lanes import side_by_side
+from .table import HERE, Case, Outcome, State, failures, last_line, load
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.bugs", description=__doc__)
+    parser.add_argument("program", type=Path, help="a release build of ledgerpost")
+    parser.add_argument("words", nargs="*", help="run only the cases whose names contain one of these")
+    parser.add_argument(
+        "--state", type=State, nargs="+", default=list(State), help="run only the cases in these states"
+    )
+    parser.add_argument("--strict", action="store_true", help="fail if even one open case does not show its bug")
+    parser.add_argument("--control", action="store_true", help="leave each fault out, and expect a pass")
+    parser.add_argument("--verbose", action="store_true", help="print all output, also of cases that went as expected")
+    return parser.parse_intermixed_args()
+
+
+def main() -> int:
+    args = arguments()
+    program = args.program.resolve()
+    cases = [it for it in load() if any(word in it.name for word in args.words or [""])]
+    cases = [it for it in cases if it.state in args.state]
+    if args.control:
+        cases = [it for it in cases if "--control" in it.script.read_text()]
+        cases = [replace(it, name=f"{it.name} --control", state=State.MENDED) for it in cases]
+    if not program.is_file():
+        sys.exit(f"there is no {program}: run cargo build --release")
+    if not cases:
+        sys.exit("no case matches")
+    os.chdir(HERE.parents[1])
+    releases = {commit: built(commit) for commit in {it.release for it in cases} if commit}
+    stop = threading.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: stop.set())
+
+    def run(case: Case, cores: Sequence[int]) -> Outcome:
+        if stop.is_set():
+            return Outcome.NOT_REACHED
+        env = {"LEDGERPOST": str(program), "PYTHONPATH": str(HERE / "drivers")}
+        if case.release:
+            env["LEDGERPOST_OLD"] = str(releases[case.release])
+        began, command = time.monotonic(), [sys.executable, "-Bu", str(case.script), *case.options]
+        status, output = sandbox.run(command, env, cores, 2 * case.seconds + 120, stop)
+        outcome = case.judge(status, output)
+        is_expected = case.expects(outcome)
+        said = last_line(output)[:300] if is_expected and not args.verbose else output.strip()[-4000:]
+        report = f"{'ok' if is_expected else 'UNEXPECTED'} {case.name} ({case.state.value}) {outcome.value}"
+        report += f"{', and was stopped' if status is None else ''} after {time.monotonic() - began:.0f} s"
+        print(f"{report}\n{indent(said, '    ')}\n", end="", flush=True)
+        return outcome
+
+    outcomes = side_by_side(cases, sorted(os.sched_getaffinity(0)), run)
+    failed = failures(outcomes, args.strict)
+    for case, outcome in outcomes.items():
+        if not case.expects(outcome):
+            print("FAILED" if case in failed else "missed", f"{case.name} ({case.state.value}) {outcome.value}")
+    counts = Counter(outcomes.values())
+    print(", ".join(f"{counts[it]} {it.value}" for it in Outcome) + f"; {len(failed)} of them fail the run")
+    return bool(failed) or stop.is_set()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,29 @@
+"""A countersigned balance must never roll back, but it does if both ends of the link lose their disks.
+
+--control: only the relay loses its disk.
+"""
+
+import shutil
+
+from founded import network, ready, status
+from harness import agree, checkpoints, fill, need, rolled_back, within
+from leads_net import CONTROL, finish, start
+
+with network() as net:
+    nodes = start(net, 5, 1)
+    relay = nodes[-1]
+    for node in nodes:
+        node.id = status(node)["id"]
+    fill([relay], [f"t{n}" for n in range(50)], 500, size=10_000)
+    need(within(30, lambda: agree(nodes)), "set-up: the checkpoints did not agree")
+    ours = {link: it for link, it in checkpoints(nodes).items() if link[0] == relay.id}
+    link = max(ours, key=lambda it: ours[it]["owed"][relay.id])
+    losers = [relay] if CONTROL else [it for it in nodes if it.id in link]
+    for node in losers:
+        node.kill()
+        shutil.rmtree(node.data)
+    for node in losers:
+        node.start()
+    ready(*nodes)
+    is_back = within(20, lambda: not rolled_back({link: ours[link]}, checkpoints(nodes)))
+    finish(is_back, f"the signed balance {'is back' if is_back else 'has rolled back'}")

@@ -1,0 +1,30 @@
+"""A plain user who has one room makes `users.json` grow by gigabytes, and the node's memory with it, in seconds and at no quota.
+
+`add_device` keeps its `rooms` as given, repeats included, up to the 1 MiB of a body (`Call::AddDevice` in
+gateway/src/service/chat/dispatch.rs), and each change appends the user with all their devices (`put` in user_file.rs).
+Eve adds 16 devices, each with her room 90,000 times. With the 32 that she may have, the file has 1.6 GB.
+
+With --control each names the room once.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+from guards_rooms import CONTROL, Person
+from harness import cluster, need, resident_mib
+
+with cluster("--nodes 4 --stores 3") as net:
+    node = net.relays[0]
+    eve = Person(node, "eve")
+    room, before, began = eve.do("create", name="Garden")["room"], resident_mib(node), time.monotonic()
+    statuses = [
+        eve.ask("add_device", name=f"d{n}", rooms=[room[:8]] * (1 if CONTROL else 90_000))[0] for n in range(16)
+    ]
+    need(set(statuses) <= {200, 400, 413}, f"set-up: {statuses}")
+    size, growth = (Path(node.config).parent / "users.json").stat().st_size >> 20, resident_mib(node) - before
+    print(
+        f"16 calls in {time.monotonic() - began:.0f} s, and her use is {node.call('GET', '/v1/users')[1]['users'][0]['used']}"
+    )
+print(f"users_json={size}MiB memory=+{growth}MiB")
+sys.exit(size > 16 or growth > 128)

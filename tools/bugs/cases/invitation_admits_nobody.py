@@ -1,0 +1,29 @@
+"""An acknowledged invitation to a private room admits nobody, if the person had left and was then removed with `undo`.
+
+`undo` voids their own resignation, so the next grant does not name it. Against that grant the resignation counts again, and ends it.
+So `invite` answers 200, `members` does not list them, and `accept` gets 403 however often it is tried.
+
+With --control the removal has no `undo`.
+"""
+
+import sys
+import time
+
+from chat_rooms import CONTROL, Person
+from harness import cluster
+
+with cluster("--nodes 5 --stores 3") as net:
+    ada, bob = Person(net.relays[0], "ada"), Person(net.relays[1], "bob")
+    room = ada.do("create", name="Garden", kind="private")["room"]
+    ada.do("invite", room=room, who=bob.id)
+    bob.accept(room)
+    bob.do("leave", room=room)
+    ada.do("remove", room=room, who=bob.id, undo=not CONTROL)
+    ada.do("invite", room=room, who=bob.id)
+    time.sleep(6)
+    [invitation] = bob.do("me")["invitations"]
+    is_listed = bob.id in ada.roles(room)
+    status, answer = bob.ask("accept", invitation=invitation["id"])
+    print(f"listed among the members: {is_listed}; accept: {answer}")
+print(f"accept_status={status}")
+sys.exit(status != 200)

@@ -1,0 +1,35 @@
+"""IRC's `REDACT` takes only the first line of a deleted message. The others have no msgid, and nothing tells of them.
+
+The client keeps each line until a REDACT names it. --control: the message has one line.
+"""
+
+import re
+import time
+
+from founded import network
+from harness import need, within
+from leads_net import CONTROL, Person, finish, start
+from talk import Irc
+
+with network() as net:
+    a, b, _ = start(net, 3)
+    ada, bob = Person(a, "ada"), Person(b, "bob")
+    room = ada.room("Garden", bob)
+    irc, lines = Irc(ada, "message-tags batch draft/message-redaction"), []
+
+    def hear(word):
+        need(
+            within(10, lambda: lines.extend(irc.ask("LIST")) or any(word in it for it in lines)),
+            f"set-up: no line has {word}",
+        )
+
+    hear(" JOIN ")
+    message = bob.do("send", room=room, text="the door code is" + (" " if CONTROL else "\n") + "swordfish")["id"]
+    hear("swordfish")
+    bob.do("delete", room=room, message=message)
+    time.sleep(6)
+    hear(" REDACT ")
+    print(*(it for it in lines if " PRIVMSG " in it or " REDACT " in it or " BATCH " in it), sep="\n")
+    redacted = {word.lstrip(":") for it in lines if " REDACT " in it for word in it.split()}
+    kept = [it for it in lines if "swordfish" in it and not redacted & set(re.findall(r"msgid=([^; ]+)", it))]
+    finish(not kept, f"{len(kept)} lines of the deleted message were never redacted")

@@ -1,0 +1,17 @@
+"""An account's key cannot be replaced. So after a move its old node can still read and write as that person, as a thief of the key could."""
+
+from founded import network
+from harness import need, within
+from leads_net import Person, finish, start
+
+with network() as net:
+    old, new, _ = start(net, 3)
+    left, moved = Person(old, "ada"), Person(new, "ada")
+    room = left.room("Garden")
+    moved.do("import", account=left.do("export")["account"])
+    need(
+        within(30, lambda: moved.ask("send", room=room, text="I have moved", key="k")[0] == 200),
+        "set-up: the room did not follow",
+    )
+    status, _ = left.insist("send", room=room, text="not from her")
+    finish(status != 200, f"after the move, a send as her through the old node gets {status}")

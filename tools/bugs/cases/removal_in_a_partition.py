@@ -1,0 +1,71 @@
+"""One partition leaves a node without acknowledged messages of a private room, until it is restarted.
+
+Ada's node, one of five stores, is cut off just as she removes Cy. The removal and its new key reach only her own disk,
+and she gets 503. Her node believes them, and a minute later stops following the room's old topic: it reads that once
+more, as the partition ends, and never again. The others hear of the removal a second or two after that, and until
+then Bob's messages go to the old topic. Ada's whole pages and `updates` lack them.
+Round trips of 300 ms make it easy to hit the moment between the removal's read and its publish.
+
+--control: the partition begins a second before the removal, which fails in the same way.
+"""
+
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from founded import network
+from harness import each, need
+from record_rooms import Person, cut, heal, start
+
+CONTROL, ROOMS = "--control" in sys.argv, 16
+
+with network() as net:
+    stores = start(net, 5, rtt="300ms")
+    ada, bob, cy = Person(stores[4], "ada"), Person(stores[1], "bob"), Person(stores[2], "cy")
+    rooms = each(lambda n: ada.room(f"room{n}", bob, cy), range(ROOMS))
+    each(lambda room: bob.do("send", room=room, text="hello"), rooms)
+    time.sleep(8)
+    cursor = ada.do("me")["cursor"]
+
+    threading.Timer(0.15, cut, (net, [stores[4]], "to ")).start()  # what is on its way still arrives
+    threading.Timer(0.6, cut, (net, [stores[4]])).start()
+    time.sleep(1 if CONTROL else 0)
+    tries = each(lambda room: ada.call("remove", room=room, who=cy.id)[0], rooms)
+    need(set(tries) == {503}, f"set-up: the removals got {tries}")
+    believed = sum(len(ada.do("members", room=room)["members"]) == 2 for room in rooms)
+    need(CONTROL or believed, "set-up: no removal reached Ada's own disk")
+
+    over = threading.Event()
+
+    def talk(room):
+        acked = set()
+        while not over.wait(0.3):
+            status, answer = bob.call("send", room=room, text="news")
+            acked |= {answer["id"]} if status == 200 else set()
+        return acked
+
+    with ThreadPoolExecutor(ROOMS) as pool:
+        time.sleep(55)
+        talks = [pool.submit(talk, room) for room in rooms]
+        time.sleep(10)
+        heal(net)
+        time.sleep(15)
+        over.set()
+    sent = {room: it.result() for room, it in zip(rooms, talks)}
+    time.sleep(35)
+
+    lacks = lambda who: dict(zip(rooms, each(lambda room: sent[room] - who.ids(room), rooms)))
+    count = lambda lacking: sum(map(len, lacking.values()))
+    paged, told, more = lacks(ada), set(), True
+    while more:
+        news = ada.do("updates", after=cursor)
+        told, cursor, more = told | {it["id"] for it in news["messages"]}, news["cursor"], news["more"]
+    need(count(lacks(bob)) == 0, "set-up: Bob's own node lacks messages")
+    figure = (
+        f"50 s after the heal Ada's whole pages lack {count(paged)} of {count(sent)} acknowledged messages, in "
+        f"{sum(map(bool, paged.values()))} rooms of the {believed} whose removal her node believed; "
+        f"`updates` missed {sum(len(it - told) for it in sent.values())}"
+    )
+    need(count(paged) == 0 and all(it <= told for it in sent.values()), figure)
+    print(figure)

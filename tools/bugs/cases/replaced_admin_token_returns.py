@@ -1,0 +1,49 @@
+"""An admin token that is replaced while the data folder is empty works again after a restore.
+
+The operator stops the node, empties its data folder (or has a new disk) and deletes the leaked admin.token. The node
+makes another, and refuses the old one. But it never tells the network, and health has no warning. After a later restore
+of the backup on a new machine, the leaked token manages users again.
+
+--control keeps the data folder while the token is replaced.
+"""
+
+import json
+import shutil
+import sys
+import time
+
+from operator_rooms import back_up, need, node, stores, verdict
+from ops import network, say, within
+
+CONTROL = "--control" in sys.argv
+
+with network() as net:
+    stores(net)
+    home = node(net, "home")
+    need(within(40, home.ready), "the relay did not become ready")
+    leaked = home.token
+    home.stop()
+    copy = back_up(home, "backup")
+
+    if not CONTROL:
+        shutil.rmtree(home.data)
+    (home.home / "admin.token").unlink()
+    home.start()
+    need(within(40, home.ready), "the node did not come back")
+    home.token = (home.home / "admin.token").read_text().strip()
+    need(home.call("GET", "/v1/users", token=leaked)[0] == 401, "the token was not replaced")
+    time.sleep(5)
+    say("replaced; health:", home.health(), "revocations owed:", home.status()["revocations_owed"])
+    need(not home.status()["revocations_owed"], "the node still owes the network a revocation")
+
+    home.stop()
+    shutil.rmtree(home.home)
+    home.home = shutil.copytree(copy, net.folder / "new-machine")
+    home.config, home.data = home.home / "node.toml", home.home / "data"
+    home.start()
+    need(within(40, home.ready), "the restored node did not become ready")
+    time.sleep(5)
+    status, _ = home.call(
+        "POST", "/v1/users", json.dumps({"name": "thief"}), {"Content-Type": "application/json"}, token=leaked
+    )
+    verdict(status != 401, f"after the restore, adding a user with the replaced admin token gets {status}")

@@ -1,0 +1,51 @@
+"""An acknowledged change must not be undone by an earlier call that the Python client has retried and finished.
+
+A proxy holds back one request for longer than the client's timeout, and then passes it on, with the client's close 40 ms behind.
+`edit` to "5" times out, is retried on a new connection, and returns. `edit` to "7" returns too. Then the first try arrives, and the
+room says "5" on every node. In the same way a member who was made a moderator, and then a member again, ends as a moderator.
+python/src/ledgerpost/rooms.py retries these as idempotent, but unlike `send` they have no key, so the node takes each try
+for a new call (`next_version` in gateway/src/service/chat/posting.rs). With --control the proxy loses the held request.
+"""
+
+import sys
+import threading
+import time
+
+from clients_net import Proxy, chat, python_client, shared_room
+from harness import cluster, each
+from talk import add_user
+
+Rooms = python_client().Rooms
+
+with cluster("--nodes 5 --stores 3") as net:
+    near, far = net.relays
+    ada, bob = add_user(near, "ada"), add_user(far, "bob")
+    room, who = shared_room(ada, bob), chat(bob, "me")["account"]
+    message = chat(ada, "send", room=room, text="meet at 3")["id"]
+
+    def in_turn(change, first, second):
+        line = Proxy(near.api, linger=0.04)
+        rooms = Rooms(line.url, ada.token)
+        rooms.me()
+        held, old_links, line.up = line.up, set(line.links), threading.Event()
+        held.clear(), line.up.set()
+        change(rooms, first)
+        change(rooms, second)
+        time.sleep(1)
+        if "--control" in sys.argv:
+            for link in old_links:
+                line.end(link)
+        held.set()
+
+    each(
+        lambda case: in_turn(*case),
+        [
+            (lambda rooms, text: rooms.edit(room, message, text), "meet at 5", "meet at 7"),
+            (lambda rooms, role: rooms.set_role(room, who, role), "moderator", "member"),
+        ],
+    )
+    time.sleep(6)
+    text = chat(bob, "messages", room=room)["messages"][0]["text"]
+    role = next(it["role"] for it in chat(bob, "members", room=room)["members"] if it["account"] == who)
+    print(f"the last calls, both acknowledged, set 'meet at 7' and member; another node shows {text!r} and {role}")
+    sys.exit((text, role) != ("meet at 7", "member"))

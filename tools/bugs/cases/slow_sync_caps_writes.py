@@ -1,0 +1,37 @@
+"""Stores whose syncs take 200 ms, however much is written, must take ten messages of 60 kB a second.
+
+That is 600 kB/s, and one sync could cover all that waits. `--control` has quick syncs.
+With `small` the same bytes come in messages of 5 kB, which fails in only some runs.
+"""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from ops import network, say
+
+SIZE, RATE, SECONDS = (5000, 120, 15) if "small" in sys.argv else (60_000, 10, 15)
+with network() as net:
+    library = net.folder / "slow_sync.so"
+    subprocess.run(
+        ["cc", "-O2", "-shared", "-fPIC", "-o", library, (Path(__file__).parents[1] / "drivers/slow_sync.c")],
+        check=True,
+    )
+    disk = {"LD_PRELOAD": str(library), "SYNC_MS": "0" if "--control" in sys.argv else "200"}
+    net.invite("b"), net.invite("c")
+    stores = [net.join(name, operator).start(disk) for name, operator in zip("abc", ["founder", "b", "c"])]
+    assert net.all_ready(90) and net.fill(20) == {201: 20}, "set-up: the network does not serve"
+    time.sleep(3)
+    began = time.monotonic()
+
+    def publish(n):
+        time.sleep(max(0, began + n / RATE - time.monotonic()))
+        net.write(stores[n % 3], f"t{n % 32}", SIZE)
+
+    with ThreadPoolExecutor(200) as pool:
+        list(pool.map(publish, range(RATE * SECONDS)))
+say(dict(net.refused))
+print(f"{net.refused.total()} of {RATE * SECONDS} publishes were refused")
+sys.exit(bool(net.refused))

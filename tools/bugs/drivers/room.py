@@ -1,0 +1,65 @@
+"""Gives a script its own network and mounts, so that nothing it does shows outside."""
+
+import os
+import signal
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+
+def enter():
+    """Starts this script again in new namespaces, unless it is in them already."""
+    if not os.environ.get("IN_OWN_NAMESPACES"):
+        os.environ["IN_OWN_NAMESPACES"] = "1"
+        user = [] if os.getuid() == 0 else ["--user", "--map-root-user"]
+        os.execvp("unshare", ["unshare", *user, "--net", "--mount", sys.executable, *sys.argv])
+    sh("ip link set lo up")
+    sh("mount -t tmpfs tmpfs /dev/shm")
+
+
+def sh(command):
+    return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout
+
+
+def small_disk(folder, size):
+    folder.mkdir(parents=True, exist_ok=True)
+    sh(f"mount -t tmpfs -o size={size},mode=700 tmpfs {folder}")
+
+
+def fill_up(folder, leave=0):
+    """Takes all room but `leave` bytes, and returns the file that holds it."""
+    ballast = folder / "ballast"
+    subprocess.run(["dd", "if=/dev/zero", f"of={ballast}", "bs=4096"], capture_output=True)
+    os.truncate(ballast, max(0, ballast.stat().st_size - leave))
+    return ballast
+
+
+class Machine:
+    """Runs a node under machine.c."""
+
+    def __init__(self, node):
+        self.node, self.file, self.missed = node, node.home / "machine", 0
+        library = node.net.folder / "machine.so"
+        if not library.exists():
+            sh(f"cc -O2 -shared -fPIC -o {library} {Path(__file__).with_name('machine.c')} -ldl")
+        self.file.write_bytes(bytes(24))
+        self.env = {"LD_PRELOAD": str(library), "MACHINE": str(self.file)}
+
+    def set(self, index, value):
+        with open(self.file, "r+b") as file:
+            os.pwrite(file.fileno(), struct.pack("q", value), 8 * index)
+
+    def hang_disk(self, hung=True):
+        self.set(1, hung)
+
+    def suspend(self):
+        self.node.child.send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        self.since = time.monotonic_ns()
+
+    def resume(self, clock_stood=True):
+        self.missed += (time.monotonic_ns() - self.since) * clock_stood
+        self.set(0, self.missed)
+        self.node.child.send_signal(signal.SIGCONT)

@@ -1,0 +1,80 @@
+"""The table of cases, and what a run of one means."""
+
+import re
+import tomllib
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+
+
+class State(Enum):
+    OPEN = "open"
+    SOMETIMES = "sometimes"
+    MENDED = "mended"
+
+
+class Outcome(Enum):
+    PASSED = "passed"
+    SHOWED = "showed its bug"
+    NOT_REACHED = "was not reached"
+
+
+@dataclass(frozen=True)
+class Case:
+    """A row of cases.toml, which explains the fields."""
+
+    name: str
+    state: State
+    shows: str
+    seconds: int
+    weight: int = 1
+    release: str | None = None
+
+    @property
+    def script(self) -> Path:
+        return HERE / f"cases/{self.name.split()[0]}.py"
+
+    @property
+    def options(self) -> list[str]:
+        return self.name.split()[1:]
+
+    def judge(self, status: int | None, output: str) -> Outcome:
+        """A script also exits with 1 when its set-up fails or it crashes, so only its figure proves the bug."""
+        if status == 0:
+            return Outcome.PASSED
+        figure = last_line(output)
+        if status == 1 and not figure.startswith("set-up") and re.search(self.shows, figure):
+            return Outcome.SHOWED
+        return Outcome.NOT_REACHED
+
+    def expects(self, outcome: Outcome) -> bool:
+        match self.state:
+            case State.OPEN:
+                return outcome is Outcome.SHOWED
+            case State.SOMETIMES:
+                return outcome is not Outcome.NOT_REACHED
+            case State.MENDED:
+                return outcome is Outcome.PASSED
+
+
+def last_line(output: str) -> str:
+    return output.strip().rpartition("\n")[2]
+
+
+def load() -> list[Case]:
+    rows = tomllib.loads((HERE / "cases.toml").read_text())
+    return [Case(name, **{**row, "state": State(row["state"])}) for name, row in rows.items()]
+
+
+def failures(outcomes: dict[Case, Outcome], is_strict: bool) -> list[Case]:
+    """The cases that fail the run.
+
+    A mended case must pass. An open one can lose the race that it needs, which is no fault of the program. So one in
+    five of those may miss. More than that means that the drivers or the table are out of date.
+    """
+    unexpected = [case for case, outcome in outcomes.items() if not case.expects(outcome)]
+    mended = [case for case in unexpected if case.state is State.MENDED]
+    allowed = 0 if is_strict else sum(case.state is not State.MENDED for case in outcomes) // 5
+    return unexpected if len(unexpected) - len(mended) > allowed else mended

@@ -1,0 +1,49 @@
+"""Builds released programs from git's history. `python3 -m tools.check.releases COMMIT` prints the path of one."""
+
+import fcntl
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+# 0.3.0, to which this source must link.
+LATEST = "3d626c98"
+# Each has a folder for each release, with what that stored or sent.
+KEPT = ["crates/node/tests/releases", "crates/sim/tests/golden"]
+
+
+def git(*arguments: str | Path) -> bytes:
+    return subprocess.check_output(["git", *arguments], cwd=ROOT)
+
+
+def rewritten() -> Iterator[str]:
+    """The files of a release that differ from the commit which brought their folder."""
+    for folder in (it for parent in KEPT for it in (ROOT / parent).iterdir() if it.is_dir()):
+        since = git("rev-list", "--reverse", f"{LATEST}..HEAD", "--", folder).decode().split()
+        first = LATEST if git("ls-tree", LATEST, folder) else [*since, "HEAD"][0]
+        for name in git("diff", "--name-only", first, "--", folder).decode().split():
+            yield f"{name} has changed, but what a release wrote is never written anew"
+
+
+def built(commit: str) -> Path:
+    """A debug build, which is kept in `target/releases`."""
+    folder = ROOT / "target/releases"
+    folder.mkdir(parents=True, exist_ok=True)
+    program = folder / f"ledgerpost-{commit}"
+    with (folder / "lock").open("w") as lock, tempfile.TemporaryDirectory() as source:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not program.exists():
+            archive = git("archive", commit)
+            subprocess.run(["tar", "--extract", "--touch"], input=archive, cwd=source, check=True)
+            settings = {**os.environ, "CARGO_TARGET_DIR": str(folder / "build"), "CARGO_PROFILE_DEV_DEBUG": "false"}
+            subprocess.run(["cargo", "build", "--locked", "-qp", "ledgerpost"], cwd=source, env=settings, check=True)
+            Path(shutil.copy(folder / "build/debug/ledgerpost", folder / "unfinished")).rename(program)
+    return program
+
+
+if __name__ == "__main__":
+    print(built(sys.argv[1] if sys.argv[1:] else LATEST))
