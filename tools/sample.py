@@ -1,28 +1,38 @@
 """Runs a small network on a released program, and keeps its folders for later releases to open.
 
-    python3 tools/sample.py PROGRAM crates/node/tests/releases/NAME
+    python3 tools/sample.py make PROGRAM crates/node/tests/releases/NAME
+    python3 tools/sample.py open PROGRAM crates/node/tests/releases/NAME
 
-The network has chapters, a store with further places, one that was voted out, a revoked operator, users, cursors
-and the key of a retry.
+The network has chapters, a store with further places, one that was voted out, a revoked operator, users, cursors,
+the key of a retry, messages that have expired, an IRC trail, and accounts with their rooms. `open` checks the last
+three, and `crates/node/tests/network/releases.rs` the rest.
 """
 
 import json
+import os
 import shutil
+import struct
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from check import irc, people
+from check.record import Node
+
 # The saved directory names the stores' addresses, so they cannot be chosen afresh by whoever opens the sample.
-HOST, FIRST_PORT = "127.77.0.2", 7800
+HOST, FIRST_PORT, IRC_PORT, RECEIVER_PORT = "127.77.0.3", 7800, 7898, 7899
 # Small stores soon close a segment, and give it its index.
 SIZES = ["1MB"] * 6 + ["4MB", "1MB", "1MB"]
 KEPT, LARGE, DEAD, REVOKED = range(7), 6, 7, 8
 TOKEN = "0123456789abcdef0123456789abcdef"
+HOUR = 3600
+BRIEF = 'retention = "10s"\n'
 
 
 def until(check: Callable[[], object]) -> None:
@@ -40,9 +50,20 @@ class Network:
     def __init__(self, program: Path, folder: Path) -> None:
         self.program, self.folder = program, folder
         self.running: dict[int, subprocess.Popen[bytes]] = {}
+        shim, source = folder / "wrong_clock.so", Path(__file__).with_name("check") / "wrong_clock.c"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+        self.env = {**os.environ, "LD_PRELOAD": str(shim), "WRONG_CLOCK": str(folder / "clock")}
+        self.set_clock(0)
+
+    def set_clock(self, ahead: int) -> None:
+        """While no node runs."""
+        (self.folder / "clock").write_bytes(struct.pack("q", ahead))
+
+    def node(self, n: int) -> Node:
+        return Node(f"node {n}", "", [], f"http://{HOST}:{FIRST_PORT + n}", TOKEN, f"{HOST}:{IRC_PORT}")
 
     def run(self, line: str) -> str:
-        return subprocess.check_output([self.program, *line.split()], cwd=self.folder, text=True).strip()
+        return subprocess.check_output([self.program, *line.split()], cwd=self.folder, env=self.env, text=True).strip()
 
     def join(self, n: int) -> None:
         address = f"{HOST}:{FIRST_PORT + n}"
@@ -51,14 +72,16 @@ class Network:
         self.run(f"join op{n}.json --config {n}/node.toml {where} --store {SIZES[n]}")
         (self.folder / f"{n}/admin.token").write_text(TOKEN)
         config = self.folder / f"{n}/node.toml"
-        text = config.read_text().replace("[store]\n", '[store]\nvote_out_after = "15s"\n')
+        text = config.read_text().replace("[store]\n", f'[store]\nvote_out_after = "15s"\n{BRIEF}')
         text = text.replace("[ledger]\n", '[ledger]\ncheckpoint_interval = "1s"\nallowances = false\n')
+        text = text.replace("[api]\n", f'[api]\nnotifications.allowed_networks = ["{HOST}/32"]\n')
+        text += f'\n[irc]\nlisten = "{HOST}:{IRC_PORT}"\n' if n == 0 else ""
         config.write_text(text + '\n[impairment]\nlargest_chapter = "32kB"\n')
         self.start(n)
 
     def start(self, n: int) -> None:
         command = [str(self.program), "node", "--config", f"{n}/node.toml", "--log=warn"]
-        self.running[n] = subprocess.Popen(command, cwd=self.folder)
+        self.running[n] = subprocess.Popen(command, cwd=self.folder, env=self.env)
 
     def stop(self, *nodes: int) -> None:
         for n in nodes:
@@ -79,12 +102,41 @@ class Network:
         until(lambda: all(self.call(n, "health") and self.call(n, "status")["stores"] == stores for n in self.running))
 
 
-def live(net: Network) -> dict[str, Any]:
+def expire(net: Network) -> dict[str, str]:
+    """Lets messages expire, and then ends the brief retention. Returns cursors from before that, by topic."""
+    cursors = {topic: net.call(0, f"topics/{topic}/messages")["newer"] for topic in ["expired", "unused"]}
+    time.sleep(20)
+    for _ in range(3):
+        net.call(0, "topics/expired/messages", "long ago")
+    time.sleep(25)
+    everybody = list(net.running)
+    net.stop(*everybody)
+    for n in everybody:
+        config = net.folder / f"{n}/node.toml"
+        config.write_text(config.read_text().replace(BRIEF, ""))
+        net.start(n)
+    net.settle(len(everybody))
+    until(lambda: net.call(0, f"topics/expired/messages?after={cursors['expired']}")["expired"])
+    return cursors
+
+
+def leave_trail(net: Network) -> str:
+    """Returns the name of the last message that an IRC client saw."""
+    with closing(irc.Irc(net.node(0))) as client:
+        client.ask("JOIN #trail", "CHATHISTORY LATEST #trail * 10")
+        [seen] = irc.MESSAGE.finditer("".join(client.ask("PRIVMSG #trail :seen")))
+        time.sleep(20)
+    net.call(0, "topics/trail/messages", "missed")
+    return seen[0]
+
+
+def live(net: Network, receiver: people.Receiver) -> dict[str, Any]:
     net.run(f"found sample --bootstrap {HOST}:{FIRST_PORT}")
     for n in range(len(SIZES)):
         net.join(n)
         if n >= 2:
             net.settle(n + 1)
+    old_cursors = expire(net)
     ada, bob = (net.run(f"user add {name} --config 0/node.toml") for name in ["ada", "bob"])
     net.run("user quota ada --publish 5GB --config 0/node.toml")
     net.run("user revoke bob --config 0/node.toml")
@@ -127,20 +179,24 @@ def live(net: Network) -> dict[str, Any]:
     spread()
     with net.open(0, "topics/general/messages", "once", ada, **{"Idempotency-Key": "k1"}) as answer:
         topics["general"] = [[json.load(answer)["id"], "ada", "once"]]
-    time.sleep(5)
+    last_seen = leave_trail(net)
+    past = people.settle(net.node(1), net.node(2), receiver)
     assert net.call(LARGE, "status")["store"]["replica"]["spans"] > len(KEPT), "the large store has one place"
     assert any(net.folder.glob("[0-6]/data/log/*.index")), "no segment was closed"
     net.stop(*KEPT)
-    return {"user_token": ada, "revoked_token": bob, "topics": topics, "cursors": cursors, "gone": gone}
+    seen = {"user_token": ada, "revoked_token": bob, "topics": topics, "cursors": cursors, "gone": gone}
+    assert any(net.folder.glob("0/data/trails/*")) and any(net.folder.glob("[0-6]/data/log/*.expired"))
+    return {**seen, "old_cursors": old_cursors, "last_seen": last_seen, "people": past, "stopped_at": int(time.time())}
 
 
-def main(program: Path, kept: Path) -> None:
+def make(program: Path, kept: Path) -> None:
     kept.mkdir()
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory() as scratch, people.Receiver(HOST, RECEIVER_PORT) as receiver:
         net = Network(program.resolve(), Path(scratch))
         try:
-            expected = live(net)
+            expected = live(net, receiver)
             for n in KEPT:
+                net.run(f"mark-stopped --config {n}/node.toml")
                 shutil.copytree(net.folder / str(n), kept / str(n))
             for name in ["founder.json", f"op{REVOKED}.json"]:
                 shutil.copy(net.folder / name, kept / name)
@@ -154,5 +210,43 @@ def main(program: Path, kept: Path) -> None:
             net.stop(*net.running)
 
 
+def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator[str]:
+    expected = json.loads((net.folder / "expected.json").read_text())
+    net.set_clock(expected["stopped_at"] + HOUR - int(time.time()))
+    for n in KEPT:
+        if power_cut:
+            (net.folder / f"{n}/data/stopped").unlink()
+        net.start(n)
+    net.settle(len(KEPT))
+    for n in (0, 1, 2):
+        # To the node, the sample is a restored backup.
+        net.run(f"user confirm --config {n}/node.toml")
+    for topic, cursor in expected["old_cursors"].items():
+        page = net.call(0, f"topics/{topic}/messages?after={cursor}")
+        if page["messages"] or page["expired"] != (topic == "expired"):
+            yield f"an old cursor of `{topic}` gets {page}"
+    with closing(irc.Irc(net.node(0))) as client:
+        said = "\n".join(client.ask(f"CHATHISTORY AFTER #trail {expected['last_seen']} 10"))
+    if "missed" not in said or "LATE_MESSAGES" in said:
+        yield f"an IRC client that catches up gets {said}"
+    yield from people.unchanged(net.node(1), net.node(2), expected["people"])
+    yield from people.demand(net.node(1), net.node(2), net.node(3), receiver, expected["people"])
+
+
+def reopen(program: Path, kept: Path) -> None:
+    for power_cut in (False, True):
+        with tempfile.TemporaryDirectory() as scratch, people.Receiver(HOST, RECEIVER_PORT) as receiver:
+            shutil.copytree(kept, scratch, dirs_exist_ok=True)
+            # Git keeps no file modes.
+            subprocess.run(["chmod", "-R", "go=", scratch], check=True)
+            net = Network(program.resolve(), Path(scratch))
+            try:
+                if found := list(faults(net, receiver, power_cut)):
+                    sys.exit("\n".join(found))
+            finally:
+                net.stop(*net.running)
+    print(f"{kept} opens whole")
+
+
 if __name__ == "__main__":
-    main(*map(Path, sys.argv[1:]))
+    {"make": make, "open": reopen}[sys.argv[1]](*map(Path, sys.argv[2:]))

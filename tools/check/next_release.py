@@ -8,23 +8,20 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
-import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cases.listeners import Listener
-from .cases.stage import Sent, Stage, call, launch, log, page, publish, too_few_copies, until, walk
+from .cases.stage import Stage, call, launch, log, until
 from .network import Network
-from .record import Node
+from .rolling import TOPICS, Users, losses, misses, roll
 
 ROOT = Path(__file__).parents[2]
 VERSION = "999.0.0"
-TOPICS = [f"topic{number}" for number in range(20)]
 MESH = "crates/mesh/src/"
 ON_TICK = """
     self.gossip.set_attribute(self.now.instant, 15, b"new");
@@ -73,38 +70,6 @@ def next_source(source: Path) -> Path:
     return source
 
 
-class Users:
-    """One at each node, who publishes and reads without retrying, and waits only while that node restarts."""
-
-    def __init__(self, network: Network) -> None:
-        self.sent: Sent = {}
-        self.faults: list[str] = []
-        self.turns = {node.name: threading.Lock() for node in network.nodes}
-        self.done = threading.Event()
-
-    def use(self, node: Node) -> None:
-        while not self.done.wait(0.01):
-            topic = TOPICS[len(self.sent) % len(TOPICS)]
-            with self.turns[node.name]:
-                answer, body = publish(node, topic)
-                if body:
-                    self.sent[body["id"]] = topic
-                else:
-                    self.faults.append(f"{node.name} refused a publish: {answer.reason}")
-                if not page(node, topic, limit="5"):
-                    self.faults.append(f"{node.name} refused a page")
-
-
-def roll(network: Network, users: Users, binary: Path, nodes: list[Node]) -> None:
-    network.binary = binary
-    for node in nodes:
-        with users.turns[node.name]:
-            network.kill([node], signal.SIGTERM)
-            network.start([node])
-            network.await_health([node])
-        network.wait(1, 1)
-
-
 def able_stores(network: Network, count: int) -> Iterator[str]:
     def seen() -> set[int]:
         return {call(node, "/v1/status")[1]["versions"]["abilities"].get("63", 0) for node in network.nodes}
@@ -138,19 +103,12 @@ def there_and_back(stage: Stage, successor: Path) -> Iterator[str]:
         finally:
             users.done.set()
         list(running)
-        due = {id for id, topic in users.sent.items() if topic == TOPICS[0]}
-        if not until(20, lambda: due <= set(re.findall("[0-9a-f]{32}", str(stream.heard)))):
-            yield "the stream lacks messages"
+        yield from misses(stream, users)
     yield from users.faults
     for news in ("frame", "field", "record", "group"):
         if not all(f"next: {news}" in log(network, node) for node in stores):
             yield f"not every upgraded store saw the new {news}"
-    latest = {topic: page(relay, topic) for topic in TOPICS}
-    held = {message["id"] for body in latest.values() for message in body["messages"]}
-    held.update(*(walk(relay, topic, "before", body["older"]) for topic, body in latest.items()))
-    if lost := users.sent.keys() - held:
-        yield f"history lacks {len(lost)} messages"
-    yield from too_few_copies(network.stop(), users.sent)
+    yield from losses(network, relay, users)
     print(f"{len(users.sent)} publishes and as many pages, over {2 * len(first + others)} restarts")
 
 

@@ -7,6 +7,8 @@ mod admission;
 mod api;
 mod channel;
 mod cipher;
+#[cfg(test)]
+mod golden;
 mod greeter;
 mod handling;
 mod impairment;
