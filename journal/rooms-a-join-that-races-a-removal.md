@@ -16,7 +16,7 @@ A whole read has all that was acknowledged before it, so one of the two sees the
 Each notice needs its own removal, since one of two closers may have seen the join and the other not.
 
 **Cost.** A join by link, and a removal in a room with links, each take one publish and one read more. A closer that crashes leaves a link that honest nodes refuse. One who raced it gets `503` until they have a new link or an invitation, or the closer retries.
-At first a retry left them so, as an outside run found for 11 of 140 joins amid crashes. It cannot just name the old notice, whose own removal may yet be stored. It admits them itself. A second run then left 1 of 140. A retry admits nobody if another moderator has closed the link meanwhile, which a test that is expected to fail shows.
+At first a retry left them so, as an outside run found for 11 of 140 joins amid crashes. It cannot just name the old notice, whose own removal may yet be stored. It admits them itself. A second run then left 1 of 140. The retry looked only at open links, and another moderator had closed this one meanwhile. It now looks at every link with an earlier notice of its own.
 
 **A notice is a warning.** The first plan made the whole removal after the second read. A modified moderator who saw the notice could then have banned others, and had that named. His changes are now those of the first read.
 A link that somebody else makes between the reads stays open, like any that a removal has not seen. Giving notice again would let a modified moderator put off a removal for ever.

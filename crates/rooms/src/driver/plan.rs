@@ -295,29 +295,39 @@ impl<'a, E> Draft<'a, E> {
             }
             self.first_round = (!notices.is_empty())
                 .then(|| FirstRound { notices, valid: self.room.roster.valid.clone() });
+            if self.first_round.is_none() && !undo {
+                self.admit_stranded();
+            }
             return self.first_round.is_none();
         };
         for (link, notice) in notices.clone() {
             let changes = self.changes_of(link).filter(|_| !undo).chain([notice]);
             self.sanction(link, Sanction::Remove, changes, &Listed::new());
-            if !undo {
-                self.admit_stranded(link);
-            }
+        }
+        if !undo {
+            self.admit_stranded();
         }
         true
     }
 
-    /// An earlier try to close `link` may yet be stored, so those who raced it need a grant of their own.
-    fn admit_stranded(&mut self, link: AccountId) {
+    /// An earlier try of this account to close a link may yet be stored, even if another has closed it since.
+    /// So those who raced that try need a grant of their own.
+    fn admit_stranded(&mut self) {
         let (room, me) = (self.room, self.account.id());
-        let notices = self.person(link).open_notices().filter_map(|id| room.record(*id));
-        if notices.filter(|it| it.author == me).count() < 2 {
-            return;
-        }
+        let present: Ids =
+            self.first_round.iter().flat_map(|it| it.notices.values()).copied().collect();
+        let was_tried = |link| {
+            let earlier =
+                room.roster.person(link).open_notices().filter(|id| !present.contains(id));
+            earlier.filter_map(|id| room.record(*id)).any(|it| it.author == me)
+        };
         for (who, _) in room.roster.holders() {
             let grant = self.person(who).grant().and_then(|it| it.id);
             let has_yet_to_join = room.member(who).is_some_and(|it| it.name.is_none());
-            if has_yet_to_join && room.link_of(grant) == Some(link) {
+            if has_yet_to_join
+                && room.is_in_doubt(who)
+                && room.link_of(grant).is_some_and(was_tried)
+            {
                 self.change(self.grant(who, Role::Member));
             }
         }

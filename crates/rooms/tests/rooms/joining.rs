@@ -274,7 +274,6 @@ fn one_who_sees_a_link_closing_cannot_admit_another_account_before_his_removal()
 }
 
 #[test]
-#[should_panic(expected = "Closing")]
 fn the_retry_of_a_crashed_removal_admits_one_who_raced_it_though_another_has_closed_the_link() {
     let (mut world, [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
     let room = world.room(Kind::Private, &[ada, cy, mal]);
