@@ -51,6 +51,8 @@ pub enum Error<E> {
     Stale,
     #[error("the node has yet to read this room from the network")]
     Unread,
+    #[error("that could not be confirmed, and may have taken effect; retry")]
+    Unconfirmed,
     /// If it was a publish that failed, it may have taken effect.
     #[error("{0}")]
     Network(E),

@@ -3,27 +3,35 @@
 //! Whoever was ever in a private room can open its log. So there most items are sealed again, under a
 //! key that only today's members have.
 
-use base::{MAX_PAYLOAD, NodeId, codec};
+use base::{MAX_PAYLOAD, NodeId, Stamp, codec};
 use bytes::Bytes;
 use membership::Credential;
 use serde::{Deserialize, Serialize};
 
-use crate::KeyId;
-use crate::crypto::{Rng, Secret};
-use crate::record::{Act, Change, Role, Signed, decode};
+use crate::crypto::{self, Rng, Secret};
+use crate::record::{Act, Change, Ids, Role, Signed, decode};
+use crate::{KeyId, RecordId};
 
 /// More than sealing adds.
 const SEALING: usize = 128;
 /// A longer item could not be sealed and passed on, and is not taken.
 const MAX_ITEM: usize = MAX_PAYLOAD - 2 * SEALING;
+/// So many ids fit in one item.
+pub(crate) const A_LIST: usize = 4000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item {
     /// A [`Signed`] [`Change`].
     Change(Bytes),
     Credential(NodeId, Box<Credential>),
-    /// More items, of the other kinds.
+    /// More changes and credentials.
     Sealed(KeyId, Bytes),
+    /// Its sender has had these records acknowledged, in publishes of this time.
+    Receipt(Stamp, Ids),
+}
+
+pub(crate) fn credential_id(credential: &Credential) -> RecordId {
+    RecordId(crypto::hash("ledgerpost 3 shown credential", credential))
 }
 
 /// Leaves out those that this release cannot read.

@@ -169,6 +169,8 @@ pub(crate) struct Roster {
     pub valid: Ids,
     /// The records that must outlive the retention.
     pub lasting: Ids,
+    /// The lists of the messages that removals let stay.
+    sparing: Ids,
     /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
     pub epoch: MessageId,
 }
@@ -202,6 +204,11 @@ impl Roster {
         self.people.get(&id).unwrap_or(&STRANGER)
     }
 
+    /// Whether this record is a change that counts, or a part of one.
+    pub fn rests_on(&self, id: RecordId) -> bool {
+        [&self.valid, &self.lasting, &self.sparing].iter().any(|it| it.contains(&id))
+    }
+
     /// All who hold a grant, links too. In a private room these get its key.
     pub fn holders(&self) -> impl Iterator<Item = (AccountId, Role)> {
         self.people.iter().filter_map(|(id, person)| Some((*id, person.role()?)))
@@ -232,6 +239,7 @@ struct Judge<'a> {
     deleted: Ids,
     valid: Ids,
     lasting: Ids,
+    sparing: Ids,
     departures: Ids,
 }
 
@@ -256,8 +264,8 @@ impl<'a> Judge<'a> {
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
         let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
-        let Self { people, deleted, valid, lasting, .. } = self;
-        Roster { people, about, deleted, valid, lasting, epoch }
+        let Self { people, deleted, valid, lasting, sparing, .. } = self;
+        Roster { people, about, deleted, valid, lasting, sparing, epoch }
     }
 
     /// The removals that end a grant: those from above, and its holder's own that all of those name.
@@ -284,6 +292,7 @@ impl<'a> Judge<'a> {
             person.removals.insert(id, verdict);
             self.valid.insert(id);
             self.lasting.extend(removal.changes.iter().chain([&id]));
+            self.sparing.extend(&removal.messages);
             // A member's second resignation changes nothing, and must not make the room move again.
             self.departures.insert(grant.filter(|_| rank.role == Role::Member).unwrap_or(id));
             all.push(id);
@@ -326,6 +335,7 @@ impl<'a> Judge<'a> {
                 person.bans.extend((removal.sanction == Sanction::Ban).then_some(id));
                 self.departures.extend((removal.sanction != Sanction::Purge).then_some(id));
                 self.lasting.extend(&removal.changes);
+                self.sparing.extend(&removal.messages);
             }
             Act::Unban(bans) => self.lifted.extend(bans),
             Act::Delete(messages) => self.deleted.extend(messages),

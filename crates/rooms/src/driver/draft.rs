@@ -24,6 +24,23 @@ pub(super) struct Publish {
     pub payload: Bytes,
     /// The message that it carries, if that may be tried again.
     pub keyed: Option<RecordId>,
+    /// What is stored once this is acknowledged. Only a draft's last publish to the log has any, since
+    /// it may bring the key to the others.
+    pub completes: Stored,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Stored {
+    /// The records that other nodes may build on, and so get a receipt for.
+    pub shared: Ids,
+    /// This node's credential and presences.
+    pub own: Ids,
+}
+
+impl Publish {
+    pub fn new(source: Source, topic: Topic, payload: Bytes) -> Self {
+        Self { source, topic, payload, keyed: None, completes: Stored::default() }
+    }
 }
 
 /// What a job has published in the first of two rounds. It reads the log again before the second.
@@ -54,7 +71,9 @@ pub(super) struct Draft<'a, E> {
 impl Room {
     /// Whether members would get a message that this node sent now.
     pub(super) fn is_ready_for_messages(&self, network: &Network) -> bool {
-        self.hears(&network.node) && (self.address.kind != Kind::Private || self.keyring.is_ready())
+        self.hears(&network.node)
+            && !self.lacks_credential(network)
+            && (self.address.kind != Kind::Private || self.keyring.is_ready())
     }
 }
 
@@ -86,6 +105,16 @@ impl<'a, E> Draft<'a, E> {
         self.records.extend(self.room.chain(grant).cloned());
     }
 
+    /// Publishes those of these records again that the node has only read. They go before the others.
+    pub fn confirm(&mut self, ids: &Ids) {
+        let room = self.room;
+        let can_seal =
+            room.address.kind != Kind::Private || room.roster.has_member(self.account.id());
+        let mut read: Vec<_> = room.only_read(ids).filter(|it| can_seal || it.is_plain()).collect();
+        read.sort_by_key(|it| matches!(it.body.act, Act::Remove(_)));
+        self.records.splice(..0, read.into_iter().cloned());
+    }
+
     /// Signs a record that takes no grant.
     pub fn note(&mut self, act: Act) -> RecordId {
         self.sign(&self.account.key, Change { under: None, act })
@@ -103,8 +132,9 @@ impl<'a, E> Draft<'a, E> {
         let own = self.room.presences(id).find(|it| is_news || it.1.node == node);
         let is_same =
             |it: &Presence| (it.node, &it.name, it.is_in, &it.after) == (node, name, is_in, after);
-        if let Some((record, _, carrier)) = own.filter(|it| is_same(it.1)) {
-            return self.records.extend((carrier.sent_at < self.due).then(|| record.clone()));
+        if let Some((record, ..)) = own.filter(|it| is_same(it.1)) {
+            let is_due = !self.room.is_stored_since(record.id, self.due);
+            return self.records.extend(is_due.then(|| record.clone()));
         }
         let last = self.room.presences(id).next().map_or(0, |it| it.1.version.saturating_add(1));
         // The time puts it above those that this node has forgotten.
@@ -142,27 +172,41 @@ impl<'a, E> Draft<'a, E> {
         if self.is_empty() {
             return Ok(self.last);
         }
-        let key = match self.room.address.kind {
-            Kind::Private => Some(self.ready_key()?),
+        let (room, node) = (self.room, self.cx.network.node);
+        let is_plain_repeat = |it: &Signed<Change>| it.is_plain() && room.record(it.id).is_some();
+        self.needs_key |= !self.credentials.is_empty() || !self.records.iter().all(is_plain_repeat);
+        let key = match room.address.kind {
+            Kind::Private if self.needs_key => Some(self.ready_key()?),
             _ => None,
         };
         let (mut items, mut sealed, mut copies) = (Vec::new(), self.credentials, Vec::new());
-        let mut seen = Ids::new();
-        for record in self.records.iter().filter(|it| seen.insert(it.id)) {
-            match record.body.act {
-                Act::Key(_) => copies.push(record.item()),
-                _ if record.is_plain() => items.push(record.item()),
-                _ => sealed.push(record.item()),
-            }
+        let mut stored = Stored::default();
+        stored.own.extend(sealed.iter().filter_map(|item| match item {
+            Item::Credential(holder, it) if *holder == node => Some(packet::credential_id(it)),
+            _ => None,
+        }));
+        for record in &self.records {
+            let (ids, part) = match record.body.act {
+                // The room has moved since, and the move lists those keys anew.
+                Act::OldKeys { under, .. } if Some(under) != key.map(|it| it.id()) => continue,
+                Act::Key(_) => (&mut stored.shared, &mut copies),
+                Act::Presence(_) => (&mut stored.own, &mut sealed),
+                _ if record.is_plain() => (&mut stored.shared, &mut items),
+                _ => (&mut stored.shared, &mut sealed),
+            };
+            part.extend(ids.insert(record.id).then(|| record.item()));
         }
         // A lower grant goes before the removal of the higher. A key goes last, so that nobody uses it
         // before the older keys are there.
         let sealed = key.map(|key| packet::seal(&sealed, &key, &mut self.cx.rng)).unwrap_or(sealed);
         let (source, topic) = (Source::Log(self.room.id), self.room.address.log(&self.cx.network));
         let payloads = packet::pack(&[sealed, items, copies].concat()).into_iter();
-        let log =
-            payloads.map(|payload| Publish { source, topic: topic.clone(), payload, keyed: None });
-        Ok(log.chain(self.last).collect())
+        let mut all: Vec<_> = payloads.map(|it| Publish::new(source, topic.clone(), it)).collect();
+        if let Some(last) = all.last_mut() {
+            last.completes = stored;
+        }
+        all.extend(self.last);
+        Ok(all)
     }
 
     /// The key of the room as it will be after these records. Adds what it takes for all to have it.
@@ -175,9 +219,6 @@ impl<'a, E> Draft<'a, E> {
             return Err(Error::Full);
         }
         let keyring = Keyring::of(roster, room.records(), &room.secrets, &room.keyring.checked);
-        if keyring.current.is_none() {
-            self.records.extend(room.latest_removals().cloned());
-        }
         let (key, acts) = keyring.prepare(roster, &mut self.cx.rng);
         acts.into_iter().for_each(|act| _ = self.change(act));
         Ok(key)

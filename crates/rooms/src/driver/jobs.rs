@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use base::{Identity, Instant, Stamp};
 
-use super::api::{Action, Output, Source, Ticket};
-use super::draft::{Draft, FirstRound, Publish};
+use super::api::{Action, Done, Output, Source, Ticket};
+use super::draft::{Draft, FirstRound, Publish, Stored};
 use super::feed::Need;
-use super::plan::{Listed, Outcome};
+use super::plan::{Listed, Next, Outcome};
 use super::space::Space;
 use super::{Accounts, Cx, FRESH};
 use crate::crypto::Secret;
-use crate::record::About;
+use crate::packet::{self, A_LIST, Item};
+use crate::record::{About, Ids};
 use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Scope};
 
@@ -35,6 +36,8 @@ pub(super) enum Task {
     Direct(AccountId),
     Act(Action),
     Upkeep,
+    /// Sees to it that these records are stored, and then gives this answer.
+    Confirm(Ids, Done),
 }
 
 pub(super) struct Job<E> {
@@ -53,8 +56,8 @@ enum Stage<E> {
     Waiting,
     Listing(Ticket),
     Listed(Listed),
-    /// The publishes that remain, the next one last. Without an outcome, the job is then planned again.
-    Publishing(Option<Ticket>, Vec<Publish>, Option<Outcome>),
+    /// The publishes that remain, the next one last.
+    Publishing(Option<Ticket>, Vec<Publish>, Next),
     Over(Result<Outcome, Error<E>>),
 }
 
@@ -89,7 +92,7 @@ impl<E> Job<E> {
     }
 
     pub fn is_upkeep(&self) -> bool {
-        matches!(self.task, Task::Upkeep)
+        self.call.is_none()
     }
 
     fn is_join(&self) -> bool {
@@ -108,7 +111,7 @@ impl<E> Job<E> {
     /// Whether it has its turn at the log. One that is over has it until its account is changed.
     fn has_turn(&self) -> bool {
         match (&self.task, &self.stage) {
-            (_, Stage::Publishing(.., None)) => true,
+            (_, Stage::Publishing(.., Next::PlanAgain)) => true,
             (
                 Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh),
                 _,
@@ -116,6 +119,11 @@ impl<E> Job<E> {
             (_, Stage::Waiting) => self.first_round.is_some() && !self.is_half_joined(),
             _ => true,
         }
+    }
+
+    fn begin_round(&mut self, cx: &mut Cx<E>) -> Stage<E> {
+        (self.since, self.deadline) = (cx.number(), cx.now.instant + PATIENCE);
+        Stage::Waiting
     }
 
     /// The kept messages that it must know of.
@@ -164,7 +172,7 @@ impl<E: Clone> Space<E> {
         job.stage = match messages {
             Ok(all) => {
                 // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
-                let takes_all = matches!(job.task, Task::Act(Action::Delete(_)));
+                let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
                 let posts = all
                     .iter()
                     .map(|it| &it.post)
@@ -177,19 +185,29 @@ impl<E: Clone> Space<E> {
 
     /// What this node has published counts here once it is acknowledged, like anything that is read.
     pub fn on_published(&mut self, cx: &mut Cx<E>, ticket: Ticket, sent_at: Result<Stamp, E>) {
-        let awaits =
-            |it: &&mut Stage<E>| matches!(it, Stage::Publishing(Some(it), ..) if *it == ticket);
-        let Some(stage) = self.jobs.iter_mut().map(|job| &mut job.stage).find(awaits) else {
-            return;
-        };
-        match (sent_at, stage) {
-            (Ok(sent_at), Stage::Publishing(awaited, rest, _)) => {
-                let Publish { source, payload, .. } = rest.pop().expect("one was under way");
+        let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Publishing(Some(it), ..) if it == ticket);
+        let Some(Job { stage, account, .. }) = self.jobs.iter_mut().find(awaits) else { return };
+        match (sent_at, stage, *account) {
+            (Ok(sent_at), Stage::Publishing(awaited, rest, _), payer) => {
+                let Publish { source, payload, completes, .. } =
+                    rest.pop().expect("one was under way");
                 *awaited = None;
                 self.receive(cx, source, Carrier { origin: cx.network.node, sent_at }, &payload);
+                self.on_stored(cx, payer, completes, sent_at);
             }
-            (Ok(_), _) => unreachable!("it is publishing"),
-            (Err(error), stage) => *stage = Stage::Over(Err(Error::Network(error))),
+            (Ok(_), ..) => unreachable!("it is publishing"),
+            (Err(error), stage, _) => *stage = Stage::Over(Err(Error::Network(error))),
+        }
+    }
+
+    /// Nothing waits for the receipt. If it is lost, another node publishes the records again.
+    fn on_stored(&mut self, cx: &mut Cx<E>, payer: AccountId, stored: Stored, sent_at: Stamp) {
+        self.room.note_stored(cx.network.node, &(&stored.own | &stored.shared), sent_at);
+        let ids = Vec::from_iter(stored.shared);
+        let receipt = |ids: &[_]| Item::Receipt(sent_at, ids.iter().copied().collect());
+        for payload in packet::pack(&Vec::from_iter(ids.chunks(A_LIST).map(receipt))) {
+            let (ticket, topic) = (cx.ticket(self.log.source), self.log.topic.clone());
+            cx.push(Output::Publish { ticket, payer, topic, payload, keyed: None });
         }
     }
 
@@ -210,7 +228,10 @@ impl<E: Clone> Space<E> {
         }
         for job in jobs {
             match job {
-                Job { call, account, stage: Stage::Over(result), .. } => {
+                Job { call, account, task, stage: Stage::Over(mut result), .. } => {
+                    if matches!(task, Task::Confirm(..)) {
+                        result = result.or(Err(Error::Unconfirmed));
+                    }
                     finished.push(Finished { call, account, result });
                 }
                 job => self.jobs.push(job),
@@ -255,12 +276,12 @@ impl<E: Clone> Space<E> {
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
                     draft.first_round = job.first_round.take();
-                    let outcome = draft.plan(&job.task, listed)?;
+                    let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
                     let publishes = draft.finish()?;
-                    Stage::Publishing(None, publishes.into_iter().rev().collect(), outcome)
+                    Stage::Publishing(None, publishes.into_iter().rev().collect(), next)
                 }
-                Stage::Publishing(awaited @ None, rest, outcome) => match rest.last().cloned() {
+                Stage::Publishing(awaited @ None, rest, next) => match rest.last().cloned() {
                     Some(Publish { topic, payload, keyed, .. }) => {
                         let ticket = *awaited.insert(cx.ticket(log));
                         cx.push(Output::Publish {
@@ -272,11 +293,15 @@ impl<E: Clone> Space<E> {
                         });
                         return Ok(());
                     }
-                    None if outcome.is_none() && job.first_round.is_some() => {
-                        (job.since, job.deadline) = (cx.number(), cx.now.instant + PATIENCE);
-                        Stage::Waiting
-                    }
-                    None => outcome.take().map_or(Stage::Waiting, |it| Stage::Over(Ok(it))),
+                    None => match mem::replace(next, Next::PlanAgain) {
+                        Next::PlanAgain if job.first_round.is_none() => Stage::Waiting,
+                        Next::PlanAgain => job.begin_round(cx),
+                        Next::Confirm(basis, done) => {
+                            job.task = Task::Confirm(basis, done);
+                            job.begin_round(cx)
+                        }
+                        Next::Conclude(outcome) => Stage::Over(Ok(outcome)),
+                    },
                 },
                 Stage::Listing(_) | Stage::Publishing(..) | Stage::Over(_) => return Ok(()),
             };
@@ -302,6 +327,7 @@ impl<E: Clone> Space<E> {
         match job.task {
             Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
             Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) => false,
+            Task::Confirm(ref basis, _) => self.room.only_read(basis).next().is_some(),
             _ => true,
         }
     }
@@ -315,7 +341,7 @@ impl<E: Clone> Space<E> {
     ) -> Result<bool, Error<E>> {
         let is_private = self.room.address.kind == Kind::Private;
         let (log, messages) = match job.task {
-            Task::Create(_) => return Ok(true),
+            Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.
             Task::Join(_) | Task::Direct(_) | Task::Act(Action::Leave)
                 if account.is_catching_up =>

@@ -10,6 +10,7 @@ use super::draft::{Draft, FirstRound, Publish};
 use super::jobs::Task;
 use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
+use crate::packet::A_LIST;
 use crate::record::{
     About, Act, Content, Ids, Invitation, Post, Removal, Role, Sanction, Signed, is_name,
 };
@@ -17,9 +18,6 @@ use crate::roster::{Person, Rank};
 use crate::{
     AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
 };
-
-/// So many ids fit in one record.
-const A_LIST: usize = 4000;
 
 /// The messages of a job's scope that it acts on, with their authors.
 pub(super) type Listed = BTreeMap<RecordId, AccountId>;
@@ -31,9 +29,33 @@ pub(super) enum Outcome {
     Left(Entry),
 }
 
+/// What follows a draft's publishes.
+pub(super) enum Next {
+    /// They only prepare for the task.
+    PlanAgain,
+    /// The answer waits until these records, which it was planned on, are stored too.
+    Confirm(Ids, Done),
+    Conclude(Outcome),
+}
+
 impl<'a, E> Draft<'a, E> {
-    /// `None` if the draft only prepares for the task, which must then be planned again.
-    pub fn plan(&mut self, task: &Task, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
+    /// No write is answered while a record that it was planned on has only been read.
+    pub fn plan(&mut self, task: &Task, listed: &Listed) -> Result<Next, Error<E>> {
+        let (basis, outcome) = (&self.room.unconfirmed, self.carry_out(task, listed)?);
+        match (task, &outcome) {
+            // A message does not wait for a turn at the log, or a run of changes would starve it.
+            (Task::Act(_), Some(Outcome::Done(done @ Done::Sent(_)))) if !basis.is_empty() => {
+                return Ok(Next::Confirm(basis.clone(), done.clone()));
+            }
+            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh), _) => {}
+            (Task::Confirm(basis, _), _) => self.confirm(basis),
+            _ => self.confirm(basis),
+        }
+        Ok(outcome.map_or(Next::PlanAgain, Next::Conclude))
+    }
+
+    /// `None` if the draft only prepares for the task.
+    fn carry_out(&mut self, task: &Task, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
         let is_in = self.account.is_in(self.room);
         Ok(Some(match task {
             Task::Create(about) => {
@@ -47,6 +69,7 @@ impl<'a, E> Draft<'a, E> {
                 }
                 self.enter(&About::default())?
             }
+            Task::Confirm(_, done) => Outcome::Done(done.clone()),
             Task::Act(Action::Leave) if !is_in => Outcome::Left(self.back_up(None)),
             _ if !is_in => return Err(Error::NotMember),
             Task::Upkeep => {
@@ -125,12 +148,12 @@ impl<'a, E> Draft<'a, E> {
         let post = Post { salt, name, after: me.purges(), content };
         let post = Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post);
         let secret = room.keyring.current.as_ref();
-        self.last.push(Publish {
-            source: Source::Messages(room.id, secret.map(Secret::id)),
-            topic: room.address.messages(&self.cx.network, secret),
-            payload: Message::payload(None, &post.bytes),
-            keyed: key.map(|_| post.id),
-        });
+        let publish = Publish::new(
+            Source::Messages(room.id, secret.map(Secret::id)),
+            room.address.messages(&self.cx.network, secret),
+            Message::payload(None, &post.bytes),
+        );
+        self.last.push(Publish { keyed: key.map(|_| post.id), ..publish });
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
     }
 
@@ -202,12 +225,11 @@ impl<'a, E> Draft<'a, E> {
     fn back_up(&mut self, joined: Option<Joined>) -> Entry {
         let (account, fact) = (self.account, Fact::Room(self.room.id, joined.map(Box::new)));
         let entry = account.entry(fact, self.cx.now.wall);
-        self.last.push(Publish {
-            source: Source::Backup(account.id()),
-            topic: account.backup(&self.cx.network),
-            payload: account.seal_entries(std::slice::from_ref(&entry), &mut self.cx.rng),
-            keyed: None,
-        });
+        self.last.push(Publish::new(
+            Source::Backup(account.id()),
+            account.backup(&self.cx.network),
+            account.seal_entries(std::slice::from_ref(&entry), &mut self.cx.rng),
+        ));
         entry
     }
 
@@ -267,7 +289,7 @@ impl<'a, E> Draft<'a, E> {
         let sealed = invitation.seal(&from.key, to, network.node, &mut self.cx.rng);
         let payload = sealed.filter(|_| to != from.id()).ok_or(Error::Target)?;
         let (source, topic) = (Source::Inbox(to), to.inbox(network));
-        self.last.push(Publish { source, topic, payload, keyed: None });
+        self.last.push(Publish::new(source, topic, payload));
         Ok(())
     }
 

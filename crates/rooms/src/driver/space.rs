@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Instant, Stamp};
 use bytes::Bytes;
 
-use super::api::{Output, Source};
+use super::api::{Done, Output, Source};
 use super::draft::Draft;
 use super::expiry::Expiry;
 use super::feed::Feed;
@@ -15,7 +15,7 @@ use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
 use crate::{AccountId, KeyId, Kind, Message, Room};
 
-/// A topic that the room has left is read once more after this long, when no send can be on its way.
+/// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 const LINGER: Duration = Duration::from_secs(60);
 /// How often a node looks for what it should publish unasked, unless the retention is very short.
 const UPKEEP: Duration = Duration::from_secs(20);
@@ -173,9 +173,10 @@ impl<E: Clone> Space<E> {
     }
 
     fn drive_topics(&mut self, cx: &mut Cx<E>) {
+        let may_be_alone = self.room.may_have_moved_alone();
         for (key, topic) in &mut self.topics {
             let is_in_use = key.is_none_or(|key| self.room.keyring.in_use.contains(&key));
-            if is_in_use {
+            if is_in_use || (may_be_alone && topic.open_until.is_some()) {
                 topic.open_until = Some(cx.now.instant + LINGER);
             } else if topic.open_until.take_if(|until| *until <= cx.now.instant).is_some() {
                 topic.feed.stop(cx);
@@ -205,6 +206,8 @@ impl<E: Clone> Space<E> {
         let members: Vec<_> = members.collect();
         // They take turns to pay for the room's own needs.
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
+        // A node whose members were all removed may be the only one that has read so.
+        let witness = members.get(payer).map(|it| it.id()).or(self.accounts.first().copied());
         let needy = members.into_iter().enumerate().filter(|(index, account)| {
             let mut draft = Draft::new(cx, room, account, due);
             draft.upkeep(*index == payer);
@@ -212,6 +215,10 @@ impl<E: Clone> Space<E> {
         });
         for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
             _ = self.enqueue(cx, None, account, Task::Upkeep);
+        }
+        if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
+            let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
+            _ = self.enqueue(cx, None, account, task);
         }
     }
 }

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use membership::Credential;
 
 use super::{Carrier, Part, Room, Scope};
-use crate::crypto::{self, Secret};
+use crate::crypto::Secret;
 use crate::keyring::Keyring;
-use crate::packet::{Item, unpack};
+use crate::packet::{Item, credential_id, unpack};
 use crate::record::{Act, Change, Signed};
 use crate::roster::Roster;
 use crate::{KeyId, Kind, Network, RecordId};
@@ -55,7 +55,8 @@ impl Room {
         readers: impl FnOnce() -> Vec<Identity>,
     ) -> Settled {
         let mut settled = Settled::default();
-        let has_keys = self.address.kind == Kind::Private && (self.news.changes || self.news.keys);
+        let has_news = self.news.changes || self.news.keys;
+        let has_keys = self.address.kind == Kind::Private && has_news;
         let readers = if has_keys { readers() } else { Vec::new() };
         // A key may open a grant, whose holder's word for older keys then counts.
         let mut has_grown = false;
@@ -72,6 +73,9 @@ impl Room {
             let known = mem::take(&mut self.keyring.checked);
             self.keyring = Keyring::of(&self.roster, self.records(), &self.secrets, &known);
             self.news.unsaved.extend((self.keyring.checked != known).then_some(Part::Checked));
+        }
+        if has_news {
+            self.unconfirmed = self.find_unconfirmed();
         }
         if mem::take(&mut self.news.nodes) {
             let sound =
@@ -94,6 +98,9 @@ impl Room {
         match item {
             Item::Change(bytes) => self.take_change(carrier, bytes),
             Item::Credential(node, it) => self.take_credential(network, carrier, node, *it),
+            Item::Receipt(sent_at, ids) => {
+                self.note_stored(carrier.origin, &ids, sent_at.min(carrier.sent_at));
+            }
             Item::Sealed(..) if self.address.kind != Kind::Private => {}
             Item::Sealed(key, sealed) => self.take_sealed(network, carrier, key, sealed),
         }
@@ -136,6 +143,7 @@ impl Room {
 
     pub(super) fn drop_record(&mut self, id: RecordId) {
         let Some((record, _)) = self.records.remove(&id) else { return };
+        self.stored.remove(&id);
         if let Act::Presence(presence) = &record.body.act {
             let all = self.presences.entry(record.author).or_default();
             all.remove(&(presence.version, id));
@@ -156,7 +164,7 @@ impl Room {
         node: NodeId,
         it: Credential,
     ) {
-        let key = (node, RecordId(crypto::hash("ledgerpost 3 shown credential", &it)));
+        let key = (node, credential_id(&it));
         match self.credentials.get_mut(&key) {
             Some((_, copied)) => *copied = carrier.sent_at.max(*copied),
             None if network.is_genuine(&node, &it) => {
@@ -181,7 +189,7 @@ impl Room {
                             _ => !it.is_plain(),
                         }),
                     Item::Credential(..) => true,
-                    Item::Sealed(..) => false,
+                    Item::Sealed(..) | Item::Receipt(..) => false,
                 });
             return items.for_each(|item| self.take(network, carrier, item));
         }

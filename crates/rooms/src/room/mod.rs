@@ -1,6 +1,7 @@
 //! One room's records as a node holds them.
 
 mod intake;
+mod receipts;
 mod saved;
 mod upkeep;
 mod view;
@@ -17,7 +18,7 @@ pub(crate) use saved::Part;
 pub use view::{Member, Message, Scope};
 
 use crate::keyring::{Keyring, Secrets};
-use crate::record::{Change, Signed};
+use crate::record::{Change, Ids, Signed};
 use crate::roster::Roster;
 use crate::{AccountId, Address, KeyId, RecordId, RoomId};
 
@@ -35,6 +36,8 @@ pub struct Room {
     records: BTreeMap<RecordId, (Signed<Change>, Carrier)>,
     /// By their nodes and hashes.
     credentials: BTreeMap<(NodeId, RecordId), (Credential, Stamp)>,
+    /// The times of the latest copies of records and credentials that are known to be [stored](receipts).
+    stored: BTreeMap<RecordId, Stamp>,
     pub(crate) secrets: Secrets,
     /// Sealed items whose keys have not come.
     unopened: VecDeque<(KeyId, Bytes, Carrier)>,
@@ -53,6 +56,8 @@ pub struct Room {
     // What follows from those, as of the last `settle`.
     pub(crate) roster: Roster,
     pub(crate) keyring: Keyring,
+    /// The records that those two rest on, and that have only been read.
+    pub(crate) unconfirmed: Ids,
     /// By author and version.
     presences: BTreeMap<AccountId, BTreeSet<(u64, RecordId)>>,
     /// The messages that each account has deleted, which counts for its own.
@@ -81,6 +86,7 @@ impl Room {
             id: address.id(),
             records: BTreeMap::new(),
             credentials: BTreeMap::new(),
+            stored: BTreeMap::new(),
             secrets: Secrets::new(),
             unopened: VecDeque::new(),
             unopened_bytes: 0,
@@ -91,6 +97,7 @@ impl Room {
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),
+            unconfirmed: Ids::new(),
             presences: BTreeMap::new(),
             retracted: BTreeSet::new(),
             invited: BTreeSet::new(),

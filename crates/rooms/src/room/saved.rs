@@ -1,9 +1,12 @@
 //! A room as the rows that a node saves.
+//!
+//! That of a record or a credential ends with the time of its latest stored copy, if one is known.
 
 use std::collections::BTreeSet;
 use std::mem;
 
-use base::{NodeId, codec};
+use base::{NodeId, Stamp, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Room;
@@ -38,8 +41,10 @@ impl Room {
             Part::Head => {
                 Some(codec::encode(&(self.address, self.has_skipped || !self.unopened.is_empty())))
             }
-            Part::Record(id) => self.records.get(&id).map(|it| codec::encode(&(&it.0.bytes, it.1))),
-            Part::Credential(node, id) => self.credentials.get(&(node, id)).map(codec::encode),
+            Part::Record(id) => self.records.get(&id).map(|it| self.row(id, &(&it.0.bytes, it.1))),
+            Part::Credential(node, id) => {
+                self.credentials.get(&(node, id)).map(|it| self.row(id, it))
+            }
             Part::Secret(id) => self.secrets.get(&id).map(codec::encode),
             Part::Checked => Some(codec::encode(&self.keyring.checked)),
         }
@@ -54,17 +59,28 @@ impl Room {
     pub(crate) fn load(&mut self, part: Part, value: &[u8]) -> Option<()> {
         match part {
             Part::Head => return None,
-            Part::Record(_) => {
-                let (bytes, carrier) = decode(value)?;
+            Part::Record(id) => {
+                let (bytes, carrier) = self.load_row(id, value)?;
                 self.hold(Signed::trust(bytes, &self.id)?, carrier);
             }
             Part::Credential(node, id) => {
-                self.credentials.insert((node, id), decode(value)?);
+                let credential = self.load_row(id, value)?;
+                self.credentials.insert((node, id), credential);
                 self.news.nodes = true;
             }
             Part::Secret(id) => _ = self.secrets.insert(id, decode(value)?),
             Part::Checked => self.keyring.checked = decode(value)?,
         }
         Some(())
+    }
+
+    fn row(&self, id: RecordId, value: &impl Serialize) -> Vec<u8> {
+        [codec::encode(value), self.stored.get(&id).map(codec::encode).unwrap_or_default()].concat()
+    }
+
+    fn load_row<T: DeserializeOwned>(&mut self, id: RecordId, row: &[u8]) -> Option<T> {
+        let (value, rest) = codec::decode_prefix(row).ok()?;
+        self.stored.extend(decode::<Stamp>(rest).map(|sent_at| (id, sent_at)));
+        Some(value)
     }
 }

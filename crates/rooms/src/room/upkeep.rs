@@ -1,30 +1,27 @@
 //! Outliving the retention: what a node publishes again, and what it forgets.
 
-use std::cmp::Reverse;
 use std::iter;
 use std::time::Duration;
 
 use base::Stamp;
 
 use super::{Part, Room};
-use crate::packet::Item;
+use crate::packet::{Item, credential_id};
 use crate::record::{Act, Change, Ids, Signed};
 use crate::{Message, Network, RecordId};
 
-/// A move carries so many of the latest removals, in case the publish of one had failed.
-const CARRIED_REMOVALS: usize = 4;
 /// A node whose clock is slow takes every message for postdated.
 const MAX_POSTDATED: usize = 1 << 14;
 
 impl Room {
-    /// The records that must last, and have had no copy since `due`. Any member may publish them again.
+    /// The records that must last, and have had no copy stored since `due`. Any member may publish them again.
     pub(crate) fn fading(&self, due: Stamp) -> impl Iterator<Item = &Signed<Change>> {
         let current = self.keyring.current.map(|it| it.id());
         let lasts = move |record: &&Signed<Change>| match &record.body.act {
             Act::Key(key) => Some(key.id) == current && self.roster.has_member(record.author),
             _ => self.roster.lasting.contains(&record.id),
         };
-        self.records.values().filter(move |it| it.1.sent_at < due).map(|it| &it.0).filter(lasts)
+        self.records().filter(move |it| !self.is_stored_since(it.id, due)).filter(lasts)
     }
 
     pub(crate) fn note_postdated(&mut self, message: &Message) {
@@ -47,28 +44,26 @@ impl Room {
         outlived.map(|(record, _)| record)
     }
 
-    /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's if it is missing.
+    /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's unless it is stored.
     pub(crate) fn fading_credentials(&self, network: &Network, due: Stamp) -> Vec<Item> {
         let is_here = |node| {
             self.records().any(|it| matches!(&it.body.act, Act::Presence(it) if it.node == node))
         };
         let all = self.credentials.iter();
-        let fading = all.clone().filter(|((node, _), (_, copied))| *copied < due && is_here(*node));
-        let own = network.credential.iter().filter(|own| all.clone().all(|(_, it)| it.0 != **own));
+        let fading = all.filter(|((node, _), (_, copied))| *copied < due && is_here(*node));
+        let own = network.credential.iter().filter(|_| self.lacks_credential(network));
         let wanted = fading.map(|(key, it)| (key.0, &it.0)).chain(own.map(|it| (network.node, it)));
         wanted.map(|(node, it)| Item::Credential(node, Box::new(it.clone()))).collect()
+    }
+
+    /// Whether this node has a credential that the log is not known to hold.
+    pub(crate) fn lacks_credential(&self, network: &Network) -> bool {
+        network.credential.as_ref().is_some_and(|it| !self.stored.contains_key(&credential_id(it)))
     }
 
     /// The grant `id`, and those that it was made under.
     pub(crate) fn chain(&self, id: Option<RecordId>) -> impl Iterator<Item = &Signed<Change>> {
         iter::successors(id.and_then(|id| self.record(id)), |it| self.record(it.body.under?))
-    }
-
-    pub(crate) fn latest_removals(&self) -> impl Iterator<Item = &Signed<Change>> {
-        let valid = self.roster.valid.iter().filter_map(|id| self.records.get(id));
-        let mut all: Vec<_> = valid.filter(|it| matches!(it.0.body.act, Act::Remove(_))).collect();
-        all.sort_by_key(|(_, carrier)| Reverse(carrier.sent_at));
-        all.into_iter().take(CARRIED_REMOVALS).map(|(record, _)| record)
     }
 
     /// What has had no copy since then concerns no message that is still kept.
@@ -94,6 +89,7 @@ impl Room {
             self.drop_record(id);
         }
         for ((node, id), _) in self.credentials.extract_if(.., |_, it| it.1 < horizon) {
+            self.stored.remove(&id);
             self.news.unsaved.insert(Part::Credential(node, id));
             self.news.nodes = true;
         }

@@ -228,6 +228,13 @@ fn one_who_raced_a_removal_that_crashed_gets_in_by_a_new_link_an_invitation_or_i
     }
 }
 
+fn await_notice(world: &mut World, watcher: &mut Modified) {
+    while !watcher.records.iter().any(|it| matches!(it.body.act, record::Act::Closing { .. })) {
+        world.run(SECOND / 20);
+        watcher.study(world);
+    }
+}
+
 #[test]
 fn a_moderator_who_sees_the_links_closing_gains_nothing_before_his_removal() {
     let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
@@ -237,10 +244,8 @@ fn a_moderator_who_sees_the_links_closing_gains_nothing_before_his_removal() {
     let [mut moderator, mut holder] = [(); 2].map(|()| Modified::of(&world, mal, room));
     holder.learn_link(&link);
     holder.keys.swap(0, 1);
-    let (before, removal) = (world.traffic(), world.start(ada, Request::In(room, remove(mal))));
-    while world.traffic() == before {
-        world.run(SECOND / 20);
-    }
+    let removal = world.start(ada, Request::In(room, remove(mal)));
+    await_notice(&mut world, &mut holder);
     for _ in 0..2 {
         moderator.ban(&mut world, bob.id);
         moderator.fight_back(&mut world, 1, [].into());
@@ -264,10 +269,8 @@ fn one_who_sees_a_link_closing_cannot_admit_another_account_before_his_removal()
     let mut holder = Modified::new(&world, other, link.address);
     holder.learn_link(&link);
     holder.keys.swap(0, 1);
-    let (before, removal) = (world.traffic(), world.start(ada, Request::In(room, remove(mal))));
-    while world.traffic() == before {
-        world.run(SECOND / 20);
-    }
+    let removal = world.start(ada, Request::In(room, remove(mal)));
+    await_notice(&mut world, &mut holder);
     holder.fight_back(&mut world, 2, [].into());
     world.finish(removal).unwrap();
     assert_eq!(world.members(ada, room).len(), 1, "his other account is a member");

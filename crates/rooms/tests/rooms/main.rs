@@ -8,4 +8,5 @@ mod moderation;
 mod modified;
 mod promises;
 mod retention;
+mod unstored;
 mod world;

@@ -1,7 +1,7 @@
 //! Nodes that run a driver each, on topics that keep only the network's promises.
 //!
 //! A whole read has all that was acknowledged before it began, in any order. A stream misses nothing, but
-//! may be late. A publish that fails may be stored, even much later.
+//! may be late. A publish that fails may be stored, even much later, or be shown by some streams and lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +42,15 @@ pub struct Node {
     /// How late its streams are.
     pub lag: Duration,
     pub reads: usize,
+    pub mishap: Option<Mishap>,
+}
+
+/// A publish reaches one store, which shows it to some streams and is then lost.
+pub struct Mishap {
+    /// So many of the node's publishes come before it.
+    pub after: usize,
+    /// The nodes whose streams show it.
+    pub witnesses: Vec<usize>,
 }
 
 pub struct Stored {
@@ -58,6 +67,7 @@ impl Stored {
 
 enum Event {
     Store(TopicId, base::Message),
+    Glimpse(TopicId, base::Message),
     Acknowledge(Ticket, Result<Stamp, &'static str>),
     Read(Ticket, TopicId, usize, bool),
     Page(Ticket, Result<Page, &'static str>),
@@ -118,6 +128,7 @@ impl World {
             is_cut_off,
             lag,
             reads,
+            mishap: None,
         });
         self.nodes.len() - 1
     }
@@ -330,6 +341,11 @@ impl World {
                 self.topics.entry(topic).or_default().push(Stored { message, at: self.now });
             }
             _ if life != node.life => {}
+            Event::Glimpse(topic, message) => {
+                for (ticket, (_, next)) in node.streams.iter().filter(|it| it.1.0 == topic) {
+                    node.driver.on_event(*ticket, Some(message.clone()), next.to_string());
+                }
+            }
             Event::Acknowledge(ticket, result) => node.driver.on_published(ticket, result),
             Event::Page(ticket, page) => node.driver.on_page(ticket, page),
             Event::Read(ticket, topic, from, first_only) => {
@@ -374,6 +390,15 @@ impl World {
             Output::Publish { ticket, topic, payload, .. } => {
                 assert!(payload.len() <= base::MAX_PAYLOAD);
                 let (message, luck) = (self.message(index, payload), self.luck(index));
+                let mishap = &mut self.nodes[index].mishap;
+                if let Some(Mishap { witnesses, .. }) = mishap.take_if(|it| it.after == 0) {
+                    for witness in witnesses {
+                        self.plan(witness, STEP, Event::Glimpse(topic.id(), message.clone()));
+                    }
+                    let failure = Event::Acknowledge(ticket, Err("unavailable"));
+                    return self.plan(index, 2 * STEP, failure);
+                }
+                mishap.iter_mut().for_each(|it| it.after -= 1);
                 let (result, there, back) =
                     (luck.map(|()| message.key.sent_at), self.delay(), self.delay());
                 if luck.is_ok() || (!self.nodes[index].is_cut_off && self.rng.bool()) {

@@ -70,7 +70,7 @@ impl From<Error<Refusal>> for Failure {
             }
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Closing | Stale | Unread => Code::Unavailable,
+            Closing | Stale | Unread | Unconfirmed => Code::Unavailable,
         };
         Refusal::new(code, error.to_string()).into()
     }

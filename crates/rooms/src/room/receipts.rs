@@ -1,0 +1,66 @@
+//! Which records are known to be stored.
+//!
+//! A stream or a page can show a publish that failed, and that lies on one store. So a record is *stored*
+//! only once this node has had a publish of it acknowledged, or has read another node's receipt for one.
+//! A receipt follows an acknowledgement, and so proves it though the receipt itself may be lost.
+
+use base::{NodeId, Stamp};
+
+use super::{Part, Room};
+use crate::RecordId;
+use crate::record::{Act, Change, Ids, Signed};
+
+/// Receipts may come before their records. Forgetting one costs only a publish.
+const MAX_EARLY: usize = 1 << 14;
+
+impl Room {
+    /// A publish of these records, or of credentials of `node`, was acknowledged with this time.
+    pub(crate) fn note_stored(&mut self, node: NodeId, ids: &Ids, sent_at: Stamp) {
+        for &id in ids {
+            self.stored.entry(id).and_modify(|it| *it = sent_at.max(*it)).or_insert(sent_at);
+            if self.records.contains_key(&id) {
+                self.news.unsaved.insert(Part::Record(id));
+            } else if self.credentials.contains_key(&(node, id)) {
+                self.news.unsaved.insert(Part::Credential(node, id));
+            }
+            self.unconfirmed.remove(&id);
+        }
+        if self.stored.len() > self.records.len() + self.credentials.len() + MAX_EARLY {
+            let credentials: Ids = self.credentials.keys().map(|(_, id)| *id).collect();
+            self.stored.retain(|id, _| self.records.contains_key(id) || credentials.contains(id));
+        }
+    }
+
+    /// Whether a copy from `due` or later is stored.
+    pub(crate) fn is_stored_since(&self, id: RecordId, due: Stamp) -> bool {
+        // Anybody can write a receipt, which must not put off a renewal by itself.
+        let copied = self.records.get(&id).map(|(_, carrier)| &carrier.sent_at);
+        self.stored.get(&id).min(copied) >= Some(&due)
+    }
+
+    /// Those of these records that have only been read.
+    pub(crate) fn only_read(&self, ids: &Ids) -> impl Iterator<Item = &Signed<Change>> {
+        ids.iter().filter(|id| !self.stored.contains_key(id)).filter_map(|id| self.record(*id))
+    }
+
+    /// Whether other nodes may lack a change that has moved the room.
+    pub(crate) fn may_have_moved_alone(&self) -> bool {
+        self.only_read(&self.unconfirmed)
+            .any(|it| it.is_plain() && !matches!(it.body.act, Act::Key(_)))
+    }
+
+    pub(super) fn find_unconfirmed(&self) -> Ids {
+        let (roster, current) = (&self.roster, self.keyring.current.map(|it| it.id()));
+        let counts = |record: &&Signed<Change>| match &record.body.act {
+            Act::Key(key) => Some(key.id) == current && roster.has_member(record.author),
+            Act::OldKeys { under, .. } => {
+                Some(*under) == current && roster.has_member(record.author)
+            }
+            // Each closer builds only on its own.
+            Act::Closing { .. } => false,
+            _ => roster.rests_on(record.id),
+        };
+        let read = self.records().filter(|it| !self.stored.contains_key(&it.id));
+        read.filter(counts).map(|it| it.id).collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! Records that a node has read, and that no store holds.
+
+use rooms::record::Role;
+use rooms::*;
+
+use crate::world::*;
+
+/// The request fails at a publish that only `witness` gets to read, after so many that succeed.
+#[track_caller]
+fn fail(world: &mut World, who: Who, request: Request, after: usize, witness: Who) {
+    world.run(SECOND);
+    world.nodes[who.node].mishap = Some(Mishap { after, witnesses: vec![witness.node] });
+    assert_eq!(world.ask(who, request), Err(Error::Network("unavailable")));
+}
+
+/// The node is cut off as soon as the retry is acknowledged.
+#[track_caller]
+fn fail_and_retry(world: &mut World, who: Who, request: Request, after: usize) {
+    fail(world, who, request.clone(), after, who);
+    world.ask(who, request).unwrap();
+    world.nodes[who.node].is_cut_off = true;
+    world.run(SECOND);
+}
+
+#[test]
+fn a_message_reaches_all_though_its_key_was_only_read() {
+    for is_own_key in [true, false] {
+        let (mut world, all @ [ada, bob, cy, di]) = World::of(["Ada", "Bob", "Cy", "Di"]);
+        let room = world.room(Kind::Private, &all);
+        world.act(di, room, Action::Leave);
+        let mover = if is_own_key { ada } else { cy };
+        fail(&mut world, mover, Request::In(room, send("failed")), 0, ada);
+        world.say(ada, room, "acknowledged");
+        world.nodes[ada.node].is_cut_off = true;
+        world.all_see(&[bob, cy], room, &["acknowledged"]);
+    }
+}
+
+#[test]
+fn a_message_whose_key_cannot_be_stored_is_not_acknowledged() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(cy, room, Action::Leave);
+    fail(&mut world, bob, Request::In(room, send("failed")), 0, ada);
+    world.nodes[ada.node].mishap = Some(Mishap { after: 1, witnesses: Vec::new() });
+    assert_eq!(world.try_to(ada, room, send("in doubt")), Err(Error::Unconfirmed));
+}
+
+#[test]
+fn a_node_that_alone_has_read_a_move_misses_nothing_of_the_old_topic() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    fail(&mut world, ada, Request::In(room, remove(cy)), 0, ada);
+    for _ in 0..90 * 20 {
+        world.nodes[ada.node].mishap = Some(Mishap { after: 0, witnesses: Vec::new() });
+        world.run(SECOND / 20);
+    }
+    world.say(bob, room, "news");
+    world.all_see(&[ada], room, &["news"]);
+}
+
+#[test]
+fn the_retry_of_a_demotion_holds() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.say(bob, room, "stays");
+    fail_and_retry(&mut world, ada, Request::In(room, appoint(bob, Role::Member)), 0);
+    assert_eq!(world.role(bob, room), Some(Role::Member));
+}
+
+#[test]
+fn the_retry_of_an_unban_holds() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let link = world.link(ada, room);
+    world.act(ada, room, ban(bob));
+    fail_and_retry(&mut world, ada, Request::In(room, Action::Unban(bob.id)), 0);
+    world.enter(bob, Request::Join(link));
+}
+
+#[test]
+fn the_retry_of_an_invitation_holds() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &[ada]);
+    fail_and_retry(&mut world, ada, Request::In(room, Action::Invite(bob.id)), 0);
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn the_retry_of_a_leave_holds_and_keeps_the_messages() {
+    for kind in [Kind::Private, Kind::Public] {
+        let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(kind, &all);
+        world.say(bob, room, "bye");
+        fail_and_retry(&mut world, bob, Request::In(room, Action::Leave), 0);
+        assert_eq!(world.members(ada, room).len(), 1);
+        world.all_see(&[ada], room, &["bye"]);
+    }
+}
+
+#[test]
+fn the_retry_of_closing_links_holds() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let link = world.link(ada, room);
+    world.enter(bob, Request::Join(link));
+    // The notice and its receipt come first.
+    fail_and_retry(&mut world, ada, Request::In(room, Action::CloseLinks { undo: true }), 2);
+    assert_eq!(world.role(bob, room), None);
+}
+
+#[test]
+fn the_retry_of_a_join_holds() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let (room, cy) = (world.room(Kind::Public, &all), world.add_account(bob.node, "Cy"));
+    let link = world.link(ada, room);
+    fail_and_retry(&mut world, cy, Request::Join(link), 0);
+    assert_eq!(world.names(ada, room), ["Ada", "Bob", "Cy"]);
+}
+
+#[test]
+fn the_retry_of_purging_ones_own_messages_holds() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.say(bob, room, "regretted");
+    fail_and_retry(&mut world, bob, Request::In(room, Action::Purge(bob.id)), 0);
+    world.all_see(&[ada], room, &[]);
+}
+
+#[test]
+fn a_removal_that_one_node_has_read_reaches_all_even_from_its_target_and_after_a_restart() {
+    for witness in 0..3 {
+        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(Kind::Private, &all);
+        world.say(cy, room, "stays");
+        fail(&mut world, ada, Request::In(room, remove(cy)), 0, all[witness]);
+        world.restart(witness);
+        world.all_see(&[ada, bob], room, &["stays"]);
+        assert_eq!([ada, bob].map(|it| world.names(it, room)), [["Ada", "Bob"]; 2]);
+    }
+}
+
+#[test]
+fn a_receipt_spares_others_a_publish_even_after_their_restart() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, remove(cy));
+    world.run(SECOND);
+    let (before, _) = world.traffic();
+    world.restart(bob.node);
+    world.say(bob, room, "hello");
+    world.run(60 * SECOND);
+    assert_eq!(world.traffic().0, before + 1);
+}
