@@ -3,7 +3,7 @@
 //! A line's speed is unknown. So the window grows while the quickest piece of each round is about as quick
 //! as any has been, and shrinks when all of them have met a queue.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,17 +21,27 @@ const SLOWEST: Duration = Duration::from_secs(2);
 /// After so long a pause, the line is measured anew.
 const IDLE: Duration = Duration::from_secs(10);
 const MAX_WAIT: Duration = Duration::from_secs(3);
+/// A user keeps their place for so long after their last piece came, which outlasts a client's pauses.
+const ABSENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Window {
     state: Mutex<State>,
-    /// Each user's pieces wait in a line of their own, and its first in the common one. So users take turns.
-    users: Mutex<HashMap<u32, Arc<Line>>>,
-    common: Line,
-    freed: Notify,
+    turns: Mutex<Turns>,
 }
 
-type Line = tokio::sync::Mutex<()>;
+/// Users take turns. One goes to the back only when served, so a piece that is refused loses no place.
+#[derive(Default)]
+struct Turns {
+    last: u64,
+    /// Each user's place, and when their last piece came.
+    places: HashMap<u32, (u64, Instant)>,
+    /// The pieces that wait, by their users and in the order of their coming.
+    waiting: BTreeMap<(u32, u64), Arc<Notify>>,
+}
+
+/// A piece among those that wait.
+struct Waiting<'a>(&'a Mutex<Turns>, (u32, u64));
 
 #[derive(Default)]
 struct State {
@@ -57,20 +67,57 @@ impl Window {
         let start = Instant::now();
         let result = work.await;
         self.state.lock().leave(result.is_ok().then(|| start.elapsed()));
-        self.freed.notify_one();
+        self.turns.lock().wake();
         result
     }
 
     async fn enter(&self, user: u32) {
-        let own = {
-            let mut users = self.users.lock();
-            users.retain(|_, line| Arc::strong_count(line) > 1);
-            users.entry(user).or_default().clone()
-        };
-        let _first = (own.lock().await, self.common.lock().await);
-        while !self.state.lock().try_enter() {
-            self.freed.notified().await;
+        let bell = Arc::new(Notify::new());
+        let piece = Waiting(&self.turns, self.turns.lock().add(user, bell.clone()));
+        while !self.try_enter(&piece) {
+            bell.notified().await;
         }
+    }
+
+    fn try_enter(&self, &Waiting(_, piece @ (user, _)): &Waiting) -> bool {
+        let mut turns = self.turns.lock();
+        let enters = turns.first() == Some(piece) && self.state.lock().try_enter();
+        if enters {
+            let back = turns.next_place();
+            turns.places.insert(user, (back, Instant::now()));
+        }
+        enters
+    }
+}
+
+impl Turns {
+    fn add(&mut self, user: u32, bell: Arc<Notify>) -> (u32, u64) {
+        let (back, now) = (self.next_place(), Instant::now());
+        self.places.retain(|_, (_, at)| now - *at < ABSENCE);
+        self.places.entry(user).or_insert((back, now)).1 = now;
+        self.waiting.insert((user, back), bell);
+        (user, back)
+    }
+
+    fn next_place(&mut self) -> u64 {
+        self.last += 1;
+        self.last
+    }
+
+    fn first(&self) -> Option<(u32, u64)> {
+        self.waiting.keys().copied().min_by_key(|(user, _)| self.places.get(user))
+    }
+
+    fn wake(&self) {
+        self.first().iter().for_each(|piece| self.waiting[piece].notify_one());
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut turns = self.0.lock();
+        turns.waiting.remove(&self.1);
+        turns.wake();
     }
 }
 
@@ -124,6 +171,25 @@ mod tests {
     #[test]
     fn the_window_opens_on_a_quick_line_and_stays_narrow_on_a_slow_one() {
         assert_eq!([100, 150_000].map(|it| widest(Duration::from_micros(it))), [WIDEST, 2]);
+    }
+
+    #[tokio::test]
+    async fn a_user_whose_piece_waited_in_vain_keeps_their_place() {
+        let (window, order) = (Window::default(), Mutex::new(Vec::new()));
+        let piece = async |user, time| {
+            let work = async {
+                order.lock().push(user);
+                tokio::time::sleep(time).await;
+                Ok(())
+            };
+            window.run(user, work).await
+        };
+        let retry = async {
+            piece(2, Duration::ZERO).await.unwrap_err();
+            tokio::try_join!(biased; piece(3, Duration::ZERO), piece(2, Duration::ZERO))
+        };
+        tokio::try_join!(biased; piece(1, MAX_WAIT * 3 / 2), retry).unwrap();
+        assert_eq!(*order.lock(), [1, 2, 3]);
     }
 
     #[test]
