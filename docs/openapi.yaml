@@ -1624,7 +1624,7 @@ components:
     Room:
       type: object
       additionalProperties: false
-      required: [id, kind, name, description, open, peer, role, banned, held_up, notify, read, unread, mentions]
+      required: [id, kind, name, description, open, peer, role, banned, left, held_up, notify, read, unread, mentions]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         kind: { $ref: "#/components/schemas/RoomKind" }
@@ -1632,8 +1632,9 @@ components:
         description: { type: string }
         open: { type: boolean }
         peer: { oneOf: [{ $ref: "#/components/schemas/AccountId" }, { type: "null" }] }
-        role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who was removed." }
+        role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who was removed, or has left." }
         banned: { type: boolean }
+        left: { type: boolean, description: "You have left it through another node, or by a call that has not succeeded yet. `leave` takes it off the list." }
         held_up: { type: [string, "null"] }
         notify: { $ref: "#/components/schemas/Level" }
         read: { type: integer, description: "The position up to which the room has been read." }

@@ -17,7 +17,19 @@ The present alone would let a wrong clock silence the room. Cursors and floors l
 At first a new room's floor was set just after its join was answered. On a busy machine, a greeting could be stamped in between, and then never notified.
 Forty joins, each with a greeting, missed one in 10 of 18 runs on three overloaded cores. With the floor set before the answer, none of 36 runs did.
 
-Levels are not in the account's backup or export. That would change a format which other nodes read, to spare a few clicks after a move.
+Levels first had a table of their own, to spare a change of the export's format. So a muted room rang again after a move. They are now part of the account, and its export and backup carry them as they do ignored people.
+
+## Age without a clock
+
+Nothing notified that was over a day old, by the sender's time against the node's. With the node's clock two days ahead, a test got no notification at all.
+
+| option | verdict |
+|---|---|
+| the neighbours' median clock | It is wrong when all clocks are, and a retry keeps a wrong first time. |
+| no limit | A receiver that comes back after weeks would get all of them. |
+| **how long the node has had the message, by its monotonic clock** | chosen. It notes the timeline's number every ten minutes. A node that was off for days now tells of what is still unread from then. |
+
+An invitation counted as earlier than a subscription by its time too, with 12 s to spare. After an import, one from just before did notify. Subscribing now waits for the inbox's first read, and so knows which were there.
 
 ## Deletions that the node has yet to hear of
 
@@ -63,6 +75,7 @@ At first a subscription that found the node's 64 slots taken looked again after 
 Now it waits in a queue.
 
 Without the limit of 8 requests an account, three accounts with silent webhooks held another's up for the whole timeout of 10 s.
-Eight accounts can still do that, with receivers that have not failed before.
+Eight accounts could still do that, with receivers that had not failed before. Now the last third of the slots goes only to accounts that have no request under way, so it takes forty.
+The 128 sockets are split 96 to 32, where they were even. Freeing a slot after 2 s of silence would bound the wait for any number of accounts, but needs five times the sockets, which the node does not reserve.
 
 Ten rules were taken out one by one, to see a test fail for each. None failed without the wait for a room to be read after a start, so that got a test of its own.

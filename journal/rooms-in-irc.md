@@ -54,3 +54,5 @@ Each has a test that failed first.
 | `KICK &room a,b\|1f2e3d4c` removed only the last, and a room in a list was empty or ignored. | A list was read as one name. | 407. |
 | A renamed room's old channel was no room. | It was found by its whole name. | It is found by its id too. |
 | One who logged in while `rooms.db` was read again got all history as live lines. | It is all news to a fresh cursor. | What they had read is left out. Unread messages still come. |
+| Leaving a private room gave a `KICK`. | A leave publishes one's own removal a round trip before the room goes off the list, and that looked like any removal. | `me` says `left` meanwhile. Hiding the room would have left nothing to retry after a leave that failed halfway. |
+| One who rejoined after 2,000 messages got them as live lines. | They came after the join, as a slow clock's new message would. | What comes while a room catches up goes by its time. |

@@ -16,11 +16,16 @@ const EXPORT: &str = "account1.";
 /// Past this many, one that is two retentions old goes, or else the oldest from the node that has sent most.
 const MAX_INVITATIONS: usize = 200;
 
+/// No position or time is higher, so JavaScript holds each exactly.
+pub const MAX_POSITION: u64 = 1 << 53;
+
 pub(crate) type Marks = BTreeMap<RoomId, Mark>;
+type Levels = BTreeMap<RoomId, Level>;
 
 /// How far an account has read a room. Each timeline has its own order, so this also says what was read.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Mark {
+    /// A number that only the timeline which made it has given out.
     pub timeline: u64,
     /// In that timeline.
     pub position: u64,
@@ -38,6 +43,21 @@ impl Mark {
     }
 }
 
+/// Which of a room's messages notify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    None,
+    Mentions,
+    All,
+}
+
+impl Level {
+    pub fn default_for(kind: Kind) -> Self {
+        if kind == Kind::Direct { Self::All } else { Self::Mentions }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     #[serde(serialize_with = "write_key", deserialize_with = "read_key")]
@@ -49,6 +69,9 @@ pub struct Account {
     pub(crate) inbox: BTreeMap<RecordId, Invited>,
     pub marks: Marks,
     pub(crate) versions: BTreeMap<Subject, Version>,
+    /// Only those that its user has chosen.
+    #[serde(deserialize_with = "read_levels")]
+    pub(crate) levels: Levels,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
     pub is_catching_up: bool,
@@ -75,20 +98,34 @@ pub struct Invited {
     bytes: Bytes,
 }
 
+impl Joined {
+    pub(crate) fn is_sound(&self, room: RoomId) -> bool {
+        room == self.address.id() && self.at.0 <= MAX_POSITION
+    }
+}
+
 impl Account {
     pub(crate) fn new(key: Identity, name: String) -> Self {
-        let (rooms, ignored, inbox, marks, versions) = Default::default();
-        Self { key, name, rooms, ignored, inbox, marks, versions, is_catching_up: false }
+        let (rooms, ignored, inbox, marks, versions, levels) = Default::default();
+        Self { key, name, rooms, ignored, inbox, marks, versions, levels, is_catching_up: false }
     }
 
     pub fn id(&self) -> AccountId {
         AccountId::of(&self.key)
     }
 
-    /// How far it has read `room`. All from before it joined counts as read.
+    /// That of a room on its list.
+    pub fn level(&self, room: RoomId) -> Level {
+        self.levels
+            .get(&room)
+            .copied()
+            .unwrap_or(Level::default_for(self.rooms[&room].address.kind))
+    }
+
+    /// How far it has read `room`. Until it has a mark there, all from before it joined counts as read.
     pub fn mark(&self, room: RoomId) -> u64 {
         let joined = self.rooms.get(&room).map(|it| it.at.0);
-        joined.max(self.marks.get(&room).map(|it| it.position)).unwrap_or(0)
+        self.marks.get(&room).map(|it| it.position).or(joined).unwrap_or(0)
     }
 
     /// Within one timeline a mark never goes back. Returns whether it was taken.
@@ -111,15 +148,23 @@ impl Account {
     pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
         let is_sound = |(_, it): &(NetworkId, Self)| {
             is_name(&it.name)
-                && it.rooms.len().max(it.ignored.len()) <= MAX_ROOMS
+                && it.rooms.len().max(it.ignored.len()).max(it.levels.len()) <= MAX_ROOMS
                 && it.inbox.len() <= MAX_INVITATIONS
-                && it.rooms.iter().all(|(id, joined)| *id == joined.address.id())
+                && it.rooms.iter().all(|(id, joined)| joined.is_sound(*id))
+                && it.marks.iter().all(|(id, mark)| {
+                    it.rooms.contains_key(id) && mark.position.max(mark.since.0) <= MAX_POSITION
+                })
         };
         match from_text(EXPORT, text).filter(is_sound) {
             Some((id, account)) if id == network.charter.network() => Ok(account),
             Some(_) => Err("that account belongs to another network"),
             None => Err("that is not a whole exported account; copy it again"),
         }
+    }
+
+    /// The invitations that await an answer, whether or not they are shown.
+    pub fn unanswered(&self) -> impl Iterator<Item = RecordId> {
+        self.inbox.iter().filter(|(_, it)| !it.is_answered).map(|(id, _)| *id)
     }
 
     /// Those that await an answer, from people who are not ignored, on nodes that are not revoked.
@@ -188,6 +233,11 @@ impl Invitation {
 
 fn is_loaded() -> bool {
     true
+}
+
+/// An account that was saved before accounts had levels ends here.
+fn read_levels<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Levels, D::Error> {
+    Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
 }
 
 fn write_key<S: Serializer>(key: &Identity, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,5 +1,5 @@
-//! An account's name, rooms and ignored people as entries of a secret topic, its *backup*. A node whose
-//! disk is old, or which imports an old export, finds there what has changed since.
+//! An account's name, rooms, levels and ignored people as entries of a secret topic, its *backup*. A node
+//! whose disk is old, or which imports an old export, finds there what has changed since.
 //!
 //! Each entry is about one subject, and the highest version holds.
 
@@ -10,17 +10,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Rng, Secret};
-use crate::record::decode;
-use crate::{Account, AccountId, Joined, MAX_ROOMS, Network, RoomId};
+use crate::record::{decode, is_name};
+use crate::{Account, AccountId, Joined, Level, MAX_ROOMS, Network, RoomId};
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
-const MAX_SUBJECTS: usize = 4 * MAX_ROOMS;
+const MAX_SUBJECTS: usize = 6 * MAX_ROOMS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Name,
     Room(RoomId),
     Person(AccountId),
+    Level(RoomId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub(crate) enum Fact {
     /// `None` if the account has left it.
     Room(RoomId, Option<Box<Joined>>),
     Ignores(AccountId, bool),
+    /// `None` for the default.
+    Level(RoomId, Option<Level>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,11 +49,21 @@ pub(crate) struct Version {
 }
 
 impl Fact {
+    /// Whoever has an account's key can write anything to its backup.
+    fn is_sound(&self) -> bool {
+        match self {
+            Self::Name(name) => is_name(name),
+            Self::Room(id, Some(joined)) => joined.is_sound(*id),
+            _ => true,
+        }
+    }
+
     fn subject(&self) -> Subject {
         match *self {
             Self::Name(_) => Subject::Name,
             Self::Room(room, _) => Subject::Room(room),
             Self::Ignores(person, _) => Subject::Person(person),
+            Self::Level(room, _) => Subject::Level(room),
         }
     }
 }
@@ -65,6 +78,11 @@ impl Account {
         Entry { version: now.0.max(self.version(fact.subject()).number.saturating_add(1)), fact }
     }
 
+    /// An entry that every other outranks, if the account knows of none.
+    pub(crate) fn first_entry(&self, fact: Fact) -> Option<Entry> {
+        (self.version(fact.subject()).number == 0).then_some(Entry { version: 1, fact })
+    }
+
     /// Takes in an entry whose latest copy is of that time. Returns whether it is news.
     pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
         let known = self.versions.entry(fact.subject()).or_default();
@@ -76,14 +94,25 @@ impl Account {
         *known = Version { number: version, copied };
         match fact {
             Fact::Name(name) => self.name = name,
-            Fact::Room(room, Some(joined)) => _ = self.rooms.insert(room, *joined),
+            Fact::Room(room, Some(joined)) => {
+                let at = joined.at;
+                // All from before a new join counts as read.
+                if self.rooms.insert(room, *joined).is_some_and(|old| old.at != at) {
+                    self.marks.retain(|id, mark| *id != room || mark.position >= at.0);
+                }
+            }
             Fact::Room(room, None) => _ = (self.rooms.remove(&room), self.marks.remove(&room)),
             Fact::Ignores(person, true) => _ = self.ignored.insert(person),
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
+            Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
+            Fact::Level(room, None) => _ = self.levels.remove(&room),
         }
         if self.versions.len() > MAX_SUBJECTS {
             let is_over = |it: &Subject| {
-                matches!(self.fact(*it), Fact::Room(_, None) | Fact::Ignores(_, false))
+                matches!(
+                    self.fact(*it),
+                    Fact::Room(_, None) | Fact::Ignores(_, false) | Fact::Level(_, None)
+                )
             };
             let oldest = self.subjects().filter(is_over).min_by_key(|it| self.version(*it).number);
             oldest.into_iter().for_each(|subject| _ = self.versions.remove(&subject));
@@ -113,7 +142,12 @@ impl Account {
     /// Leaves out those that this release cannot read.
     pub(crate) fn open_entries(&self, payload: &[u8]) -> Vec<Entry> {
         let entries = self.backup_key().open(payload).and_then(|it| decode::<Vec<Bytes>>(&it));
-        entries.unwrap_or_default().iter().filter_map(|it| decode(it)).collect()
+        entries
+            .unwrap_or_default()
+            .iter()
+            .filter_map(|it| decode::<Entry>(it))
+            .filter(|it| it.fact.is_sound())
+            .collect()
     }
 
     fn subjects(&self) -> impl Iterator<Item = Subject> + use<> {
@@ -121,6 +155,7 @@ impl Account {
         let people = self.ignored.iter().copied().map(Subject::Person);
         rooms
             .chain(people)
+            .chain(self.levels.keys().copied().map(Subject::Level))
             .chain(self.versions.keys().copied())
             .collect::<BTreeSet<_>>()
             .into_iter()
@@ -131,6 +166,7 @@ impl Account {
             Subject::Name => Fact::Name(self.name.clone()),
             Subject::Room(room) => Fact::Room(room, self.rooms.get(&room).cloned().map(Box::new)),
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
+            Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),
         }
     }
 

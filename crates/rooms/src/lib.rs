@@ -33,7 +33,7 @@ mod room;
 mod roster;
 pub mod text;
 
-pub use account::{Account, Invited, Joined, Mark};
+pub use account::{Account, Invited, Joined, Level, MAX_POSITION, Mark};
 pub use address::{Address, Kind, Link};
 pub use driver::{
     Action, Blocked, Done, Driver, FRESH, Output, Page, Request, Saved, Standing, Ticket,

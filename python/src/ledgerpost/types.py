@@ -60,7 +60,7 @@ class RoomUnread(Unread):
 
 
 class Room(Unread):
-    """`role` is `None` for one who was removed, and `notify` on a node that has no notifications."""
+    """`role` is `None` for one who was removed or has `left`, and `notify` on a node that has no notifications."""
 
     id: str
     kind: str
@@ -72,6 +72,7 @@ class Room(Unread):
     banned: bool
     held_up: str | None
     notify: str | None = None
+    left: bool = False
 
 
 class Invitation(Struct, rename={"from_account": "from"}):

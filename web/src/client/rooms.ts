@@ -26,6 +26,8 @@ export interface Room extends Unread {
   /** `null` for one who has been removed. */
   role: Role | null;
   banned: boolean;
+  /** You have left it through another node, or by a call that has not succeeded yet. */
+  left: boolean;
   /** Why the network brings nothing new for now. */
   held_up: string | null;
   notify: Level;

@@ -93,6 +93,7 @@ export class RoomPane {
   }
 
   private noticeFor(room: Room, timeline: Timeline): string | undefined {
+    if (room.left) return "You have left this room.";
     if (!room.role) return `You have been ${room.banned ? "banned" : "removed"} from this room.`;
     if (hasCode(timeline.problem, "not_found")) this.account.missLink();
     if (this.account.isLinkDead) return "That message has been deleted, or has expired.";

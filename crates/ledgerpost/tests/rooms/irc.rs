@@ -521,7 +521,6 @@ async fn one_who_rejoins_is_told_of_the_messages_from_their_absence_and_not_sent
 
 /// The node is still reading the topic of the room's new key when the join ends.
 #[tokio::test]
-#[should_panic(expected = "an old one came live")]
 async fn one_who_was_removed_for_2000_messages_is_sent_none_of_them_on_rejoining() {
     let (cluster, _dir) = network(&["impairment.rtt=10ms"]).await;
     let (ada, bob, room) = pair(&cluster, "private").await;
@@ -536,4 +535,16 @@ async fn one_who_was_removed_for_2000_messages_is_sent_none_of_them_on_rejoining
     bob.call("join", ada.call("link", json!({ "room": room })).await).await;
     ada.say(&room, "back").await;
     assert_eq!(irc.after(" PRIVMSG ").await, format!("{channel} :back"), "an old one came live");
+}
+
+#[tokio::test]
+async fn leaving_a_private_room_shows_as_a_part_and_not_as_a_kick() {
+    let (cluster, _dir) = network(&["impairment.rtt=100ms"]).await;
+    let (_, bob, room) = pair(&cluster, "private").await;
+    let mut irc = Irc::log_in(&bob, "sasl").await;
+    let channel = irc.after(" JOIN ").await;
+    irc.after(" 366 ").await;
+    bob.call("leave", json!({ "room": room })).await;
+    irc.after(&channel).await;
+    assert!(irc.heard.last().unwrap().contains(" PART "), "{:#?}", irc.heard);
 }

@@ -370,7 +370,6 @@ async fn a_node_that_stays_cut_off_notifies_of_what_it_has() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it waited for the others' timeout")]
 async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
     let (cluster, _dir) = network(&[LOOPBACK]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;
@@ -396,7 +395,6 @@ async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the level stayed behind")]
 async fn a_muted_room_stays_muted_on_the_node_that_imports_the_account() {
     let (cluster, _dir) = network(&[]).await;
     let (_, bob, room) = pair(&cluster, "public").await;
@@ -404,6 +402,23 @@ async fn a_muted_room_stays_muted_on_the_node_that_imports_the_account() {
     let moved = Person::new(&cluster.nodes()[0], "bob").await;
     moved.call("import", bob.call("export", json!({})).await).await;
     assert_eq!(each(&moved.me().await["rooms"], "notify"), ["none"], "the level stayed behind");
+}
+
+#[tokio::test]
+async fn a_subscription_just_after_an_import_hears_of_no_earlier_invitation() {
+    let (cluster, _dir) = network(&[LOOPBACK, "impairment.rtt=100ms"]).await;
+    let (ada, bob, _) = pair(&cluster, "public").await;
+    let export = bob.call("export", json!({})).await;
+    let invite = async |name: &str| {
+        let room = ada.call("create", json!({ "name": name })).await["room"].take();
+        ada.call("invite", json!({ "room": room, "who": bob.id().await })).await;
+    };
+    invite("Earlier").await;
+    let moved = Person::new(&cluster.nodes()[0], "bob").await;
+    moved.call("import", export).await;
+    let mut hook = Receiver::webhook(&moved).await;
+    invite("Later").await;
+    assert_eq!(hook.next().await.data.room_name, "Later");
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! What the driver does for an account by itself, and what it tells one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use base::{Identity, Instant};
+use base::{Identity, Instant, Stamp};
 
 use super::api::{Output, Source, Standing};
 use super::backups::Backup;
@@ -13,7 +13,9 @@ use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
-use crate::{Account, AccountId, Error, Invited, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId};
+use crate::{
+    Account, AccountId, Error, Invited, Level, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId,
+};
 
 impl Account {
     fn answer(&mut self, network: &Network, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
@@ -92,6 +94,35 @@ impl<E: Clone> Driver<E> {
         Ok(())
     }
 
+    /// It also forgets the levels of rooms that the account has left.
+    pub fn set_level(&mut self, id: AccountId, room: RoomId, level: Level) -> Result<(), Error<E>> {
+        let Account { rooms, levels, .. } = self.account(id).ok_or(Error::NoAccount)?;
+        rooms.get(&room).ok_or(Error::NotMember)?;
+        let left: Vec<_> = levels.keys().copied().filter(|it| !rooms.contains_key(it)).collect();
+        left.into_iter().for_each(|it| self.change(id, Fact::Level(it, None)));
+        self.change(id, Fact::Level(room, Some(level)));
+        Ok(())
+    }
+
+    /// Takes levels that were kept outside the account. Any that it has, or finds in its backup, outrank them.
+    pub fn presume_levels(&mut self, id: AccountId, levels: BTreeMap<RoomId, Level>) {
+        let Some(account) = self.account(id) else { return };
+        let levels = levels.into_iter().filter(|(room, _)| !account.levels.contains_key(room));
+        let facts = levels.map(|(room, level)| Fact::Level(room, Some(level)));
+        let entries = Vec::from_iter(facts.filter_map(|it| account.first_entry(it)));
+        self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
+    }
+
+    /// For a mark that takes the place of another timeline's, or of none.
+    pub fn save_marks_soon(&mut self) {
+        self.next_save = self.next_save.min(self.cx.now.instant + super::TICK);
+    }
+
+    /// Whether it has done so since the start.
+    pub fn has_read_inbox(&self, id: AccountId) -> bool {
+        self.inboxes.get(&id).is_some_and(Feed::has_been_read)
+    }
+
     /// Returns whether the mark was taken.
     pub fn mark_read(&mut self, id: AccountId, room: RoomId, mark: Mark) -> bool {
         let Some(account) = self.accounts.get_mut(&id) else { return false };
@@ -140,8 +171,13 @@ impl<E: Clone> Driver<E> {
         let standing = account.standing(room)?;
         let is_expelled =
             || !room.roster.person(id).expulsions().is_subset(&account.rooms[&room.id].after);
-        let is_unknown = standing == Standing::Removed && !log.has_been_read() && !is_expelled();
-        Some(if is_unknown { Standing::Unknown } else { standing })
+        let has_left = || room.presences(id).next().is_some_and(|(_, it, _)| !it.is_in);
+        Some(match standing {
+            Standing::Removed if is_expelled() => standing,
+            Standing::Removed if !log.has_been_read() => Standing::Unknown,
+            Standing::Removed if has_left() => Standing::Left,
+            _ => standing,
+        })
     }
 
     /// The room, for one who is in it. Ask this before showing any message: another account of this

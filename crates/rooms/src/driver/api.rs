@@ -22,6 +22,8 @@ pub enum Request {
     In(RoomId, Action),
     /// Done once the node has every invitation to the account that was acknowledged before it was asked.
     RefreshInbox,
+    /// Reads the account's backup to its end.
+    RefreshBackup,
     /// The same for who is in the account's rooms.
     RefreshLogs,
 }
@@ -78,6 +80,8 @@ pub enum Done {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     In(Role),
+    /// They have left, through another node or by a request that has not succeeded yet.
+    Left,
     Removed,
     Banned,
     /// The node has yet to read the room's log, and has neither their grant nor a removal.
@@ -183,7 +187,7 @@ pub enum Output<E> {
     Expire(RoomId, Stamp),
     /// Its name or its members may be different.
     RoomChanged(RoomId),
-    /// Its name, its rooms, its invitations or whom it ignores may be different.
+    /// Its name, its rooms, its levels, its invitations or whom it ignores may be different.
     AccountChanged(AccountId),
     Answer(u64, Result<Done, Error<E>>),
 }

@@ -80,7 +80,7 @@ impl<E: Clone> Driver<E> {
                         .into_iter()
                         .for_each(|it| _ = it.accounts.remove(&id));
                 }
-                Fact::Ignores(..) => {}
+                Fact::Ignores(..) | Fact::Level(..) => {}
             }
         }
         if has_any {

@@ -155,7 +155,9 @@ impl<E: Clone> Driver<E> {
                 let marks: crate::account::Marks = crate::record::decode(&value)?;
                 let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
                 for (room, mark) in marks {
-                    if account.set_mark(room, mark) {
+                    // Either file may be an old copy.
+                    let saved = account.marks.get(&room).map(|it| it.position);
+                    if saved <= Some(mark.position) && account.set_mark(room, mark) {
                         self.marked.insert(id);
                     }
                 }
@@ -273,6 +275,7 @@ impl<E: Clone> Driver<E> {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Act(action))
             }
             Request::RefreshInbox => return self.refresh(call, id, vec![Source::Inbox(id)]),
+            Request::RefreshBackup => return self.refresh(call, id, vec![Source::Backup(id)]),
             Request::RefreshLogs => {
                 let logs = account.rooms.keys().copied().map(Source::Log).collect();
                 return self.refresh(call, id, logs);

@@ -33,6 +33,7 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
     world.act(bob, left, Action::Leave);
     world.nodes[bob.node].driver.rename(bob.id, "Robert".into()).unwrap();
     world.nodes[bob.node].driver.ignore(bob.id, mal.id, true).unwrap();
+    world.nodes[bob.node].driver.set_level(bob.id, joined, rooms::Level::None).unwrap();
     world.restart(bob.node);
     world.run(3 * RETENTION);
 
@@ -46,6 +47,7 @@ fn an_old_disk_or_export_gains_what_the_account_did_since_even_after_several_ret
     for account in [world.account(bob), world.account(imported)] {
         assert!(account.rooms.keys().eq([&joined]) && account.ignored.contains(&mal.id));
         assert_eq!(account.name, "Robert");
+        assert_eq!(account.level(joined), rooms::Level::None);
     }
     world.run(60 * SECOND);
     assert_eq!(world.names(ada, left), ["Ada", "Mal"]);
@@ -80,6 +82,19 @@ fn an_export_that_is_cut_short_or_from_another_network_is_refused() {
     other.charter.name.push('2');
     assert!(Account::import(&text[..text.len() - 4], world.network()).is_err());
     assert!(Account::import(&text, &other).is_err_and(|it| it.contains("another network")));
+}
+
+#[test]
+fn an_export_with_a_time_or_a_mark_past_the_last_position_is_refused() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Public, &[ada]);
+    let is_taken = |at, position| {
+        let mut account = world.account(ada).clone();
+        account.rooms.get_mut(&room).unwrap().at = base::Stamp(at);
+        account.marks.insert(room, rooms::Mark { position, ..Default::default() });
+        Account::import(&account.export(world.network()), world.network()).is_ok()
+    };
+    assert_eq!([is_taken(1, 1), is_taken(1 << 63, 1), is_taken(1, 1 << 63)], [true, false, false]);
 }
 
 #[test]

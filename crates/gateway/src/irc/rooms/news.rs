@@ -226,7 +226,7 @@ impl Rooms {
 
     fn leave_all_but(&mut self, rooms: &[Room], out: &mut Output) {
         self.seats.retain(|id, seat| {
-            match rooms.iter().find(|room| room.id == *id) {
+            match rooms.iter().find(|room| room.id == *id && !room.left) {
                 Some(room) if room.role.is_some() => return true,
                 _ if !seat.is_channel() => {}
                 None => out.relay("PART", &[&seat.name]),

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use base::{NodeId, Stamp};
-use client::notifications::Level;
 use rooms::record::Role;
-use rooms::{AccountId, Kind, RecordId, RoomId};
+use rooms::{AccountId, Kind, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::json::calendar_time;
@@ -36,9 +35,12 @@ pub struct Room {
     pub description: String,
     pub open: bool,
     pub peer: Option<AccountId>,
-    /// `None` for one who has been removed.
+    /// `None` for one who has been removed, or has left.
     pub role: Option<Role>,
     pub banned: bool,
+    /// They have left it through another node, or by a call that has not succeeded yet.
+    #[serde(default)]
+    pub left: bool,
     /// Why the network brings nothing new for now. None of it will be lost.
     pub held_up: Option<String>,
     /// Only a node of an earlier release has none.

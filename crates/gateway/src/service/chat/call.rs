@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::notifications::Level;
 use client::{Code, Refusal};
 use rooms::Kind;
+use rooms::Level;
 use rooms::record::Role;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

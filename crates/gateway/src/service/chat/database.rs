@@ -16,7 +16,7 @@ use rusqlite::{Connection, Params, Row};
 
 use image::Image;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// With an [`Image`], the connection is to a copy in memory.
 pub struct Database(Connection, Option<RefCell<Image>>);

@@ -53,6 +53,10 @@ pub struct Engine {
     /// The timeline's numbers at which these last changed, if they have since the start.
     pub room_changes: HashMap<RoomId, u64>,
     pub account_changes: HashMap<AccountId, u64>,
+    /// The accounts that have just come to rooms with which the node may still be catching up.
+    pub backlogs: BTreeSet<(RoomId, AccountId)>,
+    /// The time of this start, or the latest before it if the clock has gone back.
+    started: Stamp,
     pub tallies: HashMap<AccountId, Tallies>,
     pub shares: Shares,
     pub notifier: Notifier,
@@ -118,6 +122,8 @@ impl Engine {
             accounts: HashMap::new(),
             room_changes: HashMap::new(),
             account_changes: HashMap::new(),
+            backlogs: BTreeSet::new(),
+            started: now.wall,
             tallies: HashMap::new(),
             shares: Shares::default(),
             notifier: Notifier::default(),
@@ -133,6 +139,17 @@ impl Engine {
             } else if users.contains_key(&owner.key) {
                 engine.reinstate(account, owner)?;
             }
+        }
+        let accounts = engine.owners.keys().filter_map(|id| engine.driver.account(*id));
+        for (room, joined) in accounts.flat_map(|it| &it.rooms) {
+            let latest = joined.at.0.max(engine.timeline.room(*room).end);
+            engine.started = engine.started.max(Stamp(latest.saturating_add(1)));
+            if engine.timeline.is_new {
+                engine.timeline.inherit(*room)?;
+            }
+        }
+        for account in Vec::from_iter(engine.owners.keys().copied()) {
+            engine.arrive_in_all(account)?;
         }
         engine.load_notifications()?;
         Ok(engine)
@@ -215,6 +232,8 @@ impl Engine {
         let crate::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
         self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
+        self.notifier.ages.note(clock::now().instant, self.timeline.number());
+        self.timeline.must_sync |= !self.timeline.is_synced();
         self.retire_orphans()?;
         self.end_orphaned_subscriptions()
     }
@@ -264,11 +283,10 @@ impl Engine {
     /// Whether clients are to hear of a message that is hidden, or of the history. They may have had the
     /// one from a timeline that has lost it since, and the other may be from after they joined.
     fn is_told(&self, room: RoomId, message: &Message, is_shown: bool) -> bool {
-        let start = Stamp(self.timeline.first);
         let joined = |id| Some(self.driver.account(id)?.rooms.get(&room)?.at);
         self.driver.joined(room).filter_map(joined).any(|at| match is_shown {
-            true => at <= message.sent_at + mesh::MAX_AHEAD,
-            false => at < start && message.sent_at <= start + mesh::MAX_AHEAD,
+            true => at <= message.published + mesh::MAX_AHEAD,
+            false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
         })
     }
 
@@ -283,7 +301,12 @@ impl Engine {
         }
         // The topics of a room that has moved are read side by side, and must not be shown so.
         let ready = self.timeline.unplaced.iter().filter(|it| !self.driver.is_catching_up(**it));
-        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))
+        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))?;
+        self.backlogs.retain(|&(room, account)| {
+            self.timeline.extend_backlog(room, account);
+            self.driver.is_catching_up(room)
+        });
+        Ok(())
     }
 
     /// What comes now is unread for all, whatever the clocks say.
@@ -291,10 +314,9 @@ impl Engine {
         if !self.timeline.unplaced.contains(&room) {
             return Ok(());
         }
-        let accounts = self.driver.joined(room).filter_map(|id| self.driver.account(id));
-        let floor = accounts.map(|it| it.mark(room)).max().unwrap_or(0);
-        let earliest = self.timeline.place(room, floor)?;
-        self.correct_marks(room, earliest)
+        let end = self.timeline.room(room).end;
+        let earliest = self.timeline.place(room)?;
+        self.correct_marks(room, earliest, end)
     }
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
@@ -341,8 +363,11 @@ impl Engine {
             Output::HasRead(room) => {
                 self.timeline.end_history(room)?;
                 self.lower_floors(room)?;
-                let accounts: Vec<_> = self.driver.joined(room).collect();
-                accounts.into_iter().try_for_each(|account| self.adopt_mark(account, room))?;
+                self.place(room)?;
+                for account in Vec::from_iter(self.driver.joined(room)) {
+                    self.arrive(account, room)?;
+                    self.adopt_mark(account, room)?;
+                }
             }
             Output::Review(room, scope) => {
                 self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
@@ -360,6 +385,7 @@ impl Engine {
                 self.note_change(account);
                 // Before a join is answered, or a message that follows it could lie below its floor.
                 self.set_floors(account)?;
+                self.arrive_in_all(account)?;
             }
             Output::Answer(call, result) => self.conclude(call, result)?,
         }

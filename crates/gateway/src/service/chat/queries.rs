@@ -104,11 +104,12 @@ impl Engine {
                 _ => None,
             },
             banned: standing == Some(Standing::Banned),
+            left: standing == Some(Standing::Left),
             held_up: match standing {
                 Some(Standing::Unknown) => Some(Error::<Refusal>::Unread.to_string()),
                 _ => self.uplink.hold_up(id).map(|reason| reason.to_string()),
             },
-            notify: Some(self.level(account, id)),
+            notify: Some(account.level(id)),
             counts,
         }
     }

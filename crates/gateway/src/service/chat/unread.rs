@@ -44,6 +44,7 @@ impl Engine {
         };
         if position > self.account(asker).mark(room) {
             self.set_mark(asker.account, room, position)?;
+            self.timeline.must_sync = true;
         }
         Ok(self.unread(asker, room)?)
     }
@@ -56,27 +57,65 @@ impl Engine {
         Ok(())
     }
 
-    /// Once the room has been read, finds the place here of a mark from another timeline.
-    pub fn adopt_mark(&mut self, account: AccountId, room: RoomId) -> Result<()> {
-        let mark = self.mark(account, room).filter(|it| it.timeline != self.timeline.born);
-        match mark.filter(|_| self.driver.has_read(room)) {
-            Some(mark) => self.set_mark(account, room, self.timeline.locate(room, mark, account)?),
-            None => Ok(()),
+    /// Once the node has the room's history, notes where an account that has joined it came in.
+    pub fn arrive(&mut self, account: AccountId, room: RoomId) -> Result<()> {
+        let joined = self.driver.account(account).and_then(|it| it.rooms.get(&room));
+        let Some(at) = joined.map(|it| it.at).filter(|_| self.timeline.room(room).has_history)
+        else {
+            return Ok(());
+        };
+        if self.timeline.arrival(room, account, at).is_some() {
+            return Ok(());
+        }
+        self.timeline.arrive(room, account, at)?;
+        self.backlogs.insert((room, account));
+        match self.mark(account, room) {
+            None if let Some(unread) = self.timeline.first_retried(room, at)? => {
+                self.replace_mark(account, room, unread.saturating_sub(1).min(at.0))
+            }
+            // 0.3.0 named a file by its birth, and left a mark from before a later join in place.
+            Some(mark) if mark.timeline == self.timeline.born && mark.position < at.0 => {
+                self.replace_mark(account, room, self.timeline.room(room).end.min(at.0))
+            }
+            _ => Ok(()),
         }
     }
 
-    /// A message of this time has gone to the room's end. No mark may pass it off as read elsewhere.
-    pub fn correct_marks(&mut self, room: RoomId, sent_at: Stamp) -> Result<()> {
-        let wrong = |id| {
-            Some((
-                id,
-                self.mark(id, room)
-                    .filter(|it| it.timeline == self.timeline.born && sent_at < it.since)?
-                    .position,
-            ))
-        };
-        let wrong: Vec<_> = self.driver.joined(room).filter_map(wrong).collect();
-        wrong.into_iter().try_for_each(|(account, position)| self.set_mark(account, room, position))
+    pub fn arrive_in_all(&mut self, account: AccountId) -> Result<()> {
+        let rooms = self.driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
+        Vec::from_iter(rooms.copied()).into_iter().try_for_each(|room| self.arrive(account, room))
+    }
+
+    /// Once the room has been read, finds the place here of a mark from another timeline.
+    pub fn adopt_mark(&mut self, account: AccountId, room: RoomId) -> Result<()> {
+        if let Some(mark) = self.mark(account, room)
+            && self.driver.has_read(room)
+            && !self.timeline.has_made(room, mark)?
+        {
+            self.replace_mark(account, room, self.timeline.locate(room, mark, account)?)?;
+        }
+        Ok(())
+    }
+
+    /// A message of this time has gone after the room's former `end`. No mark may pass it off as read
+    /// elsewhere, nor may the time of a join.
+    pub fn correct_marks(&mut self, room: RoomId, sent_at: Stamp, end: u64) -> Result<()> {
+        for account in Vec::from_iter(self.driver.joined(room)) {
+            let read = self.driver.account(account).map_or(0, |it| it.mark(room));
+            match self.mark(account, room) {
+                None if sent_at.0 <= read => self.replace_mark(account, room, read.min(end))?,
+                Some(mark) if sent_at < mark.since && self.timeline.has_made(room, mark)? => {
+                    self.set_mark(account, room, read)?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn replace_mark(&mut self, account: AccountId, room: RoomId, position: u64) -> Result<()> {
+        self.driver.save_marks_soon();
+        self.set_mark(account, room, position)
     }
 
     fn mark(&self, account: AccountId, room: RoomId) -> Option<&Mark> {

@@ -1,12 +1,13 @@
 //! All that is new in an account's rooms after a cursor.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
 use base::Stamp;
 use client::{Code, Refusal};
 use rooms::record::Amendment;
-use rooms::{AccountId, Kind, RecordId, RoomId};
+use rooms::{AccountId, Kind, RecordId, Request, RoomId};
 
 use super::answer::{Deleted, Reacted, RoomUnread, Updates};
 use super::dispatch::{Asker, Failure};
@@ -34,15 +35,17 @@ impl Engine {
         login: Option<&Login>,
     ) -> Result<Updates, Failure> {
         asker.may_read()?;
+        // The cursor would pass the messages of a room that is missing from the list.
+        if let (Some(_), Err(refusal)) = (after, self.check_caught_up(asker)) {
+            return Err(Failure::Missing(Request::RefreshBackup.into(), refusal));
+        }
         let last = self.timeline.number();
-        let after = after.unwrap_or(last);
+        let mut after = after.unwrap_or(last);
         let rebuilt = after != 0 && !self.timeline.has_given(after)?;
-        // A cursor from the future says nothing of what its client has.
-        let mut after = if after > last { 0 } else { after };
         let rooms: Vec<_> = self.open_rooms(asker).collect();
-        if after < self.timeline.born {
+        if !self.timeline.may_have_given(after)? {
             self.check_rebuilt(asker)?;
-            // Nor does one of a lost file, which any message may have reached after it.
+            // A cursor of a lost file says nothing of what its client has.
             let is_own =
                 |found, room: &_| anyhow::Ok(found || self.timeline.has_number(*room, after)?);
             if !rooms.iter().try_fold(false, is_own)? {
@@ -90,7 +93,6 @@ impl Engine {
 
     /// History is numbered by its times, so a cursor must not pass those before all of it is there.
     fn check_rebuilt(&self, asker: &Asker) -> Result<(), Refusal> {
-        self.check_caught_up(asker)?;
         let is_read = |room| self.timeline.room(room).has_history;
         let problem =
             "the node is still reading your rooms; retry shortly, or start without a cursor";
@@ -105,15 +107,16 @@ impl Engine {
         let joined = &self.account(asker).rooms[&kept.room];
         // What came with a request is delivered as that is accepted.
         let is_request = !login.rooms.contains(&kept.room) && joined.address.kind == Kind::Direct;
+        let arrival = self.timeline.arrival(kept.room, asker.account, joined.at);
         let start = if kept.number <= self.timeline.room(kept.room).history_number {
             login.at.max(joined.at)
-        } else if Some(&kept.number) < self.account_changes.get(&asker.account) {
-            // The node had it by the join. One that came later is live, however slow its sender's clock.
+        } else if arrival.is_none_or(|it| kept.number <= it.backlog_end) {
+            // The network had it by the join. One that came later is live, however slow its sender's clock.
             joined.at
         } else {
             return false;
         };
-        kept.is_shown && !is_request && kept.message.sent_at < start
+        kept.is_shown && !is_request && kept.message.published < start
     }
 
     /// Adds what the post means for the account, and returns the size of that.
@@ -161,11 +164,19 @@ impl Engine {
         })
     }
 
-    /// What a room held before the account came is no news.
+    /// What a room held before the account came is no news. Where the numbers cannot tell, as in history, the
+    /// times do, with a margin for slow clocks.
     fn is_news(&self, asker: &Asker, kept: &Kept) -> bool {
-        let (account, sent_at) = (self.account(asker), kept.message.sent_at + mesh::MAX_AHEAD);
+        let account = self.account(asker);
+        let joined = account.rooms[&kept.room].at;
+        let arrival = self.timeline.arrival(kept.room, asker.account, joined);
+        // A lost file's client may have been owed anything that stores took after the join.
+        let slowness =
+            if kept.number < self.timeline.born { mesh::MAX_BEHIND } else { Duration::ZERO };
+        let latest = kept.message.published + mesh::MAX_AHEAD + slowness;
         !account.ignored.contains(&kept.message.post.author)
-            && sent_at.0.max(kept.position.unwrap_or(0)) >= account.rooms[&kept.room].at.0
+            && (arrival.is_some_and(|it| kept.number > it.number)
+                || latest.0.max(kept.position.unwrap_or(0)) >= joined.0)
     }
 }
 

@@ -10,7 +10,6 @@ use serde_json::{Value, from_value, json};
 use super::answer::{
     Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates, excerpt,
 };
-use super::notifications::default_level;
 use super::unread::MAX_UNREAD;
 use super::{Call, handle};
 
@@ -62,7 +61,7 @@ fn me(me: Me) -> Vec<String> {
     let rooms = me.rooms.iter().map(|room| {
         let out = if room.banned { "banned" } else { "removed" };
         let role = room.role.as_ref().map_or(out.into(), word);
-        let level = room.notify.filter(|it| *it != default_level(room.kind));
+        let level = room.notify.filter(|it| *it != rooms::Level::default_for(room.kind));
         let level = level.map(|it| format!("  (notify: {})", word(&it))).unwrap_or_default();
         format!(
             "room {}  {}  {role}  {}{}{level}",

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use client::notifications::{self, Level, SubscriptionId, Subscriptions, Webhook};
+use client::notifications::{self, SubscriptionId, Subscriptions, Webhook};
 use client::{Code, Id, Refusal};
-use rooms::RoomId;
+use rooms::{Level, Request, RoomId};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
-use super::tables::{FLOORS, LEVELS, SUBSCRIPTIONS};
+use super::tables::{FLOORS, SUBSCRIPTIONS};
 use super::target::random;
 use super::{Active, Subscription, Target, sender};
 use crate::service::chat::dispatch::{Asker, Failure};
@@ -50,22 +50,16 @@ fn turned_off() -> Refusal {
 }
 
 impl Engine {
-    pub fn set_level(&mut self, asker: &Asker, room: RoomId, level: Level) -> Result<()> {
+    pub fn set_level(&mut self, asker: &Asker, room: RoomId, level: Level) -> Result<(), Failure> {
         // What came while the room was quieter stays quiet.
-        if level > self.level(self.account(asker), room)
+        if level > self.account(asker).level(room)
             && let Some(subscriber) = self.notifier.subscribers.get_mut(&asker.account)
         {
             let end = self.timeline.room(room).end;
             subscriber.floors.entry(room).and_modify(|floor| *floor = end.max(*floor));
             FLOORS.put(&self.timeline.database, &asker.account, &subscriber.floors)?;
         }
-        let mut levels = self.notifier.levels.remove(&asker.account).unwrap_or_default();
-        levels.insert(room, level);
-        levels.retain(|room, _| self.account(asker).rooms.contains_key(room));
-        LEVELS.put(&self.registry.0, &asker.account, &levels)?;
-        self.notifier.levels.insert(asker.account, levels);
-        self.note_change(asker.account);
-        Ok(())
+        Ok(self.driver.set_level(asker.account, room, level)?)
     }
 
     pub fn push_key(&mut self) -> Result<String, Failure> {
@@ -75,6 +69,12 @@ impl Engine {
 
     /// A token has one subscription of each kind for a URL, so that the call can be repeated.
     pub fn subscribe(&mut self, asker: &Asker, target: Target) -> Result<Value, Failure> {
+        // No clock could tell which invitations were there before it.
+        if !self.driver.has_read_inbox(asker.account) {
+            let problem = "the node is still reading your invitations; retry shortly";
+            let refusal = Refusal::new(Code::Unavailable, problem);
+            return Err(Failure::Missing(Request::RefreshInbox.into(), refusal));
+        }
         let token_hash = asker.user.token_hash.clone();
         let is_same = |(_, Active { subscription: it, .. }): &(_, &Active)| {
             (&it.token_hash, &it.target.url, it.target.is_push())

@@ -1,13 +1,11 @@
 //! What notifies. It is asked anew before each try, so a retry sends nothing that has been deleted or read.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::Result;
-use base::Stamp;
 use client::Id;
-use client::notifications::{Level, Notification, Subject};
-use rooms::{Account, AccountId, Kind, RecordId, RoomId};
+use client::notifications::{Notification, Subject};
+use rooms::{Account, AccountId, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use super::tables::FLOORS;
@@ -18,8 +16,6 @@ use crate::service::chat::timeline::Kept;
 use crate::service::chat::words::word;
 use crate::service::clock;
 
-/// Nothing older notifies, and a push service keeps a push as long.
-pub const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
 /// One look reads so many posts.
 const MAX_POSTS: usize = 32;
 
@@ -28,31 +24,24 @@ const MAX_POSTS: usize = 32;
 pub struct Progress {
     /// The timeline's number.
     pub cursor: u64,
-    /// The open ones that it has had, or that were there before it.
+    /// Those that it has had, or that were there before it.
     invitations: BTreeSet<RecordId>,
-    began: Stamp,
     /// The notification that was tried last, and how often it has failed.
     pub tried: Option<Id<16>>,
     pub failures: u32,
 }
 
-pub fn default_level(kind: Kind) -> Level {
-    if kind == Kind::Direct { Level::All } else { Level::Mentions }
-}
-
 impl Engine {
-    pub fn level(&self, account: &Account, room: RoomId) -> Level {
-        let chosen = self.notifier.levels.get(&account.id()).and_then(|it| it.get(&room));
-        chosen.copied().unwrap_or(default_level(account.rooms[&room].address.kind))
-    }
-
     /// That of a subscription to which nothing so far is news.
     pub(super) fn present(&self, account: AccountId) -> Progress {
-        let invitations = self.driver.invitations(account).map(|(it, _)| it.id).collect();
         Progress {
             cursor: self.timeline.number(),
-            invitations,
-            began: clock::wall_clock(),
+            invitations: self
+                .driver
+                .account(account)
+                .into_iter()
+                .flat_map(Account::unanswered)
+                .collect(),
             tried: None,
             failures: 0,
         }
@@ -74,6 +63,7 @@ impl Engine {
             (*id, subscriber.floors.get(id).copied().unwrap_or(end))
         };
         subscriber.floors = account.rooms.keys().map(floor).collect();
+        self.timeline.must_sync = true;
         FLOORS.put(&self.timeline.database, &id, &subscriber.floors)
     }
 
@@ -101,10 +91,11 @@ impl Engine {
         if let Some(invitation) = self.next_invitation(asker, progress) {
             return Ok(Some(invitation));
         }
+        progress.cursor = progress.cursor.max(self.notifier.ages.stale.min(through));
         let is_heard = |room: &RoomId| {
             self.timeline.room(*room).number > progress.cursor
                 && self.driver.room(asker.account, *room).is_ok()
-                && self.level(self.account(asker), *room) != Level::None
+                && self.account(asker).level(*room) != Level::None
         };
         let rooms: Vec<_> = self.rooms_of(asker).filter(is_heard).collect();
         let (posts, end) = self.timeline.since_in(&rooms, progress.cursor, through, MAX_POSTS)?;
@@ -127,14 +118,12 @@ impl Engine {
         let had = open.iter().filter(|(it, _)| progress.invitations.contains(&it.id));
         let rooms: BTreeSet<_> = had.map(|(it, _)| it.body.address.id()).collect();
         let had = open.iter().filter(|(it, _)| rooms.contains(&it.body.address.id()));
-        progress.invitations = had.map(|(it, _)| it.id).collect();
-        progress.began = progress.began.min(clock::wall_clock());
-        let oldest = (clock::wall_clock() - MAX_AGE).max(progress.began - clock::MAX_AHEAD);
+        let unanswered = self.account(asker).unanswered();
+        let known = unanswered.filter(|id| progress.invitations.contains(id));
+        progress.invitations = had.map(|(it, _)| it.id).chain(known).collect();
         let (invitation, invited) = open
             .into_iter()
-            .filter(|(it, invited)| {
-                invited.sent_at > oldest && !progress.invitations.contains(&it.id)
-            })
+            .filter(|(it, _)| !progress.invitations.contains(&it.id))
             .min_by_key(|(_, invited)| invited.sent_at)?;
         progress.invitations.insert(invitation.id);
         let data = Subject {
@@ -163,11 +152,11 @@ impl Engine {
             && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
             && author != asker.account
             && !account.ignored.contains(&author);
-        if !is_unread || kept.message.sent_at + MAX_AGE < clock::wall_clock() {
+        if !is_unread {
             return Ok(None);
         }
         let message = self.view(asker, kept)?;
-        if !message.mentions_me && self.level(account, kept.room) != Level::All {
+        if !message.mentions_me && account.level(kept.room) != Level::All {
             return Ok(None);
         }
         let room = self.summary(account, kept.room, Unread::default());

@@ -5,13 +5,14 @@
 //! | module | job |
 //! |---|---|
 //! | `calls` | what users ask |
-//! | `choice` | what notifies |
+//! | `choice`, `ages` | what notifies, and for how long |
 //! | `schedule` | when each subscription is served, and retried |
 //! | `target` | the two protocols |
 //! | `sender`, `addresses` | one request, and where it may go |
 //! | `tables` | what is on disk |
 
 mod addresses;
+mod ages;
 mod calls;
 mod choice;
 mod schedule;
@@ -23,17 +24,17 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::Result;
-use client::notifications::{Level, SubscriptionId};
+use client::notifications::SubscriptionId;
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub use choice::default_level;
 pub use target::Target;
 
 use super::engine::Engine;
 use crate::service::User;
 use crate::service::limits::RateLimit;
+use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
 use tables::{FLOORS, LEVELS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
@@ -41,11 +42,10 @@ use target::Vapid;
 
 #[derive(Default)]
 pub struct Notifier {
-    /// Only those that users have chosen.
-    levels: BTreeMap<AccountId, BTreeMap<RoomId, Level>>,
     subscribers: HashMap<AccountId, Subscriber>,
     active: HashMap<SubscriptionId, Active>,
     vapid: Option<Arc<Vapid>>,
+    pub ages: Ages,
     pub schedule: Schedule,
 }
 
@@ -70,8 +70,9 @@ struct Active {
     subscription: Subscription,
     user: Arc<User>,
     progress: Progress,
-    /// The cursor that is on disk.
+    /// The cursor that is on disk, and since when.
     saved: u64,
+    saved_at: Instant,
     /// The number up to which it is being served.
     through: u64,
     state: State,
@@ -84,9 +85,11 @@ struct Active {
 
 impl Engine {
     pub fn load_notifications(&mut self) -> Result<()> {
+        for (account, levels) in LEVELS.load(&self.registry.0)? {
+            self.driver.presume_levels(account, levels);
+        }
         let (registry, timeline) = (&self.registry.0, &self.timeline.database);
         let (mut progress, floors) = (PROGRESS.load(timeline)?, FLOORS.load(timeline)?);
-        self.notifier.levels = LEVELS.load(registry)?;
         let key = VAPID_KEY.load(registry)?.remove(&());
         self.notifier.vapid = key.map(|it| Vapid::load(&it).map(Arc::new)).transpose()?;
         for (id, subscription) in SUBSCRIPTIONS.load(registry)? {
@@ -118,6 +121,7 @@ impl Engine {
         progress: Progress,
     ) -> Result<()> {
         PROGRESS.put(&self.timeline.database, &id, &progress)?;
+        self.timeline.must_sync = true;
         let subscriber =
             self.notifier.subscribers.entry(subscription.account).or_insert_with(|| Subscriber {
                 subscriptions: BTreeSet::new(),
@@ -132,6 +136,7 @@ impl Engine {
             user,
             progress,
             saved,
+            saved_at: Instant::now(),
             through,
             state,
             problem: None,

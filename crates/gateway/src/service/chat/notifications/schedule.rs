@@ -28,9 +28,9 @@ use crate::service::limits::RateLimit;
 const GRACE: Duration = Duration::from_secs(2);
 /// The pauses between a notification's tries, in seconds.
 const PAUSES: [u64; 7] = [1, 4, 15, 60, 240, 900, 3600];
-/// The requests under way. Those to receivers whose last try was slow or failed have as many of their own.
-const MAX_REQUESTS: usize = 64;
-/// One account's, of each of those two sorts.
+/// The requests under way: to quick receivers, and to those whose last try was slow or failed.
+const MAX_REQUESTS: [usize; 2] = [96, 32];
+/// One account's, of each of those two sorts. The last third of the slots is for accounts that have none.
 const MAX_ACCOUNT_REQUESTS: usize = 8;
 const SLOW: Duration = Duration::from_secs(2);
 /// An account's requests a second, and at once.
@@ -42,7 +42,7 @@ const RECHECK: Duration = Duration::from_millis(100);
 const SLICE: Duration = Duration::from_millis(1);
 /// A message waits at most this long for its room to be read, which may delete it.
 const CATCH_UP: Duration = Duration::from_secs(30);
-/// A cursor that has only passed what does not notify is saved once it has moved so far.
+/// A cursor that has only passed what does not notify is saved this often.
 const UNSAVED: Duration = Duration::from_secs(60);
 
 pub(super) enum State {
@@ -67,8 +67,8 @@ struct Slots {
 }
 
 impl Slots {
-    fn new() -> Self {
-        Self { free: Semaphore::new(MAX_REQUESTS).into(), waiting: VecDeque::new() }
+    fn new(count: usize) -> Self {
+        Self { free: Semaphore::new(count).into(), waiting: VecDeque::new() }
     }
 
     fn has_turn(&self) -> bool {
@@ -97,7 +97,7 @@ fn pause(failures: u32, asked: Duration) -> Option<Duration> {
 impl Default for Schedule {
     fn default() -> Self {
         let (due, runtime, requests, reports) = Default::default();
-        let (now, slots) = (Instant::now(), [Slots::new(), Slots::new()]);
+        let (now, slots) = (Instant::now(), MAX_REQUESTS.map(Slots::new));
         Self { due, rests_until: now, runtime, requests, reports, slots }
     }
 }
@@ -259,7 +259,9 @@ impl Engine {
         let rivals = own.map(|id| &self.notifier.active[id]).filter(|other| {
             matches!(other.state, State::Sending(_)) && other.was_slow == it.was_slow
         });
-        rivals.count() >= MAX_ACCOUNT_REQUESTS
+        let sort = usize::from(it.was_slow);
+        let free = self.notifier.schedule.slots[sort].free.available_permits();
+        rivals.count() >= if free > MAX_REQUESTS[sort] / 3 { MAX_ACCOUNT_REQUESTS } else { 1 }
     }
 
     fn awaits_room(&mut self, id: SubscriptionId, notification: &Notification) -> bool {
@@ -273,8 +275,8 @@ impl Engine {
 
     /// Nothing up to `progress` notifies. A restart would find the same, unless the account has changed.
     fn pass(&mut self, id: SubscriptionId, progress: Progress) -> Result<()> {
-        let Active { saved, subscription, .. } = &self.notifier.active[&id];
-        let is_stale = progress.cursor > saved + UNSAVED.as_micros() as u64
+        let Active { saved, saved_at, subscription, .. } = &self.notifier.active[&id];
+        let is_stale = saved_at.elapsed() > UNSAVED
             || self.account_changes.get(&subscription.account) > Some(saved);
         self.active(id).progress = progress;
         self.go_on(id);
@@ -282,7 +284,8 @@ impl Engine {
     }
 
     fn save_progress(&mut self, id: SubscriptionId) -> Result<()> {
-        self.active(id).saved = self.active(id).progress.cursor;
+        let it = self.active(id);
+        (it.saved, it.saved_at) = (it.progress.cursor, Instant::now());
         PROGRESS.put(&self.timeline.database, &id, &self.notifier.active[&id].progress)
     }
 

@@ -4,8 +4,8 @@
 use std::marker::PhantomData;
 
 use anyhow::Result;
-use client::notifications::{Level, SubscriptionId};
-use rooms::{AccountId, RoomId};
+use client::notifications::SubscriptionId;
+use rooms::{AccountId, Level, RoomId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use crate::service::chat::database::Database;
 
 /// In the registry.
 pub const SUBSCRIPTIONS: Table<SubscriptionId, Subscription> = Table("subscriptions", PhantomData);
+/// Only 0.3.0 wrote this. A level is part of its account.
 pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table("levels", PhantomData);
 pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
 /// In the timeline.

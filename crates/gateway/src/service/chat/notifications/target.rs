@@ -187,7 +187,7 @@ impl Delivery {
                     )
                     .header(CONTENT_TYPE, "application/octet-stream")
                     .header(CONTENT_ENCODING, "aes128gcm")
-                    .header("ttl", super::choice::MAX_AGE.as_secs())
+                    .header("ttl", super::ages::MAX_AGE.as_secs())
                     .header("urgency", "high")
                     .header("topic", &topic.to_hex()[..32])
                     .body(body.into())?

@@ -49,7 +49,20 @@ impl Timeline {
         let last = read.iter().take(NAMED).map(|(_, tag)| *tag).collect();
         let digests =
             spans(since).map(|it| self.cached_digest(key, since, it)).collect::<Result<_>>()?;
-        Ok(Mark { timeline: self.born, position, since, last, digests })
+        Ok(Mark { timeline: self.next_number(), position, since, last, digests })
+    }
+
+    /// Whether `mark` names a position of this file. An older copy of it, or what a power cut has left,
+    /// never gave out the mark's number.
+    pub fn has_made(&self, room: RoomId, mark: &Mark) -> Result<bool> {
+        Ok(mark.position <= self.room(room).end && self.has_given(mark.timeline)?)
+    }
+
+    /// The position of the first message that is dated before that time, and was published after it.
+    pub fn first_retried(&self, room: RoomId, at: Stamp) -> Result<Option<u64>> {
+        let (room, sql) = (self.room(room), format!("SELECT min(position) {IN_SPAN}"));
+        let later = (room.key, integer(at.0), i64::MAX, integer(at.0));
+        Ok(self.database.one(&sql, later, |row| unsigned(row, 0))?.flatten())
     }
 
     /// The position just before the first message that another timeline's `mark` does not cover.

@@ -7,8 +7,10 @@
 //! A post gets the next *number* whenever it changes what is shown. So all that is new since any moment
 //! is one range of an index, and nothing waits in memory for a client that reads slowly.
 //!
-//! Both keep close to the time in microseconds, so those of a lost file lie before this one's.
+//! Positions keep close to the time in microseconds. Numbers count up from a random start, far above any
+//! time, so a cursor of a lost file or of another node is not taken for one of this file.
 
+mod arrivals;
 mod index;
 mod marks;
 mod reading;
@@ -17,7 +19,7 @@ mod writing;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use base::{MessageId, NodeId, Stamp};
 use rooms::record::Signed;
 use rooms::{Message, RoomId};
@@ -27,11 +29,11 @@ pub use index::Query;
 pub use reading::Direction;
 
 use super::database::{Database, integer};
-use crate::service::clock;
 
 pub const FILE: &str = "rooms.db";
 /// A power cut may take the last transactions whole, and those are read again. An edit or a reaction has
-/// a `target`, and `stands` if it is the one that holds.
+/// a `target`, and `stands` if it is the one that holds. A post that was published more than once has its
+/// earliest time in `posts`, and its latest in `copies`.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
@@ -67,7 +69,21 @@ const SCHEMA: &str = "
         room INTEGER, id BLOB, sent_at INTEGER NOT NULL, PRIMARY KEY (room, id)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS runs (first INTEGER PRIMARY KEY, last INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS file (born INTEGER NOT NULL, shift INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS inherited (room INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS copies (
+        room INTEGER, id BLOB, published INTEGER NOT NULL, PRIMARY KEY (room, id)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS arrivals (
+        room INTEGER, account BLOB, joined INTEGER NOT NULL, number INTEGER NOT NULL,
+        PRIMARY KEY (room, account)
+    ) WITHOUT ROWID;
 ";
+/// A later time counts as this one, in the year 2184, so that there is always a position above it.
+const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;
+/// A run's first number is at least the time plus the file's random *shift*, which is below this. So
+/// JavaScript holds each number exactly, and a restored file does not give out the same ones again.
+const MAX_SHIFT: i64 = 1 << 52;
 /// In place of a number, for history that is to get one in its order.
 const AWAITED: u64 = i64::MAX as u64;
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
@@ -81,12 +97,18 @@ pub struct Timeline {
     unsaved: BTreeSet<RoomId>,
     /// By the rooms' keys.
     digests: HashMap<i64, marks::Digests>,
+    arrivals: arrivals::Arrivals,
     /// The last number that was given out, the last that was written, and the last that was synced.
     number: u64,
     saved: u64,
     synced: u64,
-    /// The number at this start, and that at the file's first.
+    /// The next commit has something that no read could bring back, and so waits for the disk.
+    pub must_sync: bool,
+    /// This start has made the file.
+    pub is_new: bool,
+    /// The number at this start.
     pub first: u64,
+    /// When the file was made.
     pub born: u64,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
@@ -100,6 +122,8 @@ pub struct Room {
     key: i64,
     /// The node has read it to its end once.
     pub has_history: bool,
+    /// The node had it before it had this file, so only cursors of another can have missed its history.
+    is_inherited: bool,
     /// The highest position that it has given out.
     pub end: u64,
     /// Its end when the node last dropped it. Clients may have been told of what lies up to there.
@@ -129,33 +153,38 @@ pub struct Kept {
 impl Timeline {
     pub fn open(path: &Path, now: Stamp) -> Result<Self> {
         let database = Database::open(path, SCHEMA)?;
-        let (born, last) = database
-            .one("SELECT min(first), max(last) FROM runs", [], |row| {
-                Ok((unsigned(row, 0)?, unsigned(row, 1)?))
-            })?
-            .unwrap_or_default();
-        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0);
+        take_back_wild_positions(&database)?;
+        // A file that has runs and no such row began its numbers at the time.
+        let sql =
+            "INSERT INTO file SELECT coalesce((SELECT min(first) FROM runs), ?), abs(random() % ?)
+            WHERE NOT EXISTS (SELECT 1 FROM file)";
+        database.write(sql, [integer(now.0), MAX_SHIFT])?;
+        let sql = "SELECT born, shift, (SELECT max(last) FROM runs) FROM file";
+        let read = |row: &Row| Ok([unsigned(row, 0)?, unsigned(row, 1)?, unsigned(row, 2)?]);
+        let Some([Some(born), Some(shift), last]) = database.one(sql, [], read)? else {
+            bail!("it does not say when it was made");
+        };
+        let first = last.map_or(0, |last| last + UNSYNCED + 1).max(now.0 + shift);
         let sql = "SELECT id, key, has_history,
             last_position, (SELECT max(sent_at) FROM posts WHERE room = key),
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
-            dropped FROM rooms";
+            dropped, key IN inherited FROM rooms";
         let (mut rooms, mut unplaced) = (HashMap::new(), BTreeSet::new());
         database.scan(sql, [integer(AWAITED)], |row| {
             let (id, key, has_history) = (RoomId(MessageId(row.get(0)?)), row.get(1)?, row.get(2)?);
             let end = unsigned(row, 3)?.unwrap_or(0);
             let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
             let dropped = unsigned(row, 6)?.unwrap_or(0);
-            rooms.insert(
-                id,
-                Room { key, has_history, end, dropped, time, number: first, ..Room::default() },
-            );
+            let room = Room { is_inherited: row.get(7)?, number: first, ..Room::default() };
+            rooms.insert(id, Room { key, has_history, end, dropped, time, ..room });
             unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
             Ok(true)
         })?;
-        let (born, (unsaved, news, digests)) = (born.unwrap_or(first), Default::default());
+        let (unsaved, news, digests) = Default::default();
         Ok(Self {
+            arrivals: arrivals::load(&database)?,
             database,
             rooms,
             unsaved,
@@ -163,6 +192,8 @@ impl Timeline {
             number: first,
             saved: 0,
             synced: 0,
+            must_sync: false,
+            is_new: last.is_none(),
             first,
             born,
             unplaced,
@@ -179,22 +210,37 @@ impl Timeline {
     }
 
     pub fn next_number(&mut self) -> u64 {
-        self.number = clock::wall_clock().0.max(self.number + 1);
+        self.number += 1;
         self.number
     }
 
     /// Whether this file knows of giving out `cursor`. If not, it has lost what was shown then.
     pub fn has_given(&self, cursor: u64) -> Result<bool> {
+        self.is_in_a_run(cursor, 0)
+    }
+
+    /// The same, or a power cut may have taken it. All that it has not passed then lies after it.
+    pub fn may_have_given(&self, cursor: u64) -> Result<bool> {
+        self.is_in_a_run(cursor, UNSYNCED)
+    }
+
+    /// An earlier run may have gone so far `beyond` its last known number.
+    fn is_in_a_run(&self, cursor: u64, beyond: u64) -> Result<bool> {
         if cursor >= self.first {
             return Ok(cursor <= self.number);
         }
-        let sql = "SELECT last >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
-        Ok(self.database.one(sql, [integer(cursor)], |row| Ok(row.get(0)?))? == Some(true))
+        let sql = "SELECT last + ?2 >= ?1 FROM runs WHERE first <= ?1 ORDER BY first DESC";
+        let values = [cursor, beyond].map(integer);
+        Ok(self.database.one(sql, values, |row| Ok(row.get(0)?))? == Some(true))
     }
 
     /// Whether `cursor` is where this file has stopped in the history of `room`.
     pub fn has_number(&self, room: RoomId, cursor: u64) -> Result<bool> {
         Ok(!self.since(room, cursor.saturating_sub(1), cursor, 1)?.is_empty())
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.synced == self.number
     }
 
     pub fn commit(&mut self) -> Result<()> {
@@ -209,12 +255,26 @@ impl Timeline {
             self.database.write("REPLACE INTO runs VALUES (?, ?)", run)?;
         }
         self.database.commit()?;
-        if self.number > self.synced + UNSYNCED {
+        if std::mem::take(&mut self.must_sync) || self.number > self.synced + UNSYNCED {
             self.database.sync()?;
             self.synced = self.number;
         }
         Ok(())
     }
+}
+
+/// In 0.3.0 an imported account could push a room's positions to the last that there is. Those messages
+/// are placed anew.
+fn take_back_wild_positions(database: &Database) -> Result<()> {
+    [
+        "DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE position > ?1)",
+        "UPDATE posts SET position = NULL WHERE position > ?1",
+        "UPDATE rooms SET dropped = 0,
+            last_position = (SELECT coalesce(max(position), 0) FROM posts WHERE room = key)
+            WHERE max(last_position, dropped) > ?1",
+    ]
+    .iter()
+    .try_for_each(|sql| database.write(sql, [integer(rooms::MAX_POSITION)]).map(drop))
 }
 
 fn unsigned(row: &Row, column: usize) -> Result<Option<u64>> {

@@ -7,6 +7,7 @@ use rooms::record::{Content, Post};
 use rooms::{AccountId, RecordId, Scope};
 
 use super::*;
+use crate::service::clock;
 
 const ROOM: RoomId = RoomId(MessageId([1; 16]));
 const HOUR: Duration = Duration::from_secs(3600);
@@ -72,7 +73,7 @@ fn in_any_order_only_the_authors_latest_shown_edit_and_only_emoji_count() {
                 timeline.end_history(ROOM).unwrap();
             }
             timeline.keep(ROOM, message.clone(), true, true).unwrap();
-            timeline.place(ROOM, 0).unwrap();
+            timeline.place(ROOM).unwrap();
         }
         timeline.review(ROOM, Scope::All, |it| it.post.id != voided.post.id).unwrap();
         let kept = timeline.message(ROOM, id).unwrap().unwrap();
@@ -86,6 +87,7 @@ fn in_any_order_only_the_authors_latest_shown_edit_and_only_emoji_count() {
 #[test]
 fn history_from_before_the_file_is_news_only_to_a_cursor_from_before_it_was_sent() {
     let (mut timeline, _dir) = open();
+    timeline.inherit(ROOM).unwrap();
     for hours in [3, 1] {
         timeline
             .keep(ROOM, post(1, hours * HOUR, Content::Text("old".into())), true, true)
@@ -167,7 +169,7 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
             let message = post(1, Duration::ZERO, Content::Text("new".into()));
             timeline.keep(ROOM, message, true, true).unwrap();
         }
-        timeline.place(ROOM, 0).unwrap();
+        timeline.place(ROOM).unwrap();
         timeline.number()
     };
     let lost = take(&mut timeline, 3);
@@ -177,4 +179,111 @@ fn a_cursor_that_a_power_cut_took_skips_nothing_though_the_clock_was_set_back() 
     take(&mut timeline, 5);
     assert_eq!(timeline.since(ROOM, lost, u64::MAX, 9).unwrap().len(), 5);
     assert!(!timeline.has_given(lost).unwrap());
+}
+
+/// It runs again as a child under `strace`, which shows how much of SQLite's log a power cut would leave.
+#[test]
+fn a_power_cut_that_takes_all_that_is_unsynced_has_no_number_given_twice() {
+    const DIR: &str = "LEDGERPOST_TEST_TIMELINE";
+    if let Some(dir) = std::env::var_os(DIR).map(std::path::PathBuf::from) {
+        let mut timeline = Timeline::open(&dir.join(FILE), NOW).unwrap();
+        for _ in 0..9 {
+            (0..UNSYNCED / 2).for_each(|_| _ = timeline.next_number());
+            timeline.commit().unwrap();
+        }
+        std::fs::write(dir.join("told"), timeline.number().to_string()).unwrap();
+        // Closing would sync.
+        return std::mem::forget(timeline);
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let [path, log, trace, told] =
+        [FILE, "rooms.db-wal", "trace", "told"].map(|it| dir.path().join(it));
+    Timeline::open(&path, NOW).unwrap().commit().unwrap();
+    let mut strace = std::process::Command::new("strace");
+    strace.args(["-fy", "-s0", "-etrace=pwrite64,fsync,fdatasync", "-o"]).arg(&trace);
+    strace.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
+    let child = strace.env(DIR, dir.path()).output().expect("this test needs strace");
+    assert!(child.status.success(), "{child:?}");
+
+    let (mut written, mut synced) = (0, 0);
+    for call in std::fs::read_to_string(trace).unwrap().lines().filter(|it| it.contains("-wal>")) {
+        // A write's last two arguments are its length and its offset.
+        let arguments = call.rsplit_once(')').unwrap().0.rsplit(", ");
+        match call.contains("sync(") {
+            true => synced = written,
+            false => written = arguments.take(2).map(|it| it.parse::<u64>().unwrap()).sum(),
+        }
+    }
+    assert!(synced < written, "every commit waits for the disk");
+    std::fs::File::options().write(true).open(log).unwrap().set_len(synced).unwrap();
+    let told: u64 = std::fs::read_to_string(told).unwrap().parse().unwrap();
+    let timeline = Timeline::open(&path, NOW).unwrap();
+    assert!(timeline.first > told, "it gives out {} numbers again", told - timeline.first);
+    assert!(timeline.may_have_given(told).unwrap() && !timeline.has_given(told).unwrap());
+}
+
+fn text(age: Duration, words: &str) -> Message {
+    post(1, age, Content::Text(words.into()))
+}
+
+/// The texts that have numbers after `cursor`, in that order.
+fn news(timeline: &Timeline, cursor: u64) -> Vec<String> {
+    let rows = timeline.since(ROOM, cursor, timeline.number(), 99).unwrap().into_iter();
+    rows.filter_map(|it| timeline.text(&timeline.row(ROOM, it.1).unwrap()).unwrap().0).collect()
+}
+
+#[test]
+fn a_message_lasts_as_long_as_its_latest_publish() {
+    let (mut timeline, _dir) = open();
+    let retry = |it: &Message| Message { published: clock::wall_clock(), ..it.clone() };
+    let [a, b, c, old] = ["kept", "kept", "kept", "old"].map(|it| text(960 * HOUR, it));
+    for message in [retry(&a), b.clone(), retry(&b), retry(&c), c, old] {
+        timeline.keep(ROOM, message, true, true).unwrap();
+    }
+    timeline.expire(ROOM, clock::wall_clock() - HOUR).unwrap();
+    assert_eq!([find(&timeline, "kept"), find(&timeline, "old")], [3, 0]);
+    timeline.expire(ROOM, clock::wall_clock() + HOUR).unwrap();
+    assert_eq!(find(&timeline, "kept"), 0);
+}
+
+#[test]
+fn what_a_room_that_is_newer_than_the_file_brings_is_news_whatever_its_age() {
+    let (mut timeline, _dir) = open();
+    timeline.keep(ROOM, text(HOUR, "with the request"), true, true).unwrap();
+    timeline.end_history(ROOM).unwrap();
+    timeline.place(ROOM).unwrap();
+    assert_eq!(news(&timeline, timeline.first), ["with the request"]);
+}
+
+#[test]
+fn history_is_told_in_its_order_though_one_sends_while_it_is_read() {
+    let (mut timeline, _dir) = open();
+    for (seconds, words) in [(3, "first"), (0, "own"), (2, "second")] {
+        timeline.keep(ROOM, text(Duration::from_secs(seconds), words), true, true).unwrap();
+        timeline.place(ROOM).unwrap();
+    }
+    timeline.end_history(ROOM).unwrap();
+    timeline.place(ROOM).unwrap();
+    assert_eq!(news(&timeline, 0), ["first", "second", "own"]);
+}
+
+#[test]
+fn a_room_has_positions_left_after_the_last_time_and_after_a_file_that_used_them_up() {
+    let (mut timeline, dir) = open();
+    timeline.end_history(ROOM).unwrap();
+    timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap();
+    timeline.commit().unwrap();
+    for sql in ["UPDATE posts SET position = ?", "UPDATE rooms SET last_position = ?"] {
+        timeline.database.write(sql, [i64::MAX]).unwrap();
+    }
+    timeline.commit().unwrap();
+
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    for _ in 0..3 {
+        let message = Message { sent_at: Stamp::MAX, published: Stamp::MAX, ..text(HOUR, "word") };
+        timeline.keep(ROOM, message, true, true).unwrap();
+    }
+    timeline.place(ROOM).unwrap();
+    assert_eq!(find(&timeline, "word"), 4);
+    assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
 }

@@ -8,7 +8,7 @@ use base::Stamp;
 use rooms::record::{Amendment, Content};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
 
-use super::{AWAITED, Kept, Room, Timeline, integer};
+use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
 use crate::service::clock;
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
@@ -32,6 +32,11 @@ impl Timeline {
         let other = known.as_ref().map_or(*published, |it| it.message.published);
         self.forget_digests(id, other.min(*published)..=other.max(*published));
         if let Some(known) = known {
+            if other != *published {
+                let sql = "INSERT INTO copies VALUES (?, ?, ?3)
+                    ON CONFLICT DO UPDATE SET published = max(published, ?3)";
+                self.database.write(sql, (key.0, key.1, integer(other.max(*published).0)))?;
+            }
             let sql = "UPDATE posts SET sent_at = min(sent_at, ?2), published = min(published, ?3)
                 WHERE rowid = ?1 AND (sent_at > ?2 OR published > ?3)";
             return self
@@ -41,7 +46,7 @@ impl Timeline {
         }
         self.database.write("DELETE FROM tries WHERE room = ? AND id = ?", key)?;
         let position =
-            (!room.has_history).then(|| self.take_position(id, sent_at.0, *sent_at)).transpose()?;
+            (!room.has_history).then(|| self.take_position(id, 0, *sent_at)).transpose()?;
         let amendment = post.body.content.amendment();
         let row = self.database.insert(
             "INSERT INTO posts
@@ -64,7 +69,9 @@ impl Timeline {
         match position.map(|it| it + offset) {
             _ if !is_news => Ok(()),
             // Only a cursor from before this file can have missed it.
-            Some(number) if is_shown && number < self.born => self.set_number(row, number),
+            Some(number) if is_shown && number < self.born && (room.is_inherited || !is_told) => {
+                self.set_number(row, number)
+            }
             None if is_shown => self.tell(&kept),
             Some(_) if is_shown && is_told => {
                 self.unplaced.insert(id);
@@ -97,6 +104,12 @@ impl Timeline {
         Ok(())
     }
 
+    /// Says that the node was in the room before this file was made.
+    pub fn inherit(&mut self, id: RoomId) -> Result<()> {
+        self.room_mut(id)?.is_inherited = true;
+        self.database.write("REPLACE INTO inherited VALUES (?)", [self.room(id).key]).map(drop)
+    }
+
     /// All that comes from now on goes to the end of the room.
     pub fn end_history(&mut self, id: RoomId) -> Result<()> {
         let room = self.room_mut(id)?;
@@ -110,12 +123,11 @@ impl Timeline {
         Ok(())
     }
 
-    /// Numbers the history that has come since the last time, and puts the later messages at the end of
-    /// the room and above the read marks' `floor`. Both go by their times, and never by this node's clock.
-    /// Returns the earliest time of the later ones.
-    pub fn place(&mut self, id: RoomId, floor: u64) -> Result<Stamp> {
+    /// Numbers the history once all of it has come, and puts the later messages at the end of the room.
+    /// Both go by their times, and never by this node's clock. Returns the earliest time of the later ones.
+    pub fn place(&mut self, id: RoomId) -> Result<Stamp> {
         let mut earliest = Stamp::MAX;
-        if !self.unplaced.remove(&id) {
+        if !self.room(id).has_history || !self.unplaced.remove(&id) {
             return Ok(earliest);
         }
         let sql = "SELECT rowid FROM posts WHERE room = ? AND number = ? ORDER BY position";
@@ -132,8 +144,7 @@ impl Timeline {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
             let Message { sent_at, published, .. } = kept.message;
             self.forget_digests(id, published..=published);
-            let position =
-                self.take_position(id, sent_at.0.max(room.end.max(floor) + 1), sent_at)?;
+            let position = self.take_position(id, room.end.max(room.dropped) + 1, sent_at)?;
             kept.position = Some(position);
             let values =
                 (integer(position), sent_at + LATE < room.time, integer(self.number_in(id)?), row);
@@ -147,19 +158,27 @@ impl Timeline {
         Ok(earliest)
     }
 
-    /// Drops what was sent `before` that time, and with [`Stamp::MAX`] all that the room has had.
+    /// Drops what was last published `before` that time, and with [`Stamp::MAX`] all that the room has had.
     pub fn expire(&mut self, id: RoomId, before: Stamp) -> Result<()> {
         self.forget_digests(id, Stamp(0)..=before);
         let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
-        let range = (room.key, integer(before.0));
-        let words = "DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE room = ? AND sent_at < ?)";
-        room.revision += self.database.write(words, range)? as u64;
-        self.database.write("DELETE FROM posts WHERE room = ? AND sent_at < ?", range)?;
-        self.database.write("DELETE FROM tries WHERE room = ? AND sent_at < ?", range)?;
+        let range = (room.key, before.0.checked_sub(1).map_or(-1, integer));
+        // Nothing is published before it is sent, and that time has the index.
+        let posts =
+            "FROM posts INDEXED BY by_time WHERE room = ?1 AND sent_at <= ?2 AND published <= ?2
+            AND id NOT IN (SELECT id FROM copies WHERE room = ?1 AND published > ?2)";
+        let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
+        room.revision += self.database.write(&words, range)? as u64;
+        self.database.write(&format!("DELETE {posts}"), range)?;
+        self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
+        self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
         if before == Stamp::MAX {
             (room.dropped, room.end, room.time) = (room.dropped.max(room.end), 0, Stamp(0));
-            room.has_history = false;
+            (room.has_history, room.is_inherited) = (false, false);
             self.unsaved.insert(id);
+            self.unplaced.remove(&id);
+            self.database.write("DELETE FROM inherited WHERE room = ?", [range.0])?;
+            self.forget_arrivals(range.0)?;
         }
         Ok(())
     }
@@ -207,8 +226,10 @@ impl Timeline {
         }
     }
 
-    /// One at or just after `wanted` that no post of any room has, so that it can name a row of the index.
-    fn take_position(&mut self, id: RoomId, wanted: u64, sent_at: Stamp) -> Result<u64> {
+    /// One close to `sent_at`, and from `lowest` up, that no post of any room has. So it can name a row of
+    /// the index.
+    fn take_position(&mut self, id: RoomId, lowest: u64, sent_at: Stamp) -> Result<u64> {
+        let wanted = sent_at.0.min(LATEST).max(lowest);
         let (mut position, mut spread) = (wanted, 1);
         let sql = "SELECT 1 FROM posts WHERE position = ?";
         while self.database.one(sql, [integer(position)], |_| Ok(()))?.is_some() {
