@@ -53,6 +53,8 @@ def main() -> int:
         if stop.is_set():
             return Outcome.NOT_REACHED
         env = {"LEDGERPOST": str(program), "PYTHONPATH": str(HERE / "drivers")}
+        if case.in_memory:
+            env["TMPDIR"] = "/dev/shm"
         if case.release:
             env["LEDGERPOST_OLD"] = str(releases[case.release])
         began, command = time.monotonic(), [sys.executable, "-Bu", str(case.script), *case.options]
@@ -71,7 +73,8 @@ def main() -> int:
         if not case.expects(outcome):
             print("FAILED" if case in failed else "missed", f"{case.name} ({case.state.value}) {outcome.value}")
     counts = Counter(outcomes.values())
-    print(", ".join(f"{counts[it]} {it.value}" for it in Outcome) + f"; {len(failed)} of them fail the run")
+    passed, showed, not_reached = (counts[it] for it in Outcome)
+    print(f"{passed} passed, {showed} showed their bugs and {not_reached} were not reached; {len(failed)} fail the run")
     return bool(failed) or stop.is_set()
 
 

@@ -22,7 +22,7 @@ def run(
     with tempfile.TemporaryDirectory(prefix="bug-") as folder, tempfile.TemporaryFile() as output:
         child = subprocess.Popen(
             ["setpriv", "--pdeathsig=KILL", *pinned, *own, "bash", "-c", FIRST_PROCESS, "case", *command],
-            env={**os.environ, **env, "TMPDIR": folder},
+            env={**os.environ, "TMPDIR": folder, **env},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

@@ -30,6 +30,7 @@ class Case:
     shows: str
     seconds: int
     weight: int = 1
+    in_memory: bool = False
     release: str | None = None
 
     @property

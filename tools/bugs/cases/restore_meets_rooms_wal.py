@@ -1,0 +1,67 @@
+"""A backup that is copied over a killed node's folder leaves silent holes in its rooms, and a removal spreads them to every node.
+
+The node is stopped and backed up, data folder too (operating.md, Upgrade, step 2). Bob sends 30 more messages. The node is restarted once,
+and later killed. The backup is copied back, as `cp -a`, `rsync -a` or `tar x` do, which leaves the marks in place as the manual asks.
+That also leaves `rooms.db-wal`, which every kill leaves and no clean backup has. SQLite plays it onto the old `rooms.db`: new cursors, old messages.
+`messages` then answers 200 without the 30, also after a restart, and health has no warning. When Ada removes Bob, with no purge,
+her node lists only what it has, and the 30 are void on every node. With more in the WAL, the file is malformed and all rooms stay out of service.
+
+--control deletes `rooms.db-wal` and `rooms.db-shm` at the restore.
+"""
+
+import shutil
+import sys
+import time
+
+from operator_rooms import User, back_up, confirm, need, node, stores, verdict
+from ops import network, say, within
+
+with network() as net:
+    a, b, _ = stores(net)
+    relay = node(net, "relay")
+    need(within(30, relay.ready), "the relay is not ready")
+    ada, bob, cy = User(relay, "ada"), User(a, "bob"), User(b, "cy")
+    room = ada.do("create", name="Garden", kind="public")["room"]
+    link, sent = ada.do("link", room=room)["link"], []
+    for member in (bob, cy):
+        member.do("join", link=link)
+
+    def send(count):
+        for _ in range(count):
+            sent.append(f"message {len(sent)}")
+            bob.do("send", room=room, text=sent[-1], key=sent[-1])
+        need(within(15, lambda: ada.texts(room) == sent), "Ada lacks messages before any fault")
+
+    send(3)
+    relay.stop()
+    backup = back_up(relay, "backup", data=True)
+    relay.start()
+    send(30)
+    relay.stop()
+    relay.start()
+    send(0)
+    time.sleep(15)
+    send(0)
+    relay.kill()
+
+    shutil.copytree(backup, relay.home, dirs_exist_ok=True)
+    if "--control" in sys.argv:
+        for left in relay.data.glob("rooms.db-*"):
+            left.unlink()
+    relay.start()
+    confirm(relay)
+    time.sleep(6)
+    relay.stop()
+    relay.start()
+    time.sleep(6)
+    status, page = ada.ask("messages", room=room, limit=100)
+    say("health:", relay.health())
+    if status != 200:
+        verdict(True, f"after the restore, `messages` gets {status} {page}")
+    ada.do("remove", room=room, who=bob.do("me")["account"])
+    time.sleep(6)
+    here, there = len(page["messages"]), len(cy.texts(room))
+    verdict(
+        min(here, there) < len(sent),
+        f"of {len(sent)} acknowledged messages the restored node shows {here}; after its removal of Bob, another node shows {there}",
+    )

@@ -1,0 +1,51 @@
+"""A user who was revoked, and sign-up links that were closed, come back at a restore, if a file was missing when that was done.
+
+"user": `users.json` is lost, and the operator adds the users again, as the manual's table says. Mallory is later revoked, with no warning.
+        Then the operator restores the backup, to give the others their rooms back. Mallory's token works, with no `user confirm`.
+"link": `accounts.db` is lost. The admin runs `close_sign_ups`, since a link has leaked, and it succeeds. Then the backup is restored,
+        and the link makes users again.
+
+--control loses no file. Cases may be named.
+"""
+
+import json
+import sys
+import time
+
+from operator_rooms import User, back_up, need, node, restore, stores, verdict
+from ops import network, say, within
+
+cases = [it for it in ("user", "link") if it in sys.argv] or ["user", "link"]
+with network() as net:
+    stores(net)
+    revived = []
+    for case in cases:
+        relay = node(net, f"relay-{case}")
+        need(within(30, relay.ready), "the relay is not ready")
+        admin, mallory = User(relay, "admin", relay.token), User(relay, "mallory")
+        mallory.do("me")
+        code = admin.do("sign_up_link", uses=20)["code"]
+        relay.stop()
+        backup = back_up(relay, f"backup-{case}")
+        if is_lost := "--control" not in sys.argv:
+            (relay.home / {"user": "users.json", "link": "accounts.db"}[case]).unlink()
+        need(within(30, relay.start().ready), "the relay did not come back")
+        if case == "link":
+            admin.do("close_sign_ups")
+        else:
+            if is_lost:
+                User(relay, "mallory")
+            done = relay.cli("user", "revoke", "mallory")
+            need(done.returncode == 0 and not done.stderr, f"user revoke: {done.stderr}")
+        time.sleep(2)
+        relay.stop()
+        restore(relay, backup)
+        need(within(30, relay.start().ready), "the relay did not come back from the restore")
+        time.sleep(5)
+        if case == "link":
+            status, _ = relay.call("POST", "/v1/chat/sign_up", json.dumps({"code": code, "name": "Eve"}))
+        else:
+            status, _ = mallory.ask("export")
+        say(case, "gets", status)
+        revived += [case] * (status == 200)
+    verdict(revived, f"working again after the restore: {revived}")
