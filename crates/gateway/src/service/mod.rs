@@ -144,6 +144,7 @@ impl Service {
             id: host.identity.id(),
             revocations: Revocations::new(
                 host.namespace.topic(&revocations_topic(&host.identity))?,
+                &host.data,
             ),
             topics,
             users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,

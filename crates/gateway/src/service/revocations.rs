@@ -1,14 +1,16 @@
 //! Keeps the hashes of revoked tokens in the network too, where no restore of this machine reaches.
 //!
-//! They are messages of a topic whose name comes from the node's secret key. Each round reads all of
-//! it, takes what the disk lacks, and publishes what the topic lacks or will soon let expire.
+//! They are messages of a topic whose name comes from the node's secret key. Each round reads on
+//! from the last, takes what the disk lacks, and publishes what is new or will soon expire.
 
 use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use base::{Draft, Identity, Key, MAX_PAYLOAD, Stamp, Topic};
-use client::Refusal;
+use client::{Code, Refusal};
 use mesh::{Command, Cursor, Reply, Start};
 use tokio::sync::watch;
 
@@ -22,11 +24,27 @@ const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
 /// How long the admin's call waits for the network to have its revocation.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// In the data folder: the digest of the last list of which the network acknowledged every hash.
+const RECEIPT_FILE: &str = "revocations-published";
 
 pub struct Revocations {
     topic: Topic,
+    receipt: PathBuf,
     /// [`Users::revocations`](super::Users::revocations) as of the last round that succeeded.
     published: watch::Sender<usize>,
+}
+
+/// What this run knows of the topic. A round that fails keeps what it has read.
+struct Progress {
+    after: Cursor,
+    retention: Duration,
+    /// When each was last published.
+    found: HashMap<Hash, Stamp>,
+    /// The network has acknowledged so many from the start of the list. To have read one is not enough,
+    /// since a publish that failed may have left a single copy.
+    acknowledged: usize,
+    /// When it last looked through all for those that need renewing.
+    swept_at: Option<Instant>,
 }
 
 /// The name of the topic that holds a node's revocations.
@@ -35,8 +53,15 @@ pub fn revocations_topic(identity: &Identity) -> String {
 }
 
 impl Revocations {
-    pub fn new(topic: Topic) -> Self {
-        Self { topic, published: watch::Sender::new(0) }
+    pub fn new(topic: Topic, data: &Path) -> Self {
+        Self { topic, receipt: data.join(RECEIPT_FILE), published: watch::Sender::new(0) }
+    }
+}
+
+impl Progress {
+    fn until_sweep(&self) -> Duration {
+        let period = LONGEST_REST.min(self.retention / 8);
+        self.swept_at.map_or(Duration::ZERO, |at| period.saturating_sub(at.elapsed()))
     }
 }
 
@@ -55,6 +80,7 @@ impl Service {
 
     pub(super) async fn keep_revocations(self: Arc<Self>) {
         let (mut revocations, started) = (self.users.revocations(), Instant::now());
+        let mut progress = self.first_progress();
         if self.users.is_first_start {
             _ = revocations.wait_for(|count| *count > 0).await;
         }
@@ -62,7 +88,7 @@ impl Service {
             let began = Instant::now();
             let rest = loop {
                 revocations.mark_unchanged();
-                match self.exchange_revocations().await {
+                match self.exchange_revocations(&mut progress).await {
                     Ok(rest) => break rest,
                     Err(error) => tracing::debug!(?error, "cannot exchange revocations"),
                 }
@@ -75,34 +101,37 @@ impl Service {
         }
     }
 
-    /// One round. Returns how long the next may wait.
-    async fn exchange_revocations(self: &Arc<Self>) -> Result<Duration, Refusal> {
-        let (found, retention) = self.read_revocations().await?;
-        let (service, hashes) = (self.clone(), found.keys().map(hex::encode).collect());
-        let adopt = tokio::task::spawn_blocking(move || service.users.adopt_revocations(hashes));
-        let known = adopt.await.map_err(|_| super::too_late())?;
-
-        // With as long again until the next round, each is renewed within a quarter of the retention.
-        let (now, period) = (clock::wall_clock(), retention / 8);
-        let fresh = now - period..=now + period;
-        let is_due = |hash: &_| !found.get(hash).is_some_and(|sent_at| fresh.contains(sent_at));
-        let hashes = known.iter().filter_map(|it| blake3::Hash::from_hex(it).ok()).map(Hash::from);
-        let due: Vec<Hash> = hashes.filter(is_due).collect();
-        for hashes in due.chunks(MAX_PAYLOAD / size_of::<Hash>()) {
-            self.publish_revocations(hashes.as_flattened()).await?;
+    fn first_progress(&self) -> Progress {
+        let (listed, digest) = self.users.revoked_after(0);
+        let has_receipt = fs::read(&self.revocations.receipt).is_ok_and(|it| it == digest);
+        Progress {
+            after: Cursor::at(self.revocations.topic.id(), Key::MIN),
+            retention: mesh::RETENTION,
+            found: HashMap::new(),
+            acknowledged: if has_receipt { listed.len() } else { 0 },
+            swept_at: None,
         }
-        self.revocations.published.send_replace(known.len());
-        Ok(period.clamp(LEAST_PAUSE, LONGEST_REST))
     }
 
-    /// When each was last published, and how long the keepers hold messages.
-    async fn read_revocations(&self) -> Result<(HashMap<Hash, Stamp>, Duration), Refusal> {
-        let (topic, mut found) = (&self.revocations.topic, HashMap::new());
-        let mut after = Cursor::at(topic.id(), Key::MIN);
+    /// One round. Returns how long the next may wait.
+    async fn exchange_revocations(
+        self: &Arc<Self>,
+        progress: &mut Progress,
+    ) -> Result<Duration, Refusal> {
+        let read = self.read_revocations(progress).await;
+        // Publishing has an allowance of its own.
+        if read.as_ref().err().is_none_or(|it| it.code == Code::OverQuota) {
+            self.publish_due(progress).await?;
+        }
+        read.map(|()| progress.until_sweep().max(LEAST_PAUSE))
+    }
+
+    /// Reads to the topic's end, which ends any doubt.
+    async fn read_revocations(self: &Arc<Self>, progress: &mut Progress) -> Result<(), Refusal> {
         loop {
             let read = Command::History {
-                topic: topic.clone(),
-                start: Start::After(after),
+                topic: self.revocations.topic.clone(),
+                start: Start::After(progress.after.clone()),
                 limit: mesh::MAX_PAGE,
                 max_bytes: mesh::MAX_PAGE_BYTES,
                 partial: false,
@@ -111,16 +140,55 @@ impl Service {
                 Reply::Page(page) => page.map_err(refused)?,
                 other => unreachable!("the core answered History with {other:?}"),
             };
+            let mut hashes = Vec::new();
             for message in &page.messages {
-                found.extend(
-                    message.payload.as_chunks().0.iter().map(|it| (*it, message.key.sent_at)),
-                );
+                for hash in message.payload.as_chunks().0 {
+                    progress.found.insert(*hash, message.key.sent_at);
+                    hashes.push(hex::encode(hash));
+                }
             }
-            if !page.more {
-                return Ok((found, page.retention().unwrap_or(mesh::RETENTION)));
+            let (service, is_last) = (self.clone(), !page.more);
+            let adopt = move || service.users.adopt_revocations(hashes, is_last);
+            tokio::task::spawn_blocking(adopt).await.map_err(|_| super::too_late())?;
+            progress.retention = page.retention().unwrap_or(progress.retention);
+            progress.after = page.newer;
+            if is_last {
+                return Ok(());
             }
-            after = page.newer;
         }
+    }
+
+    async fn publish_due(self: &Arc<Self>, progress: &mut Progress) -> Result<(), Refusal> {
+        let (began, sweeps) = (Instant::now(), progress.until_sweep().is_zero());
+        let (service, skipped) = (self.clone(), if sweeps { 0 } else { progress.acknowledged });
+        let list = tokio::task::spawn_blocking(move || service.users.revoked_after(skipped));
+        let (listed, digest) = list.await.map_err(|_| super::too_late())?;
+
+        // With as long again until the next sweep, each is renewed within a quarter of the retention.
+        let (now, period) = (clock::wall_clock(), progress.retention / 8);
+        let fresh = now - period..=now + period;
+        let is_due = |(place, hash): &(usize, Hash)| {
+            *place >= progress.acknowledged
+                || !progress.found.get(hash).is_some_and(|it| fresh.contains(it))
+        };
+        let parse = |(place, hex)| Some((place, blake3::Hash::from_hex(hex).ok()?.into()));
+        let due: Vec<_> = (skipped..).zip(&listed).filter_map(parse).filter(is_due).collect();
+        for batch in due.chunks(MAX_PAYLOAD / size_of::<Hash>()) {
+            self.publish_revocations(&Vec::from_iter(batch.iter().flat_map(|it| it.1))).await?;
+            for (place, hash) in batch {
+                progress.found.insert(*hash, now);
+                progress.acknowledged = progress.acknowledged.max(place + 1);
+            }
+        }
+        progress.acknowledged = skipped + listed.len();
+        progress.swept_at = if sweeps { Some(began) } else { progress.swept_at };
+        if !due.is_empty() {
+            // Without it, the next start only publishes all again.
+            let receipt = self.revocations.receipt.clone();
+            _ = tokio::task::spawn_blocking(move || fs::write(receipt, digest)).await;
+        }
+        self.revocations.published.send_replace(progress.acknowledged);
+        Ok(())
     }
 
     async fn publish_revocations(&self, payload: &[u8]) -> Result<(), Refusal> {

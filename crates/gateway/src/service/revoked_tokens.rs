@@ -4,14 +4,13 @@
 //! file system last saw this node change `users.json`. The second is a [`Seal`], which says for which
 //! versions of that file the list of hashes is whole.
 
-use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use base::NodeId;
+use base::{NodeId, Set};
 use durable::Birth;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
@@ -52,7 +51,9 @@ pub struct RevokedTokens {
     is_sealed: bool,
     era: Option<String>,
     admin: Option<Admin>,
-    revoked: HashSet<String>,
+    /// The oldest first.
+    revoked: Set<String>,
+    digest: u128,
 }
 
 impl RevokedTokens {
@@ -77,14 +78,29 @@ impl RevokedTokens {
                     .all(|it| it.era == seal.era && listed.len() as u64 >= it.listed_bytes)
                 && seal.birth.is_at(&note)
         };
-        Ok(Self {
+        let mut tokens = Self {
             data: data.to_owned(),
             written,
             is_sealed: seal.is_some(),
             era: seal.as_ref().filter(is_whole).map(|seal| seal.era.clone()),
             admin: seal.and_then(|seal| seal.admin),
-            revoked: hashes.into_iter().map(str::to_owned).collect(),
-        })
+            revoked: Set::default(),
+            digest: 0,
+        };
+        hashes.into_iter().for_each(|hash| tokens.insert(hash));
+        Ok(tokens)
+    }
+
+    fn insert(&mut self, token_hash: &str) {
+        if self.revoked.insert(token_hash.to_owned()) {
+            let number = token_hash.get(..32).and_then(|it| u128::from_str_radix(it, 16).ok());
+            self.digest = self.digest.wrapping_add(number.unwrap_or(0));
+        }
+    }
+
+    /// Of all the revocations, in any order.
+    pub fn digest(&self) -> [u8; 16] {
+        self.digest.to_le_bytes()
     }
 
     /// The era for which it knows every revocation.
@@ -120,12 +136,12 @@ impl RevokedTokens {
         self.revoked.contains(token_hash)
     }
 
-    pub fn revoked(&self) -> &HashSet<String> {
+    pub fn revoked(&self) -> &Set<String> {
         &self.revoked
     }
 
     pub fn revoke(&mut self, token_hashes: &[String]) -> io::Result<()> {
-        self.revoked.extend(token_hashes.iter().cloned());
+        token_hashes.iter().for_each(|hash| self.insert(hash));
         // The leading break ends any line that a crash tore.
         append(&self.data.join(REVOKED), &format!("\n{}", token_hashes.join("\n")))
     }

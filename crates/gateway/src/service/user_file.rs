@@ -7,7 +7,7 @@
 //! it. Any other may, and is safe only if the data folder's [`RevokedTokens`] knows of every revocation since.
 //! If not, no user's token works until the operator confirms the users.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -214,7 +214,11 @@ impl UserFile {
         self.revoked_tokens.is_revoked(token_hash)
     }
 
-    pub fn revoked(&self) -> &HashSet<String> {
+    pub fn digest(&self) -> [u8; 16] {
+        self.revoked_tokens.digest()
+    }
+
+    pub fn revoked(&self) -> &base::Set<String> {
         self.revoked_tokens.revoked()
     }
 

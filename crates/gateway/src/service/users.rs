@@ -101,7 +101,7 @@ impl Users {
         durable::create_folder(data)?;
         let mut file = UserFile::open(home, data)
             .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
-        let (continuity, is_first_start) = Continuity::open(home, data, identity, &digest(&file))?;
+        let (continuity, is_first_start) = Continuity::open(home, data, identity, &file.digest())?;
         let node = identity.id();
         let is_free = file.get(&config.admin_name).is_none();
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
@@ -209,14 +209,19 @@ impl Users {
     }
 
     fn note_revocations(&self, file: &UserFile) {
-        self.continuity.note(&digest(file));
+        self.continuity.note(&file.digest());
         let count = file.revoked().len();
         self.revocations.send_if_modified(|known| std::mem::replace(known, count) != count);
     }
 
-    /// Takes all the revocations that the network has, which ends any doubt. Returns all that are
-    /// known. Waits for the disk.
-    pub(super) fn adopt_revocations(&self, mut token_hashes: Vec<String>) -> Vec<String> {
+    /// Those after the first `count`, and the digest of all. May wait for the disk.
+    pub(super) fn revoked_after(&self, count: usize) -> (Vec<String>, [u8; 16]) {
+        let file = &self.state.lock().file;
+        (file.revoked().iter().skip(count).cloned().collect(), file.digest())
+    }
+
+    /// Takes revocations from the network. The last that it has end any doubt. Waits for the disk.
+    pub(super) fn adopt_revocations(&self, mut token_hashes: Vec<String>, are_last: bool) {
         let state = &mut *self.state.lock();
         token_hashes.retain(|it| !state.file.is_revoked(it));
         if !token_hashes.is_empty() {
@@ -238,9 +243,10 @@ impl Users {
                 tracing::warn!("{}", refusal.message);
             }
         }
-        self.continuity.settle(&digest(&state.file));
+        if are_last {
+            self.continuity.settle(&state.file.digest());
+        }
         self.note_revocations(&state.file);
-        state.file.revoked().iter().cloned().collect()
     }
 
     /// Why no user but the admin is served, if so.
@@ -347,7 +353,7 @@ impl Users {
     pub fn confirm(&self) -> Result<(), Refusal> {
         let file = &mut self.state.lock().file;
         file.confirm().map_err(unsaved)?;
-        self.continuity.settle(&digest(file));
+        self.continuity.settle(&file.digest());
         self.restored.store(false, Relaxed);
         self.suspended.store(false, Relaxed);
         Ok(())
@@ -424,12 +430,6 @@ fn adopt_admin_token(
     _ = marks.add(&token_hash).inspect_err(|error| tracing::debug!(%error, "no admin mark"));
     file.set_admin(Admin { node, token_hash: token_hash.clone() });
     Ok(token_hash)
-}
-
-/// Of all the revocations, in any order.
-fn digest(file: &UserFile) -> [u8; 16] {
-    let each = file.revoked().iter().filter_map(|it| u128::from_str_radix(it.get(..32)?, 16).ok());
-    each.fold(0, u128::wrapping_add).to_le_bytes()
 }
 
 fn read_or_create(path: &Path) -> io::Result<Token> {

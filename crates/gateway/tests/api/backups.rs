@@ -303,6 +303,39 @@ async fn a_revocation_works_at_once_and_is_owed_across_restarts_until_the_networ
     }
 }
 
+#[tokio::test]
+async fn a_revocation_reads_and_publishes_none_of_those_before_it_again() {
+    let node = Node::start();
+    node.core().keeps_revocations = true;
+    for _ in 0..50 {
+        node.user("eve", 1000).await;
+        node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    }
+    eventually(async || !owes_revocations(&node, TOKEN).await).await;
+    let core = node.core();
+    assert!(core.messages_read <= 50 && core.publishes <= 50, "{} were read", core.messages_read);
+}
+
+#[tokio::test]
+async fn a_revocation_that_a_failed_publish_left_in_history_is_still_owed() {
+    let mut node = Node::start();
+    node.user("eve", 1000).await;
+    node.core().keeps_revocations = true;
+    node.core().publish_refusal = Some(base::Refusal::Unreachable);
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    for _ in 0..2 {
+        let tries = node.core().publishes;
+        let is_retried = async || {
+            assert!(owes_revocations(&node, TOKEN).await);
+            node.core().publishes > tries + 1
+        };
+        eventually(is_retried).await;
+        node.restart();
+    }
+    node.core().publish_refusal = None;
+    eventually(async || !owes_revocations(&node, TOKEN).await).await;
+}
+
 /// Its machine has restarted, and too few keepers answer for a whole page. Returns a user's token.
 async fn start_in_doubt(node: &mut Node) -> String {
     let ada = node.user("ada", 1000).await;

@@ -24,6 +24,8 @@ static REVOCATIONS: LazyLock<TopicId> = LazyLock::new(|| {
 pub struct Core {
     /// The answer to everything. A publish is stored all the same, as it may be in a network.
     pub refusal: Option<Refusal>,
+    /// The same, for publishes alone.
+    pub publish_refusal: Option<Refusal>,
     /// Publishes to this topic, and reads of it, are never answered.
     pub black_hole: Option<TopicId>,
     /// Publishes are acknowledged and delivered, but not kept.
@@ -50,6 +52,8 @@ pub struct Core {
     pub keeps_revocations: bool,
     pub publishes: usize,
     pub pages: usize,
+    /// In pages of history.
+    pub messages_read: usize,
     /// Backlogs that are asked for after so many `pages` get no answer.
     pub last_answered_page: Option<usize>,
     /// These are stored just before the next backward read, by their times.
@@ -98,6 +102,7 @@ impl Core {
                 Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
             }
             Command::Publish(record) => {
+                let verdict = self.publish_refusal.map_or(verdict, Err);
                 self.publishes += 1;
                 if self.black_hole == Some(record.topic()) {
                     return;
@@ -129,6 +134,7 @@ impl Core {
                 }
                 let complete = !self.is_thin;
                 let page = Page { complete, ..self.log(topic.id()).page(&topic, start, limit) };
+                self.messages_read += page.messages.len();
                 let verdict = if complete || partial { verdict } else { Err(Refusal::Unreachable) };
                 Reply::Page(verdict.map(|()| page.into()))
             }

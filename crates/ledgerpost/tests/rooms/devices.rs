@@ -163,3 +163,15 @@ async fn a_user_whom_one_start_lacked_has_their_account_at_the_next() {
     assert_eq!(bob.id().await, id);
     assert_eq!(bob.texts(&room).await, ["for Bob"]);
 }
+
+#[tokio::test]
+async fn devices_count_in_their_users_quota_and_can_always_be_revoked() {
+    let (cluster, _dir) = network(&["api.user_quota.publish='2KB'"]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let named = |number: u8| json!({ "name": format!("d{number}") });
+    for number in 0..4 {
+        ada.device(named(number)).await;
+    }
+    ada.call("revoke_device", named(0)).await;
+    assert_eq!(code(ada.try_once("add_device", named(0)).await), Some(Code::OverQuota));
+}

@@ -19,6 +19,8 @@ use crate::service::{User, clock, invalid};
 /// A token makes no request after its time, and its open streams end within this.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DEVICES: usize = 32;
+/// What a revocation takes in the network: its own message, and its renewals in a retention.
+const REVOCATION_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Device {
@@ -69,9 +71,13 @@ impl Users {
         if account.devices.len() >= MAX_DEVICES {
             return Err(invalid(format!("a user has at most {MAX_DEVICES} devices; revoke one")));
         }
+        // A revocation is never refused, so it is paid for here.
+        let usage = self.by_token_hash.read()[&account.token_hash].usage.clone();
+        usage.check(Kind::Publish)?;
         let token = Token::generate();
         account.devices.insert(hash(&token.0), device);
         file.put(account.clone()).map_err(unsaved)?;
+        usage.add(Kind::Publish, REVOCATION_BYTES);
         self.admit_devices(file, &account);
         Ok(token)
     }
