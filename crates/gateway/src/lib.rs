@@ -31,6 +31,7 @@ pub use irc::IrcConfig;
 pub use port::{Host, Port, Traffic};
 pub use reload::Reloader;
 pub use service::chat;
+pub use service::chat::ACCOUNTS_FILE;
 pub use service::{Trail, metrics_token, revocations_topic, token_with_pass, vouch_for_new_key};
 
 use door::Door;

@@ -336,6 +336,9 @@ fn doctor_passes_a_sound_node_and_names_each_fault() {
     network.running.clear();
     fs::set_permissions(network.path("n1/admin.token"), PermissionsExt::from_mode(0o644)).unwrap();
     network.refused(&at(1, "doctor"), "admin.token; run `chmod 600`");
+    let accounts = fs::File::create(network.path("n2/accounts.db")).unwrap();
+    accounts.set_permissions(PermissionsExt::from_mode(0o644)).unwrap();
+    network.refused(&at(2, "doctor"), "accounts.db; run `chmod 600`");
     network.edit(&config(0), "max_bytes", "max_byte");
     network.refused(&at(0, "doctor"), "unknown field `max_byte`");
 }

@@ -78,7 +78,7 @@ impl FromRequestParts<Arc<Service>> for Monitor {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        if bearer(&parts.headers).is_some_and(|it| service.users.metrics_token.is(it)) {
+        if service.users.admit_to_metrics(bearer(&parts.headers).unwrap_or_default()).await? {
             check_query(&parts.method, &parts.uri)?;
         } else {
             Admin::from_request_parts(parts, service).await?;

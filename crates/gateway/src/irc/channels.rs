@@ -95,8 +95,10 @@ impl Client {
                 out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE])
             }
             (Some(channel), time) => {
-                let read = self.session.mark_on_trail(channel.id(&self.session), time.flatten());
-                out.read_mark(channel.name(), read);
+                match self.session.mark_on_trail(channel.id(&self.session), time.flatten()) {
+                    Ok(read) => out.read_mark(channel.name(), read),
+                    Err(refusal) => out.refuse("MARKREAD", channel.name(), &refusal),
+                }
             }
         }
     }
@@ -177,7 +179,8 @@ impl Channels {
         out.within(batch, |out| {
             out.relay("JOIN", &[channel.name()]);
             if out.caps.has(Cap::ReadMarker) {
-                out.read_mark(channel.name(), session.mark_on_trail(channel.id(session), None));
+                let read = session.mark_on_trail(channel.id(session), None);
+                out.read_mark(channel.name(), read.unwrap_or(None));
             }
             self::names(channel.name(), true, out);
         });

@@ -13,6 +13,16 @@ const PREFIX: &str = "admin.mark-";
 /// Of a token's hash.
 const DIGITS: usize = 16;
 
+/// The hash under which a token is revoked when only its mark is left.
+pub fn short_form(token_hash: &str) -> String {
+    format!("{token_hash:0<64.DIGITS$}")
+}
+
+/// Whether these are hashes of one admin token, in either form.
+pub fn is_same(one: &str, other: &str) -> bool {
+    one.get(..DIGITS) == other.get(..DIGITS)
+}
+
 pub struct AdminMarks {
     home: PathBuf,
     marks: Vec<(u32, String)>,
@@ -27,8 +37,18 @@ impl AdminMarks {
         Self { home: home.to_owned(), marks: names_after(home, PREFIX).filter_map(parse).collect() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
     pub fn is_replaced(&self, token_hash: &str) -> bool {
         self.number_of(token_hash).is_some_and(|number| number < self.last())
+    }
+
+    /// The [short forms](short_form) of all the tokens but this one.
+    pub fn others(&self, token_hash: &str) -> impl Iterator<Item = String> {
+        let forms = self.marks.iter().map(|(_, digits)| short_form(digits));
+        forms.filter(move |it| *it != short_form(token_hash))
     }
 
     /// Makes this token the latest, if it is new.

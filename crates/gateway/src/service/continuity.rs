@@ -2,19 +2,23 @@
 //!
 //! A disk that is rolled back whole shows no sign of it. So the node keeps a digest of its revocations
 //! in shared memory, which is in no backup. A start that finds no such note, or another, is in doubt
-//! until the node has read [those in the network](super::revocations).
+//! until the node has read [those in the network](super::revocations). So is one that finds an old note,
+//! since the node may have run from a copy meanwhile.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use base::Identity;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
 
 use crate::Token;
 
 /// The note of a key that no node has run with.
 const UNUSED: &[u8] = b"unused";
+/// A note is good for so many seconds. A running node writes it each minute.
+const NOTE_LIFE: i64 = 600;
 /// While it is in doubt, the node keeps a secret here. An admin who knows that has the node's files.
 const PASS_FILE: &str = "admin.pass";
 
@@ -29,7 +33,7 @@ pub struct Continuity {
 /// file that says so, which must be the node's user's.
 pub fn vouch_for_new_key(home: &Path, identity: &Identity) -> io::Result<PathBuf> {
     let note = note_path(home, identity)?;
-    durable::write_private(&note, UNUSED).map(|()| note)
+    write_note(&note, UNUSED).map(|()| note)
 }
 
 /// The admin token in the form that also works while the node with this data folder is in doubt.
@@ -38,18 +42,10 @@ pub fn token_with_pass(token: String, data: &Path) -> String {
 }
 
 impl Continuity {
-    /// `digest` is that of the revocations on the disk. Also returns whether the key is new.
-    pub fn open(
-        home: &Path,
-        data: &Path,
-        identity: &Identity,
-        digest: &[u8],
-    ) -> io::Result<(Self, bool)> {
+    /// `digest` is that of the revocations on the disk.
+    pub fn open(home: &Path, data: &Path, identity: &Identity, digest: &[u8]) -> io::Result<Self> {
         let (note, pass_file) = (note_path(home, identity)?, data.join(PASS_FILE));
-        // Anybody can put a file in shared memory.
-        let is_own =
-            note.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
-        let noted = if is_own { fs::read(&note).unwrap_or_default() } else { Vec::new() };
+        let noted = read_note(&note).unwrap_or_default();
         let pass = format!("~{}", Token::generate().0);
         let continuity = Self { note, pass_file, pass, sure: SetOnce::new() };
         if noted == digest || noted == UNUSED {
@@ -60,7 +56,7 @@ impl Continuity {
             tracing::warn!(%error, "cannot write {PASS_FILE}, so commands wait for the network");
             _ = fs::remove_file(&continuity.pass_file);
         }
-        Ok((continuity, noted == UNUSED))
+        Ok(continuity)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -88,10 +84,28 @@ impl Continuity {
 
     /// Without a note, the next start only waits for the network.
     pub fn note(&self, digest: &[u8]) {
-        if self.is_in_doubt() || durable::write_private(&self.note, digest).is_err() {
+        if self.is_in_doubt() || write_note(&self.note, digest).is_err() {
             _ = fs::remove_file(&self.note);
         }
     }
+}
+
+fn write_note(path: &Path, text: &[u8]) -> io::Result<()> {
+    durable::write_private(path, &[text, &uptime().to_le_bytes()].concat())
+}
+
+fn read_note(path: &Path) -> Option<Vec<u8>> {
+    // Anybody can put a file in shared memory.
+    path.symlink_metadata().ok().filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
+    let bytes = fs::read(path).ok()?;
+    let (text, written) = bytes.split_last_chunk()?;
+    let now = uptime();
+    (now - NOTE_LIFE..=now).contains(&i64::from_le_bytes(*written)).then(|| text.to_owned())
+}
+
+/// In seconds, with any that the machine has slept.
+fn uptime() -> i64 {
+    clock_gettime(ClockId::Boottime).tv_sec
 }
 
 /// Containers that share their memory may have different nodes' folders at one path.

@@ -30,6 +30,11 @@ impl MetricsToken {
         *self.token.write() = blake3::keyed_hash(&self.key, admin_hash.as_bytes());
     }
 
+    /// The admin token is revoked, and there may be no other to follow.
+    pub(super) fn end(&self) {
+        self.follow(&Token::generate().0);
+    }
+
     /// Hashes are compared in constant time.
     pub fn is(&self, token: &str) -> bool {
         blake3::Hash::from_hex(token).is_ok_and(|it| it == *self.token.read())

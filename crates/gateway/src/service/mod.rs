@@ -220,7 +220,11 @@ impl Service {
         loop {
             tokio::time::sleep(USAGE_INTERVAL).await;
             let service = self.clone();
-            _ = tokio::task::spawn_blocking(move || service.users.roll_usage(false)).await;
+            let save = move || {
+                service.users.roll_usage(false);
+                service.users.refresh_revocations();
+            };
+            _ = tokio::task::spawn_blocking(save).await;
         }
     }
 

@@ -81,9 +81,6 @@ impl Service {
     pub(super) async fn keep_revocations(self: Arc<Self>) {
         let (mut revocations, started) = (self.users.revocations(), Instant::now());
         let mut progress = self.first_progress();
-        if self.users.is_first_start {
-            _ = revocations.wait_for(|count| *count > 0).await;
-        }
         loop {
             let began = Instant::now();
             let rest = loop {

@@ -36,6 +36,8 @@ struct Seal {
     /// The list is at least this long.
     listed_bytes: u64,
     admin: Option<Admin>,
+    #[serde(default)]
+    is_unchecked: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -53,15 +55,22 @@ pub struct RevokedTokens {
     admin: Option<Admin>,
     /// The oldest first.
     revoked: Set<String>,
+    /// So many of them are on the disk.
+    saved: usize,
     digest: u128,
+    /// The folder was emptied or a copy at a start, and the node has been in doubt ever since.
+    is_unchecked: bool,
 }
 
 impl RevokedTokens {
-    pub fn open(data: &Path, mark: &Mark) -> io::Result<Self> {
+    /// `has_run` says that the files beside the config show an earlier start.
+    pub fn open(data: &Path, mark: &Mark, has_run: bool) -> io::Result<Self> {
         let (list, note) = (data.join(REVOKED), data.join(NOTE));
         let listed = if list.try_exists()? { fs::read(&list)? } else { Vec::new() };
         let text = String::from_utf8_lossy(&listed);
-        let hashes: Vec<_> = text.split_whitespace().collect();
+        // A power cut can leave zeros in place of the break after a hash.
+        let words = text.split(|it: char| !it.is_ascii_hexdigit());
+        let hashes: Vec<_> = words.filter(|it| !it.is_empty()).collect();
         let newest = &hashes[hashes.len().saturating_sub(MAX_REVOKED)..];
         let is_cut = hashes.len() > 2 * MAX_REVOKED
             && durable::write_private(&list, newest.join("\n").as_bytes()).is_ok();
@@ -83,11 +92,14 @@ impl RevokedTokens {
             written,
             is_sealed: seal.is_some(),
             era: seal.as_ref().filter(is_whole).map(|seal| seal.era.clone()),
+            is_unchecked: seal.as_ref().map_or(has_run, |it| it.is_unchecked || !is_whole(&it)),
             admin: seal.and_then(|seal| seal.admin),
             revoked: Set::default(),
+            saved: 0,
             digest: 0,
         };
         hashes.into_iter().for_each(|hash| tokens.insert(hash));
+        tokens.saved = tokens.revoked.len();
         Ok(tokens)
     }
 
@@ -116,6 +128,15 @@ impl RevokedTokens {
         self.is_sealed
     }
 
+    pub fn is_unchecked(&self) -> bool {
+        self.is_unchecked
+    }
+
+    /// It lacks no revocation. Returns whether that is news, and needs a seal.
+    pub fn note_checked(&mut self) -> bool {
+        std::mem::take(&mut self.is_unchecked)
+    }
+
     pub fn has_note(&self) -> bool {
         self.written.is_some()
     }
@@ -140,32 +161,45 @@ impl RevokedTokens {
         &self.revoked
     }
 
+    /// Also saves those for which that failed before.
     pub fn revoke(&mut self, token_hashes: &[String]) -> io::Result<()> {
         token_hashes.iter().for_each(|hash| self.insert(hash));
+        let unsaved = self.revoked.iter().skip(self.saved);
         // The leading break ends any line that a crash tore.
-        append(&self.data.join(REVOKED), &format!("\n{}", token_hashes.join("\n")))
+        let lines: String = unsaved.flat_map(|hash| ["\n", hash]).collect();
+        if !lines.is_empty() {
+            append(&self.data.join(REVOKED), &lines)?;
+            self.saved = self.revoked.len();
+        }
+        Ok(())
     }
 
     /// Revokes the admin token that `admin` replaces.
     pub fn set_admin(&mut self, admin: Admin, era: &str) -> io::Result<()> {
-        match self.admin.clone() {
+        match self.admin.replace(admin.clone()) {
             Some(old) if old == admin => return Ok(()),
             Some(old) if old.node == admin.node => self.revoke(&[old.token_hash])?,
             _ => {}
         }
-        self.admin = Some(admin);
         self.seal(era)
     }
 
     /// Makes the note anew, so that no earlier copy passes for it.
     pub fn seal(&mut self, era: &str) -> io::Result<()> {
+        self.revoke(&[])?;
         let list = open_to_append(&self.data.join(REVOKED))?;
         reserve(&list, 0)?;
         let (listed_bytes, admin) = (list.metadata()?.len(), self.admin.clone());
         let written = self.written.get_or_insert_with(|| "-".repeat(CHANGING.len()));
         durable::replace(&self.data.join(NOTE), |file| {
             let birth = Birth::of(&file.metadata()?);
-            let seal = Seal { birth, era: era.to_owned(), listed_bytes, admin };
+            let seal = Seal {
+                birth,
+                era: era.to_owned(),
+                listed_bytes,
+                admin,
+                is_unchecked: self.is_unchecked,
+            };
             file.write_all(format!("{written}\n{}\n", json::encode(&seal)).as_bytes())
         })?;
         (self.is_sealed, self.era) = (true, Some(era.to_owned()));

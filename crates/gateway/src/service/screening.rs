@@ -16,7 +16,7 @@ impl Session {
     /// Whether the user may use the topic `name`, in the way of `kind`.
     pub(super) fn permit(&self, name: &str, kind: Kind) -> Result<(), Refusal> {
         self.service.blocked.load().check(name)?;
-        self.user.device.iter().try_for_each(|device| device.check_topics(kind))?;
+        self.user.check_topics(kind)?;
         self.user.usage.check(kind)
     }
 

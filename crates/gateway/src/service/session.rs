@@ -368,6 +368,7 @@ impl Session {
             let dropped = u64::from(*reason == fell_behind());
             self.service.totals.api_clients_dropped.fetch_add(dropped, Relaxed);
         })?;
+        self.user.check()?;
         if mail.weight > BITE {
             self.unwritten.extend(self.lease(2 * mail.weight)?);
         }

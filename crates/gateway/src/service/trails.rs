@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Key, Stamp, TopicId, codec};
+use client::Refusal;
 use foldhash::{HashMap, HashSet};
 use mesh::Cursor;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::mailbox::Delivery;
 use super::trail::{Trail, user_of};
+use super::usage::Kind;
 use super::{Session, User, clock};
 
 pub const FOLDER: &str = "trails";
@@ -134,33 +136,38 @@ impl State {
 }
 
 impl Session {
+    /// The one way from a client's commands to the trails.
+    fn trails(&self) -> Result<MutexGuard<'_, State>, Refusal> {
+        self.user.check()?;
+        self.user.check_topics(Kind::Read)?;
+        Ok(self.service.trails.state.lock())
+    }
+
     /// A cursor for this device, which names one of the messages in `named` as the last that it saw.
     pub fn find_on_trail(&self, topic: TopicId, named: RangeInclusive<Key>) -> Option<Cursor> {
-        let state = self.service.trails.state.lock();
+        let state = self.trails().ok()?;
         Cursor::decode(state.all.get(&topic)?.find(&self.subscriptions.device, named)?, topic).ok()
     }
 
     /// See [`Trail::on_named`].
     pub fn note_named(&self, topic: TopicId, named: Key) -> Option<Key> {
-        let (mut state, mut gap) = (self.service.trails.state.lock(), None);
+        let (mut state, mut gap) = (self.trails().ok()?, None);
         state.change(topic, |trail| gap = trail.on_named(&self.subscriptions.device, named));
         gap
     }
 
     /// The client is shown its own message, perhaps ahead of the stream.
     pub fn note_echo(&self, topic: TopicId, key: Key) {
-        self.service.trails.state.lock().change(topic, |trail| {
+        let Ok(mut state) = self.trails() else { return };
+        state.change(topic, |trail| {
             trail.on_shown(key, trail.position());
             trail.on_echo(&self.subscriptions.device, key);
         });
     }
 
     pub fn note_whole_history(&self, topic: TopicId) {
-        self.service
-            .trails
-            .state
-            .lock()
-            .change(topic, |it| it.on_whole_history(&self.subscriptions.device));
+        let Ok(mut state) = self.trails() else { return };
+        state.change(topic, |it| it.on_whole_history(&self.subscriptions.device));
     }
 
     /// The `most` recent messages that this device is known to have had by then.
@@ -170,31 +177,32 @@ impl Session {
         named: RangeInclusive<Key>,
         most: usize,
     ) -> Vec<Key> {
-        let state = self.service.trails.state.lock();
+        let Ok(state) = self.trails() else { return Vec::new() };
         let shown = state.all.get(&topic).map(|it| it.shown(&self.subscriptions.device, named));
         shown.into_iter().flatten().take(most).collect()
     }
 
     /// Returns this user's read mark, once it has moved on to `read`. A read-only token does not move it.
-    pub fn mark_on_trail(&self, topic: TopicId, read: Option<Stamp>) -> Option<Stamp> {
-        let read = read.filter(|_| self.user.device.as_ref().is_none_or(|it| !it.read_only));
+    pub fn mark_on_trail(
+        &self,
+        topic: TopicId,
+        read: Option<Stamp>,
+    ) -> Result<Option<Stamp>, Refusal> {
+        let read = read.filter(|_| self.user.check_topics(Kind::Publish).is_ok());
         let (read, mut mark) = (read.min(Some(clock::wall_clock() + mesh::MAX_AHEAD)), None);
-        self.service
-            .trails
-            .state
-            .lock()
-            .change(topic, |it| mark = it.mark(&self.subscriptions.device, read));
-        mark
+        self.trails()?.change(topic, |it| mark = it.mark(&self.subscriptions.device, read));
+        Ok(mark)
     }
 
     pub fn trail_position(&self, topic: TopicId) -> u64 {
-        self.service.trails.state.lock().all.get(&topic).map_or(0, Trail::position)
+        self.trails().ok().and_then(|state| state.all.get(&topic).map(Trail::position)).unwrap_or(0)
     }
 
     /// The client is shown messages up to `key`, apart from the stream as it has gone on `since` a
     /// position. With a cursor, it lacks nothing behind that.
     pub fn note_shown(&self, topic: TopicId, key: Key, since: u64, cursor: Option<&Cursor>) {
-        self.service.trails.state.lock().change(topic, |trail| {
+        let Ok(mut state) = self.trails() else { return };
+        state.change(topic, |trail| {
             trail.on_shown(key, since);
             cursor.into_iter().for_each(|it| trail.on_answer(&self.subscriptions.device, key, it));
         });

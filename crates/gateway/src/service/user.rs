@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::limits::{Pool, Pools, RateLimit, Share};
 use super::mailbox::Mailbox;
-use super::usage::Usage;
+use super::usage::{Kind, Usage};
 use super::user_file::Account;
 use super::users::Device;
 use crate::Config;
@@ -103,6 +103,11 @@ impl User {
     pub fn check(&self) -> Result<(), Refusal> {
         let has_expired = self.device.as_ref().is_some_and(Device::has_expired);
         if has_expired || self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
+    }
+
+    /// Whether this token reaches topics, in the way of `kind`.
+    pub(super) fn check_topics(&self, kind: Kind) -> Result<(), Refusal> {
+        self.device.iter().try_for_each(|device| device.check_topics(kind))
     }
 
     /// Arranges for `mailbox` to be closed when this user is revoked.

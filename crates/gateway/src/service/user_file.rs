@@ -20,6 +20,7 @@ use durable::Birth;
 use serde::{Deserialize, Serialize};
 
 use super::KEYS_FOLDER;
+use super::admin_marks::AdminMarks;
 use super::mark::{Mark, Reached};
 use super::revoked_tokens::{self, Admin, RevokedTokens};
 use super::users::{Device, Profile};
@@ -97,8 +98,8 @@ pub struct UserFile {
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
         let mark = Mark::find(home);
-        let revoked_tokens =
-            RevokedTokens::open(data, &mark).context("cannot read the list of revoked tokens")?;
+        let revoked_tokens = RevokedTokens::open(data, &mark, !AdminMarks::find(home).is_empty())
+            .context("cannot read the list of revoked tokens")?;
         let era = revoked_tokens.era().map_or_else(|| Token::generate().0, str::to_owned);
         let mut file = Self {
             path: home.join(FILE),
@@ -227,12 +228,29 @@ impl UserFile {
         self.revoked_tokens.revoke(token_hashes)
     }
 
+    /// The same, where nobody waits for an answer.
+    pub fn list_or_warn(&mut self, token_hashes: &[String]) {
+        let listed = self.list_revoked(token_hashes);
+        listed.unwrap_or_else(|error| tracing::warn!(%error, "cannot list revoked tokens"));
+    }
+
     /// Revokes the admin token that this one replaces.
     pub fn set_admin(&mut self, admin: Admin) {
         if !self.is_inherited
             && let Err(error) = self.revoked_tokens.set_admin(admin, &self.era)
         {
             tracing::warn!(%error, "cannot record the admin token; a backup could revive the last");
+        }
+    }
+
+    /// Whether the data folder is emptied or a copy, and has yet to be checked against the network.
+    pub fn is_unchecked(&self) -> bool {
+        self.revoked_tokens.is_unchecked()
+    }
+
+    pub fn note_checked(&mut self) {
+        if self.revoked_tokens.note_checked() {
+            self.seal();
         }
     }
 
@@ -302,7 +320,10 @@ impl UserFile {
 
     /// Returns the snapshot, less its users, and with the revocations since counted in.
     fn load(&mut self) -> Result<Snapshot> {
-        let text = durable::read_text(&self.path)?;
+        let text = match before_torn_line(&fs::read(&self.path)?) {
+            Some(text) => text.to_owned(),
+            None => durable::read_text(&self.path)?,
+        };
         let mut values = serde_json::Deserializer::from_str(&text).into_iter();
         let mut snapshot: Snapshot = values.next().context("it is empty")??;
         let format = snapshot.format;
@@ -354,6 +375,14 @@ impl UserFile {
     }
 }
 
+/// The rest of a file whose last line a power cut has left with zeros, or with half of a letter.
+fn before_torn_line(bytes: &[u8]) -> Option<&str> {
+    let line = bytes.split_inclusive(|byte| *byte == b'\n').next_back()?;
+    let rest = str::from_utf8(&bytes[..bytes.len() - line.len()]).ok()?;
+    let is_torn = line.contains(&0) || !line.ends_with(b"\n") && str::from_utf8(line).is_err();
+    (is_torn && !rest.is_empty()).then_some(rest)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -393,6 +422,22 @@ mod tests {
             }
         }
         assert_eq!(rewrites, 8);
+    }
+
+    #[test]
+    fn a_last_line_with_zeros_or_half_a_letter_costs_no_confirmed_change() {
+        for torn in [&b"{\"put\":\"\xe3\x82"[..], b"\0\0\0\x82x\"}}\n", b"\0\0"] {
+            let home = tempfile::tempdir().unwrap();
+            let open = || UserFile::open(home.path(), home.path()).unwrap();
+            let (mut file, revoked) = (open(), account("eve").token_hash);
+            file.put(account("ada")).unwrap();
+            file.list_revoked(std::slice::from_ref(&revoked)).unwrap();
+            for path in [file.path, home.path().join("revoked-tokens")] {
+                revoked_tokens::open_to_append(&path).unwrap().write_all(torn).unwrap();
+            }
+            assert_eq!(names(&open()), ["ada"]);
+            assert!(open().is_revoked(&revoked));
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 pub use devices::Device;
 use usage_files::UsageFiles;
 
-use super::admin_marks::AdminMarks;
+use super::admin_marks::{self, AdminMarks};
 use super::continuity::Continuity;
 use super::limits::Pools;
 use super::metrics_token::MetricsToken;
@@ -64,13 +64,13 @@ pub enum Purpose {
 }
 
 pub struct Users {
-    pub metrics_token: MetricsToken,
+    metrics_token: MetricsToken,
     pub(super) commons: Arc<Commons>,
     pools: Pools,
     home: PathBuf,
     continuity: Continuity,
-    /// No node has run with this key, so the network has no revocation of its.
-    pub(super) is_first_start: bool,
+    /// At the start the files showed no sign of a restore, so the node's figures need not wait in doubt.
+    looks_current: bool,
     revocations: watch::Sender<usize>,
     restored: AtomicBool,
     suspended: AtomicBool,
@@ -101,7 +101,7 @@ impl Users {
         durable::create_folder(data)?;
         let mut file = UserFile::open(home, data)
             .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
-        let (continuity, is_first_start) = Continuity::open(home, data, identity, &file.digest())?;
+        let continuity = Continuity::open(home, data, identity, &file.digest())?;
         let node = identity.id();
         let is_free = file.get(&config.admin_name).is_none();
         ensure!(is_free, "api.admin_name is also a user's name; choose another");
@@ -110,6 +110,10 @@ impl Users {
         let usage_files = UsageFiles::new(data);
         let (mut days, mut places) = usage_files.load()?;
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
+        if !continuity.is_in_doubt() {
+            file.note_checked();
+        }
+        let looks_current = !file.is_unchecked();
         let metrics_token = MetricsToken::new(identity, &admin_hash);
         let admin = admin(&config.admin_name, &admin_hash);
         let user = |account @ Account { profile, token_hash, .. }: &Account| {
@@ -132,7 +136,7 @@ impl Users {
             pools,
             home: home.into(),
             continuity,
-            is_first_start,
+            looks_current,
             revocations: watch::Sender::new(0),
             restored,
             suspended,
@@ -180,7 +184,8 @@ impl Users {
             Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
         })?;
         let hindrance = match user.is_admin {
-            true => self.doubt().filter(|_| !has_pass && purpose != Purpose::Monitoring),
+            true if has_pass || purpose == Purpose::Monitoring && self.looks_current => None,
+            true => self.doubt(),
             false => self.suspension().or(self.doubt()),
         };
         match hindrance {
@@ -196,6 +201,17 @@ impl Users {
             found => return found,
         }
         self.find(token, purpose)
+    }
+
+    /// Whether this is the metrics token, which waits and is refused as the admin token would be.
+    pub async fn admit_to_metrics(&self, token: &str) -> Result<bool, Refusal> {
+        if self.metrics_token.is(token) && !self.looks_current {
+            self.continuity.wait().await;
+            if let Some(reason) = self.doubt() {
+                return Err(Refusal::new(Code::Unavailable, reason));
+            }
+        }
+        Ok(self.metrics_token.is(token))
     }
 
     /// Why no token is served yet, if so.
@@ -225,28 +241,35 @@ impl Users {
         let state = &mut *self.state.lock();
         token_hashes.retain(|it| !state.file.is_revoked(it));
         if !token_hashes.is_empty() {
-            let listed = state.file.list_revoked(&token_hashes);
-            listed.unwrap_or_else(|error| tracing::warn!(%error, "cannot list revoked tokens"));
+            state.file.list_or_warn(&token_hashes);
+        }
+        if token_hashes.iter().any(|it| admin_marks::is_same(it, &state.admin_hash)) {
+            self.by_token_hash.read()[&state.admin_hash].revoke();
+            self.metrics_token.end();
+            match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
+                Ok(admin_hash) => self.set_admin(state, admin_hash),
+                Err(error) => tracing::error!("{error:#}"),
+            }
         }
         for token_hash in &token_hashes {
-            let Some(user) = self.by_token_hash.read().get(token_hash).cloned() else { continue };
+            let Some(user) = self.by_hash(token_hash).filter(|it| !it.is_admin) else { continue };
             tracing::warn!(user.name, "a restored token was revoked since, and stays revoked");
             user.revoke();
             if user.device.is_some() {
                 self.by_token_hash.write().remove(token_hash);
-            } else if user.is_admin {
-                match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
-                    Ok(admin_hash) => self.set_admin(state, admin_hash),
-                    Err(error) => tracing::error!("{error:#}"),
-                }
             } else if let Err(refusal) = self.remove(&mut state.file, &user.name) {
                 tracing::warn!("{}", refusal.message);
             }
         }
         if are_last {
-            self.continuity.settle(&state.file.digest());
+            self.settle(&mut state.file);
         }
         self.note_revocations(&state.file);
+    }
+
+    fn settle(&self, file: &mut UserFile) {
+        file.note_checked();
+        self.continuity.settle(&file.digest());
     }
 
     /// Why no user but the admin is served, if so.
@@ -353,7 +376,7 @@ impl Users {
     pub fn confirm(&self) -> Result<(), Refusal> {
         let file = &mut self.state.lock().file;
         file.confirm().map_err(unsaved)?;
-        self.continuity.settle(&file.digest());
+        self.settle(file);
         self.restored.store(false, Relaxed);
         self.suspended.store(false, Relaxed);
         Ok(())
@@ -362,8 +385,16 @@ impl Users {
     /// Saves what is left, as the node stops.
     pub fn close(&self) {
         self.roll_usage(true);
+        self.refresh_revocations();
         let compacted = self.state.lock().file.compact();
         compacted.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
+    }
+
+    /// Saves the revocations for which that failed, and renews the note. Waits for the disk.
+    pub(super) fn refresh_revocations(&self) {
+        let file = &mut self.state.lock().file;
+        file.list_or_warn(&[]);
+        self.note_revocations(file);
     }
 
     /// Lets old use lapse, and saves the rest: all of it, if this is the `last` chance. Waits for the disk.
@@ -416,7 +447,10 @@ fn adopt_admin_token(
 ) -> anyhow::Result<String> {
     let mut token_hash = hash(&config.admin_token(home)?.0);
     let marks = AdminMarks::find(home);
-    if file.is_revoked(&token_hash) || marks.is_replaced(&token_hash) {
+    let is_listed = |file: &UserFile, hash: &str| {
+        file.revoked().iter().any(|it| admin_marks::is_same(it, hash))
+    };
+    if is_listed(file, &token_hash) || marks.is_replaced(&token_hash) {
         ensure!(
             config.token.is_none(),
             "api.token was replaced once, and stays revoked; set a new one"
@@ -429,6 +463,8 @@ fn adopt_admin_token(
     // The config's folder may be read-only, and the data folder keeps a record too.
     _ = marks.add(&token_hash).inspect_err(|error| tracing::debug!(%error, "no admin mark"));
     file.set_admin(Admin { node, token_hash: token_hash.clone() });
+    let unlisted: Vec<_> = marks.others(&token_hash).filter(|it| !is_listed(file, it)).collect();
+    file.list_or_warn(&unlisted);
     Ok(token_hash)
 }
 

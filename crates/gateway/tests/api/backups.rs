@@ -281,6 +281,109 @@ async fn a_replaced_admin_token_stays_out_on_a_new_machine() {
     restore_an_old_admin_token(true, remove_files_but_users).await;
 }
 
+/// Puts a backup on a new machine.
+fn move_to(backup: &Backup, node: &mut Node) {
+    empty_data(node);
+    remove_files_but_users(node.home.path());
+    reboot(node);
+    backup.0.iter().for_each(|(path, bytes)| durable::write_private(path, bytes).unwrap());
+}
+
+fn reboot(node: &mut Node) {
+    node.stop();
+    fs::remove_file(gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap()).unwrap();
+}
+
+/// Returns a backup from before.
+async fn replace_admin_token(node: &mut Node, new: &str, before: impl FnOnce(&mut Node)) -> Backup {
+    node.core().keeps_revocations = true;
+    let backup = Backup(files_in(node.home.path()));
+    let old = node.config.token.replace(Token(new.into()));
+    before(node);
+    node.reload().unwrap();
+    eventually(async || !owes_revocations(node, new).await).await;
+    node.config.token = old;
+    backup
+}
+
+async fn look(node: &Node, path: &str, token: &str) -> u16 {
+    node.anonymous(Method::GET, path).bearer_auth(token).send().await.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn an_admin_token_that_was_replaced_with_an_empty_data_folder_stays_out() {
+    let mut node = Node::start();
+    let lose_data = |node: &mut Node| {
+        empty_data(node);
+        node.restart();
+    };
+    move_to(&replace_admin_token(&mut node, "second", lose_data).await, &mut node);
+    node.restart();
+    assert_eq!(read(&node, TOKEN).await, 401);
+}
+
+#[tokio::test]
+async fn an_admin_token_that_was_set_while_a_write_failed_is_revoked_in_its_turn() {
+    let mut node = Node::start();
+    let list = node.home.path().join("data/revoked-tokens");
+    fs::remove_file(&list).unwrap();
+    fs::create_dir(&list).unwrap();
+    node.config.token = Some(Token("second".into()));
+    node.reload().unwrap();
+    fs::remove_dir(&list).unwrap();
+    let lose_marks = |node: &mut Node| remove_files_but_users(node.home.path());
+    move_to(&replace_admin_token(&mut node, "third", lose_marks).await, &mut node);
+    node.restart();
+    assert_eq!(read(&node, "second").await, 401);
+}
+
+#[tokio::test]
+async fn a_restored_admin_token_and_its_metrics_token_read_no_figures() {
+    let mut node = Node::start();
+    let metrics = gateway::metrics_token(&IDENTITY, &Token(TOKEN.into())).0;
+    let both = async |node: &Node| {
+        tokio::join!(look(node, "/v1/status", TOKEN), look(node, "/metrics", &metrics))
+    };
+    move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
+    node.core().is_thin = true;
+    for _ in 0..2 {
+        node.launch();
+        assert_eq!(both(&node).await, (503, 503));
+    }
+    node.core().is_thin = false;
+    eventually(async || read(&node, TOKEN).await == 401).await;
+    assert_eq!(both(&node).await, (401, 401));
+}
+
+#[tokio::test]
+async fn a_folder_that_has_only_run_as_a_copy_learns_that_copys_revocations() {
+    let mut node = Node::start();
+    move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
+    gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
+    node.restart();
+    eventually(async || read(&node, TOKEN).await == 401).await;
+}
+
+/// The node has run from a copy for so many `seconds`, and starts in its first place with no keepers.
+async fn return_after(seconds: i64) {
+    let mut node = Node::start();
+    move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
+    let note = gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
+    let mut bytes = fs::read(&note).unwrap();
+    if let Some(written) = bytes.last_chunk_mut() {
+        *written = (i64::from_le_bytes(*written) - seconds).to_le_bytes();
+    }
+    fs::write(note, bytes).unwrap();
+    node.core().is_thin = true;
+    node.launch();
+    assert_eq!(look(&node, "/v1/users", TOKEN).await, 503, "the replaced token works again");
+}
+
+#[tokio::test]
+async fn a_folder_that_was_left_for_a_while_admits_no_token_on_its_own_word() {
+    return_after(601).await;
+}
+
 async fn owes_revocations(node: &Node, admin: &str) -> bool {
     node.endpoint(admin).status().await.unwrap().other["revocations_owed"] == true
 }
@@ -339,8 +442,7 @@ async fn a_revocation_that_a_failed_publish_left_in_history_is_still_owed() {
 /// Its machine has restarted, and too few keepers answer for a whole page. Returns a user's token.
 async fn start_in_doubt(node: &mut Node) -> String {
     let ada = node.user("ada", 1000).await;
-    node.stop();
-    fs::remove_file(gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap()).unwrap();
+    reboot(node);
     node.core().keeps_revocations = true;
     node.core().is_thin = true;
     for _ in 0..2 {
@@ -425,6 +527,30 @@ async fn the_backup_that_is_made_for_an_upgrade_revives_no_token() {
 
 mod beyond_the_assumptions {
     use super::*;
+
+    /// This looks just like a restart during an outage, after which tokens work.
+    #[tokio::test]
+    #[should_panic(expected = "the replaced token works again")]
+    async fn a_folder_that_was_left_for_a_moment_admits_no_token_on_its_own_word() {
+        return_after(0).await;
+    }
+
+    /// This looks just like a reboot during an outage, after which the node can be monitored.
+    #[tokio::test]
+    #[should_panic(expected = "the replaced token reads the status")]
+    async fn a_disk_that_is_rolled_back_whole_shows_a_replaced_admin_token_no_figures() {
+        let mut node = Node::start();
+        let [note, link] = ["data/users-written", "kept/link"].map(|it| node.home.path().join(it));
+        fs::create_dir(link.parent().unwrap()).unwrap();
+        fs::hard_link(&note, &link).unwrap();
+        move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
+        fs::create_dir(note.parent().unwrap()).unwrap();
+        fs::rename(link, note).unwrap();
+        node.core().is_thin = true;
+        node.launch();
+        let status = look(&node, "/v1/status", TOKEN).await;
+        assert_eq!(status, 503, "the replaced token reads the status");
+    }
 
     /// Releases before 0.2.0 kept no record of a replaced token. A restored one thus looks like one that
     /// the operator has just written by hand, which must work.

@@ -175,3 +175,19 @@ async fn devices_count_in_their_users_quota_and_can_always_be_revoked() {
     ada.call("revoke_device", named(0)).await;
     assert_eq!(code(ada.try_once("add_device", named(0)).await), Some(Code::OverQuota));
 }
+
+#[tokio::test]
+async fn a_stream_gives_nothing_that_was_published_after_its_token_expired() {
+    let (cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let publisher = Client::connect(ada.endpoint()).await.unwrap();
+    let expire = async |life: &str| {
+        let guest = ada.device(json!({ "name": life, "expires_in": life })).await;
+        let client = Client::connect(guest.endpoint()).await.unwrap();
+        let mut stream = client.subscribe(life, None).await.unwrap();
+        eventually(Some(Code::Unauthorized), async || guest.refusal("me", json!({})).await).await;
+        publisher.publish(life, "too late").await.unwrap();
+        assert_eq!(code(stream.next().await), Some(Code::Unauthorized));
+    };
+    tokio::join!(expire("10s"), expire("12s"));
+}

@@ -53,6 +53,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 pub use call::Call;
 pub use names::{find, handle};
+pub use registry::FILE as ACCOUNTS_FILE;
 pub use updates::Login;
 pub use words::lines;
 
