@@ -3,6 +3,7 @@
 import argparse
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -12,7 +13,6 @@ from dataclasses import replace
 from pathlib import Path
 from textwrap import indent
 
-from ..check.releases import built
 from . import sandbox
 from .lanes import side_by_side
 from .table import HERE, Case, Outcome, State, failures, last_line, load
@@ -29,6 +29,10 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--control", action="store_true", help="leave each fault out, and expect a pass")
     parser.add_argument("--verbose", action="store_true", help="print all output, also of cases that went as expected")
     return parser.parse_intermixed_args()
+
+
+def built(commit: str) -> str:
+    return subprocess.check_output([sys.executable, "-m", "tools.check.releases", commit], text=True).strip()
 
 
 def main() -> int:
@@ -56,7 +60,7 @@ def main() -> int:
         if case.in_memory:
             env["TMPDIR"] = "/dev/shm"
         if case.release:
-            env["LEDGERPOST_OLD"] = str(releases[case.release])
+            env["LEDGERPOST_OLD"] = releases[case.release]
         began, command = time.monotonic(), [sys.executable, "-Bu", str(case.script), *case.options]
         status, output = sandbox.run(command, env, cores, 2 * case.seconds + 120, stop)
         outcome = case.judge(status, output)
