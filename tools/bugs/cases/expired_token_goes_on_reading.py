@@ -24,7 +24,7 @@ with cluster("--nodes 4 --stores 3") as net:
     for turn in range(60):
         if CONTROL and turn % 5 == 0 and 20 <= turn <= 40:
             ada.do("revoke_device", name=f"d{turn // 5 - 4}")
-        ended = [name for name, (device, _) in devices.items() if device.ask("me")[0] == 401]
+        ended = [name for name, (device, _) in devices.items() if device.node.page("news")[0] == 401]
         need(node.publish("news", " ".join(["ended:", *ended]))[0] == 201, "set-up: a publish failed")
         time.sleep(0.2)
     need(
