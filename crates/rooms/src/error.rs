@@ -29,6 +29,8 @@ pub enum Error<E> {
     Banned,
     #[error("your role in the room does not allow that")]
     Role,
+    #[error("too many void removals of that account are in the way; retry when they have expired")]
+    Overruled,
     #[error("make somebody else an owner first")]
     LastOwner,
     #[error("the room shows nothing from this node, which is uninvited or revoked")]

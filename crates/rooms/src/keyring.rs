@@ -17,7 +17,7 @@ use crate::{AccountId, KeyId};
 const PURPOSE: &str = "ledgerpost 3 room key";
 /// So many copies, or old keys, fit in one record.
 const A_RECORD: usize = 700;
-/// Each key has a topic to read. So many count of those that one removed member has made, and as many
+/// Each key has a topic to read. So many count of one removed member's that no removal names, and as many
 /// of all strangers' together, whose grants may have been voided since.
 const MAX_DOUBTFUL: usize = 64;
 
@@ -79,8 +79,28 @@ impl Keyring {
         secrets: &Secrets,
         known: &Checked,
     ) -> Self {
+        Self::with(used(roster, records.clone(), secrets), roster, records, secrets, known)
+    }
+
+    /// As it will be under `roster`. It passes on the keys that count now, whatever becomes of their makers.
+    pub fn after<'a>(
+        &self,
+        roster: &Roster,
+        records: impl Iterator<Item = &'a Signed<Change>> + Clone,
+        secrets: &Secrets,
+    ) -> Self {
+        let used = &used(roster, records.clone(), secrets) | &self.used;
+        Self::with(used, roster, records, secrets, &self.checked)
+    }
+
+    fn with<'a>(
+        used: BTreeSet<KeyId>,
+        roster: &Roster,
+        records: impl Iterator<Item = &'a Signed<Change>>,
+        secrets: &Secrets,
+        known: &Checked,
+    ) -> Self {
         let (mut keys, mut listed) = (Vec::new(), BTreeSet::new());
-        let used = used(roster, records.clone(), secrets);
         for record in records.filter(|it| roster.has_member(it.author)) {
             match &record.body.act {
                 Act::Key(key) => keys.push(key),
@@ -159,12 +179,13 @@ fn used<'a>(
     secrets: &Secrets,
 ) -> BTreeSet<KeyId> {
     let (mut used, mut doubtful) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
-    for Signed { author, body, .. } in records {
+    for Signed { id, author, body, .. } in records {
         match &body.act {
             Act::OldKeys { keys, .. } if roster.is_in_good_standing(*author) => {
                 used.extend(keys.iter().map(|(secret, _)| secret.id()));
             }
             Act::Key(key) if roster.is_in_good_standing(*author) => used.extend([key.id]),
+            Act::Key(key) if roster.person(*author).was_spared(*id) => used.extend([key.id]),
             Act::Key(key) => {
                 let maker = roster.people.contains_key(author).then_some(author);
                 doubtful.entry(maker).or_default().insert(key.id);

@@ -4,6 +4,9 @@
 //! that name it, and of all that was done under them only what it names stands. So a removal beats what
 //! it has not seen, whenever that claims to have been done.
 //!
+//! A grant *beats* a removal that it does not name, and that comes from no higher rank. Those that later
+//! end the grant name that removal among its holder's changes, and it stays beaten.
+//!
 //! Only a higher rank can remove: the founder, the owners whom she made, those whom they made and so on,
 //! and then the moderators. Grants are judged from the top down, so no verdict depends on itself.
 
@@ -17,6 +20,8 @@ use crate::{AccountId, Address, Kind, RecordId, crypto};
 
 /// The most owners between the founder and another. A change travels with the grants above it.
 const MAX_DEPTH: u8 = 32;
+/// A message names so many beaten removals. A modified moderator can make any number.
+const MAX_BEATEN: usize = 8;
 
 type Record = Signed<Change>;
 
@@ -79,14 +84,22 @@ pub(crate) struct Person {
     /// The highest first.
     grants: Vec<Grant>,
     removals: BTreeMap<RecordId, Verdict>,
+    /// The removals that a grant has beaten. Once that has ended they are among the others too, since
+    /// all releases must agree on the grants and the epoch. They take no message, and expel nobody.
+    beaten: Ids,
     /// Those that have not been lifted.
     bans: Ids,
     /// For a link, the [notices](Act::Closing) that it will be closed.
     notices: Ids,
 }
 
-static STRANGER: Person =
-    Person { grants: Vec::new(), removals: BTreeMap::new(), bans: Ids::new(), notices: Ids::new() };
+static STRANGER: Person = Person {
+    grants: Vec::new(),
+    removals: BTreeMap::new(),
+    beaten: Ids::new(),
+    bans: Ids::new(),
+    notices: Ids::new(),
+};
 
 impl Person {
     /// The highest that they hold now. A ban that does not outrank a grant leaves it alone.
@@ -120,6 +133,20 @@ impl Person {
         self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
+    pub fn beaten(&self) -> &Ids {
+        &self.beaten
+    }
+
+    /// Whether they have had a role above this one.
+    pub fn was_above(&self, role: Role) -> bool {
+        self.grants.iter().any(|it| it.rank.role > role)
+    }
+
+    /// Whether somebody who removed them had seen this record, and let it stand.
+    pub fn was_spared(&self, id: RecordId) -> bool {
+        self.sanctions().any(|(_, it)| it.changes.contains(&id))
+    }
+
     /// What a new grant must name.
     pub fn all_removals(&self) -> Ids {
         self.removals.keys().copied().collect()
@@ -130,15 +157,16 @@ impl Person {
         self.sanctions().filter(|(_, it)| it.takes(Role::Member)).map(|(id, _)| *id).collect()
     }
 
-    /// What a new message must name.
+    /// What a new message must name. One that is beaten would count if the grant were undone.
     pub fn purges(&self) -> Ids {
-        self.sanctions().map(|(id, _)| *id).collect()
+        let counting = self.sanctions().map(|(id, _)| id);
+        counting.chain(self.beaten.iter().take(MAX_BEATEN)).copied().collect()
     }
 
     /// The removals by others that say which of their messages stay, whatever their role.
     fn sanctions(&self) -> impl Iterator<Item = (&RecordId, &Verdict)> {
         let counts = |it: &Verdict| it.by.is_some() && !matches!(it.sanction, Sanction::Demote(_));
-        self.removals.iter().filter(move |(_, it)| counts(it))
+        self.removals.iter().filter(move |(id, it)| counts(it) && !self.beaten.contains(id))
     }
 
     /// Whether they had the right to send `post`, in a room where that takes the role `needed`.
@@ -328,7 +356,13 @@ impl<'a> Judge<'a> {
                 let Some(verdict) = self.verdict(removal, Some(rank)) else { return };
                 let person = self.people.entry(removal.who).or_default();
                 // One who cannot take a person's role cannot take their messages either.
-                if person.grant().is_some_and(|it| it.rank >= rank && !it.after.contains(&id)) {
+                let beats = |it: &Grant| {
+                    it.rank >= rank
+                        && !it.after.contains(&id)
+                        && it.ends.iter().all(|end| person.removals[end].changes.contains(&id))
+                };
+                person.beaten.extend(person.grants.iter().any(beats).then_some(id));
+                if person.grant().is_some_and(beats) {
                     return;
                 }
                 person.removals.insert(id, verdict);

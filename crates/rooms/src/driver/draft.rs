@@ -8,7 +8,6 @@ use bytes::Bytes;
 use super::Cx;
 use super::api::Source;
 use crate::crypto::Secret;
-use crate::keyring::Keyring;
 use crate::packet::{self, Item};
 use crate::record::{Act, Change, Ids, Presence, Signed};
 use crate::roster::Roster;
@@ -218,13 +217,13 @@ impl<'a, E> Draft<'a, E> {
         if roster.holders().count() > MAX_COPIES {
             return Err(Error::Full);
         }
-        let keyring = Keyring::of(roster, room.records(), &room.secrets, &room.keyring.checked);
+        let keyring = room.keyring.after(roster, room.records(), &room.secrets);
         let (key, acts) = keyring.prepare(roster, &mut self.cx.rng);
         acts.into_iter().for_each(|act| _ = self.change(act));
         Ok(key)
     }
 
-    fn roster_after(&self) -> Roster {
+    pub fn roster_after(&self) -> Roster {
         let new = self.records.iter().filter(|it| self.room.record(it.id).is_none());
         Roster::of(&self.room.address, self.room.records().chain(new))
     }

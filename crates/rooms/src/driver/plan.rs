@@ -19,6 +19,9 @@ use crate::{
     AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
 };
 
+/// So many void removals are overruled by one record. Those who once moderated can make any number.
+const MAX_VOID: usize = 1000;
+
 /// The messages of a job's scope that it acts on, with their authors.
 pub(super) type Listed = BTreeMap<RecordId, AccountId>;
 
@@ -70,7 +73,13 @@ impl<'a, E> Draft<'a, E> {
                 self.enter(&About::default())?
             }
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
-            Task::Act(Action::Leave) if !is_in => Outcome::Left(self.back_up(None)),
+            Task::Act(Action::Leave) if !is_in => {
+                // Their removal may yet be undone.
+                if self.room.address.kind != Kind::Private {
+                    self.presence(false, &Ids::new(), true);
+                }
+                Outcome::Left(self.back_up(None))
+            }
             _ if !is_in => return Err(Error::NotMember),
             Task::Upkeep => {
                 self.upkeep(true);
@@ -119,9 +128,7 @@ impl<'a, E> Draft<'a, E> {
             }
             Action::Unban(who) => {
                 self.rank(Role::Moderator)?;
-                if !self.person(who).bans().is_empty() {
-                    self.change(Act::Unban(self.person(who).bans().clone()));
-                }
+                self.lift_bans(who);
             }
             Action::Delete(id) if *listed.get(&id).ok_or(Error::NoMessage)? == me => {
                 self.note(Act::Delete([id].into()));
@@ -259,14 +266,18 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
-        let may_confirm = self.room.is_in_doubt(who) && self.rank(Role::Moderator).is_ok();
+        // A member gets a grant too, since the one that they hold may yet be voided.
+        let is_new = self.room.role(who).is_none();
         match self.room.address.kind {
             _ if self.person(who).is_banned() => return Err(Error::Banned),
             Kind::Direct => return Err(Error::Role),
-            Kind::Private if self.room.role(who).is_none() || may_confirm => {
+            Kind::Private if is_new || self.rank(Role::Moderator).is_ok() => {
                 self.rank(Role::Moderator)?;
-                self.check_room()?;
-                self.change(self.grant(who, Role::Member));
+                if is_new {
+                    self.check_room()?;
+                }
+                self.appoint(who, Role::Member);
+                self.check_effect(who, Role::Member)?;
             }
             _ => self.prepare(),
         }
@@ -357,15 +368,18 @@ impl<'a, E> Draft<'a, E> {
 
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {
         let held = self.room.member(who).ok_or(Error::NoMember)?.role;
-        if role == held {
+        let rank = self.rank(Role::Moderator).ok().filter(|_| role != Role::Link);
+        let may_grant = rank.is_some_and(|it| it.grants(role).is_some());
+        let is_demotion = role <= held && self.person(who).was_above(role);
+        // What gave them this role may yet be voided, so one who can does it again.
+        let is_given = is_demotion || self.person(who).role().is_some();
+        if role == held && !(is_given && may_grant && self.outrank(who).is_ok()) {
             return Ok(());
         }
-        self.rank(Role::Moderator)?
-            .grants(role)
-            .filter(|_| role != Role::Link)
-            .ok_or(Error::Role)?;
-        let grant = self.change(self.grant(who, role));
-        if role < held {
+        may_grant.then_some(()).ok_or(Error::Role)?;
+        let grant = self.appoint(who, role);
+        self.check_effect(who, role)?;
+        if is_demotion {
             let is_own = who == self.account.id();
             if is_own {
                 self.check_other_owner()?
@@ -381,7 +395,9 @@ impl<'a, E> Draft<'a, E> {
     /// With `undo`, none of their changes stands. Nor does any that a notice may have prompted.
     fn remove(&mut self, who: AccountId, sanction: Sanction, stay: &Listed, undo: bool) {
         let is_earlier = |id: &_| self.first_round.as_ref().is_none_or(|it| it.valid.contains(id));
-        let changes: Vec<_> = self.changes_of(who).filter(|id| !undo && is_earlier(id)).collect();
+        let mut changes: Vec<_> =
+            self.changes_of(who).filter(|id| !undo && is_earlier(id)).collect();
+        changes.extend(self.keys_of(who));
         self.sanction(who, sanction, changes.into_iter(), stay);
     }
 
@@ -392,7 +408,11 @@ impl<'a, E> Draft<'a, E> {
         changes: impl Iterator<Item = RecordId>,
         messages: &Listed,
     ) {
-        let changes = self.lists(changes, Act::List);
+        // What their rank has beaten must not count once they have lost that.
+        let beaten = self.person(who).beaten();
+        let lifting = (!beaten.is_empty() && self.rank(Role::Moderator).is_ok())
+            .then(|| self.change(Act::Unban(beaten.iter().take(MAX_VOID).copied().collect())));
+        let changes = self.lists(changes.chain(beaten.iter().copied()).chain(lifting), Act::List);
         let messages = self.lists(messages.keys().copied(), Act::List);
         let salt = self.cx.rng.bytes();
         self.change(Act::Remove(Removal { who, sanction, changes, messages, salt }));
@@ -404,14 +424,65 @@ impl<'a, E> Draft<'a, E> {
         valid.filter(move |it| it.author == who).map(|it| it.id)
     }
 
+    /// One record of theirs for each key that counts. Others' messages lie under those.
+    fn keys_of(&self, who: AccountId) -> impl Iterator<Item = RecordId> {
+        let theirs = self.room.records().filter(|it| it.author == who);
+        let keys = theirs.filter_map(|it| match &it.body.act {
+            Act::Key(key) if self.room.keyring.used.contains(&key.id) => Some((key.id, it.id)),
+            _ => None,
+        });
+        keys.collect::<BTreeMap<_, _>>().into_values()
+    }
+
     /// Signs as many records as hold `ids`.
     fn lists(&mut self, ids: impl Iterator<Item = RecordId>, act: fn(Ids) -> Act) -> Vec<RecordId> {
         let ids: Vec<_> = ids.collect();
         ids.chunks(A_LIST).map(|part| self.note(act(part.iter().copied().collect()))).collect()
     }
 
+    fn appoint(&mut self, who: AccountId, role: Role) -> RecordId {
+        self.lift_bans(who);
+        self.change(self.grant(who, role))
+    }
+
+    /// It names the void removals too. A resignation that is void for their old grants would end a new one.
     fn grant(&self, to: AccountId, role: Role) -> Act {
-        Act::Grant { to, role, after: self.person(to).all_removals() }
+        let mut after = self.person(to).all_removals();
+        let void = self.threats(to, role).map(|it| it.0).filter(|id| !after.contains(id));
+        after.extend(void.take(MAX_VOID).collect::<Vec<_>>());
+        Act::Grant { to, role, after }
+    }
+
+    /// Those that are void or lifted too, which an `undo` could bring back.
+    fn lift_bans(&mut self, who: AccountId) {
+        let all = self.threats(who, Role::Member).filter(|(_, it)| *it == Sanction::Ban);
+        let mut bans: Ids = all.map(|(id, _)| id).take(MAX_VOID).collect();
+        bans.extend(self.person(who).bans());
+        if !bans.is_empty() {
+            self.change(Act::Unban(bans));
+        }
+    }
+
+    /// The removals of `who`, void or not, whose authors have had the right to take `role` from them.
+    fn threats(&self, who: AccountId, role: Role) -> impl Iterator<Item = (RecordId, Sanction)> {
+        let (room, beaten) = (self.room, self.person(who).beaten());
+        room.records().filter_map(move |Signed { id, author, body, .. }| {
+            let Act::Remove(removal) = &body.act else { return None };
+            let by = match room.chain(body.under).next().map(|it| &it.body.act) {
+                Some(Act::Grant { to, role, .. }) if to == author => *role,
+                _ if *author == room.address.founder => Role::Owner,
+                _ => Role::Member,
+            };
+            // To name one that the grant would beat is to let it count.
+            let is_above = by > role.max(Role::Link) || (by == Role::Owner && !beaten.contains(id));
+            let had_right = is_above && room.roster.person(*author).was_above(Role::Link);
+            (removal.who == who && (*author == who || had_right)).then_some((*id, removal.sanction))
+        })
+    }
+
+    fn check_effect(&self, who: AccountId, role: Role) -> Result<(), Error<E>> {
+        let holds = self.roster_after().person(who).role() >= Some(role);
+        holds.then_some(()).ok_or(Error::Overruled)
     }
 
     fn person(&self, id: AccountId) -> &'a Person {

@@ -175,3 +175,22 @@ fn no_send_in_a_busy_private_room_waits_for_a_read() {
     });
     assert_eq!(waits.collect::<std::collections::BTreeSet<_>>().len(), 1);
 }
+
+#[test]
+fn a_newcomer_reads_what_was_sent_under_the_80_keys_of_a_moderator_who_is_out() {
+    for is_undone in [false, true] {
+        let (mut world, [ada, bob, mo, cy, guest]) = World::of(["Ada", "Bob", "Mo", "Cy", "Guest"]);
+        let room = world.room(Kind::Private, &[ada, bob]);
+        world.act(ada, room, appoint(bob, Role::Owner));
+        world.admit(bob, room, mo);
+        world.act(bob, room, appoint(mo, Role::Moderator));
+        for _ in 0..80 {
+            world.act(mo, room, remove(guest));
+            world.say(ada, room, "history");
+        }
+        world.act(ada, room, if is_undone { undo(bob) } else { remove(mo) });
+        world.admit(ada, room, cy);
+        world.run(5 * SECOND);
+        assert_eq!(world.texts(cy, room).len(), 80);
+    }
+}

@@ -6,6 +6,7 @@ mod joining;
 mod keys;
 mod moderation;
 mod modified;
+mod overruled;
 mod promises;
 mod retention;
 mod unstored;

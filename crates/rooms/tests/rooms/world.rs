@@ -511,6 +511,10 @@ pub fn ban(who: Who) -> Action {
     Action::Remove { who: who.id, ban: true, purge: false, undo: false }
 }
 
+pub fn undo(who: Who) -> Action {
+    Action::Remove { who: who.id, ban: false, purge: false, undo: true }
+}
+
 pub fn appoint(who: Who, role: Role) -> Action {
     Action::SetRole(who.id, role)
 }

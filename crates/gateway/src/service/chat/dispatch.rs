@@ -64,7 +64,7 @@ impl From<Error<Refusal>> for Failure {
         let code = match error {
             Network(refusal) => return refusal.into(),
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
-            NotMember | Closed | Banned | Role | NotAuthor | Uninvited => Code::Forbidden,
+            NotMember | Closed | Banned | Role | Overruled | NotAuthor | Uninvited => Code::Forbidden,
             AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
                 Code::Invalid
             }

@@ -1,0 +1,113 @@
+//! Changes that were overruled stay so.
+
+use rooms::record::{Act, Role, Sanction};
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+/// Ada's promotion of Bob beats Mo's ban, and Bob speaks before and after.
+fn beat_a_ban(kind: Kind) -> (World, [Who; 3], RoomId) {
+    let (mut world, all @ [ada, mo, bob]) = World::of(["Ada", "Mo", "Bob"]);
+    let room = world.room(kind, &all);
+    world.act(ada, room, appoint(mo, Role::Moderator));
+    world.say(bob, room, "before");
+    let purge = Action::Remove { who: bob.id, ban: true, purge: true, undo: false };
+    world.at_once(room, [(ada, appoint(bob, Role::Moderator)), (mo, purge)]);
+    world.run(FRESH);
+    world.say(bob, room, "after");
+    (world, all, room)
+}
+
+#[test]
+fn a_ban_that_a_promotion_beat_stays_void_when_the_role_ends() {
+    for kind in [Kind::Public, Kind::Private] {
+        for way in ["demotion", "stepping down", "leave", "removal", "by way of owner"] {
+            let (mut world, all @ [ada, mo, bob], room) = beat_a_ban(kind);
+            if way == "by way of owner" {
+                world.act(ada, room, appoint(bob, Role::Owner));
+                world.act(ada, room, appoint(bob, Role::Moderator));
+            }
+            match way {
+                "stepping down" => world.act(bob, room, appoint(bob, Role::Member)),
+                "leave" => world.act(bob, room, Action::Leave),
+                "removal" => world.act(ada, room, remove(bob)),
+                _ => world.act(ada, room, appoint(bob, Role::Member)),
+            };
+            if matches!(way, "leave" | "removal") {
+                world.admit(ada, room, bob);
+            }
+            world.run(FRESH);
+            world.say(bob, room, "at last");
+            let newcomer = world.import(mo);
+            world.all_see(&[ada, mo, bob, newcomer], room, &["before", "after", "at last"]);
+            assert_eq!(all.map(|it| world.names(it, room)), [["Ada", "Bob", "Mo"]; 3], "{way}");
+            world.act(mo, room, ban(bob));
+            assert_eq!(world.names(mo, room), ["Ada", "Mo"]);
+        }
+    }
+}
+
+#[test]
+fn one_who_has_stepped_down_cannot_beat_a_later_ban_by_stepping_down_again() {
+    let (mut world, all @ [ada, mo, mal]) = World::of(["Ada", "Mo", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    world.at_once(room, [mo, mal].map(|it| (ada, appoint(it, Role::Moderator))));
+    world.act(mal, room, appoint(mal, Role::Member));
+    world.say(mal, room, "spam");
+    world.act(mo, room, Action::Remove { who: mal.id, ban: true, purge: true, undo: false });
+    let mut modified = Modified::of(&world, mal, room);
+    let mut named = modified.removals();
+    named.insert(modified.publish(&mut world, Act::Unban(named.clone())));
+    let mut again = modified.removal(mal.id, Sanction::Demote(Role::Member));
+    again.changes.push(modified.publish(&mut world, Act::List(named)));
+    modified.publish(&mut world, Act::Remove(again));
+    world.all_see(&[ada, mo], room, &[]);
+    assert_eq!(world.standing(mal, room), Some(Standing::Banned));
+}
+
+#[test]
+fn an_invitation_admits_one_whose_leave_was_undone_or_crossed_a_removal() {
+    for is_crossed in [false, true] {
+        let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(Kind::Private, &all);
+        if is_crossed {
+            world.at_once(room, [(bob, Action::Leave), (ada, remove(bob))]);
+        } else {
+            world.act(bob, room, Action::Leave);
+            world.act(ada, room, undo(bob));
+        }
+        world.admit(ada, room, bob);
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    }
+}
+
+#[test]
+fn a_promotion_gives_its_role_to_one_whose_leave_was_undone() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let link = world.link(ada, room);
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.act(bob, room, Action::Leave);
+    world.act(ada, room, undo(bob));
+    world.enter(bob, Request::Join(link));
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.run(SECOND);
+    assert_eq!(world.role(bob, room), Some(Role::Moderator));
+}
+
+#[test]
+fn an_undo_leaves_what_another_has_asked_for_too() {
+    let (mut world, [ada, mal, bob, cy, di]) = World::of(["Ada", "Mal", "Bob", "Cy", "Di"]);
+    let room = world.room(Kind::Private, &[ada, mal, bob]);
+    world.act(ada, room, appoint(mal, Role::Owner));
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.act(ada, room, ban(di));
+    for action in [appoint(bob, Role::Member), Action::Invite(cy.id), Action::Unban(di.id)] {
+        [mal, ada].into_iter().for_each(|who| _ = world.act(who, room, action.clone()));
+    }
+    world.act(ada, room, undo(mal));
+    assert_eq!(world.accept(cy), Ok(Done::Joined(room)));
+    assert_eq!(world.role(bob, room), Some(Role::Member));
+    assert!(!world.nodes[ada.node].driver.room(ada.id, room).unwrap().is_banned(di.id));
+}
