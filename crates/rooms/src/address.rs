@@ -31,7 +31,7 @@ pub enum Kind {
 pub struct Address {
     pub kind: Kind,
     pub founder: AccountId,
-    /// The other person in a direct room.
+    /// The second person in a direct room. An address from outside may have one in any kind.
     pub peer: Option<AccountId>,
     pub(crate) secret: Secret,
 }
@@ -47,6 +47,12 @@ impl Address {
             peer: Some(own.max(other)),
             secret,
         })
+    }
+
+    /// Whom `account` talks to, if this is a direct room of theirs.
+    pub fn other(&self, account: AccountId) -> Option<AccountId> {
+        let peer = self.peer.filter(|_| self.kind == Kind::Direct)?;
+        (account == self.founder).then_some(peer).or((account == peer).then_some(self.founder))
     }
 
     pub fn id(&self) -> RoomId {

@@ -25,6 +25,10 @@ pub enum Error<E> {
     Closed,
     #[error("that link is being closed, and may not have admitted you; retry, or ask for another")]
     Closing,
+    #[error("only a private room's links can be closed; ban people instead")]
+    PublicLink,
+    #[error("no link is open, and the room cannot tell which were the last; remove those people")]
+    LinksUnordered,
     #[error("that account is banned from the room")]
     Banned,
     #[error("your role in the room does not allow that")]

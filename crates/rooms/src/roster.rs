@@ -147,6 +147,16 @@ impl Person {
         self.sanctions().any(|(_, it)| it.changes.contains(&id))
     }
 
+    /// What each of their removals names as their changes.
+    pub fn named(&self) -> impl Iterator<Item = &Ids> {
+        self.removals.values().map(|it| &it.changes)
+    }
+
+    /// The grant that made this key a link, open or closed.
+    pub fn link_grant(&self) -> Option<RecordId> {
+        self.grants.first().filter(|it| it.rank.role == Role::Link)?.id
+    }
+
     /// What a new grant must name.
     pub fn all_removals(&self) -> Ids {
         self.removals.keys().copied().collect()
@@ -219,11 +229,8 @@ impl Roster {
             }
         }
         static NONE: Ids = Ids::new();
-        let (role, peer) = match address.kind {
-            Kind::Direct => (Role::Member, address.peer),
-            _ => (Role::Owner, None),
-        };
-        let first = peer.into_iter().chain([address.founder]);
+        let role = if address.kind == Kind::Direct { Role::Member } else { Role::Owner };
+        let first = address.other(address.founder).into_iter().chain([address.founder]);
         judge.grants.extend(first.map(|holder| (Rank::of(role), None, holder, &NONE)));
         judge.run()
     }

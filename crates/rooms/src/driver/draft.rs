@@ -58,7 +58,7 @@ pub(super) struct Draft<'a, E> {
     pub account: &'a Account,
     due: Stamp,
     /// For the log. Each follows those that it needs.
-    records: Vec<Signed<Change>>,
+    pub records: Vec<Signed<Change>>,
     credentials: Vec<Item>,
     /// The room's key must be made ready, even if there are no records.
     needs_key: bool,

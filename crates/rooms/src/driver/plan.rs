@@ -1,9 +1,11 @@
 //! What each request publishes, and when it is refused. Readers believe none of these checks, and make
 //! their own in the roster.
 
+mod links;
+
 use std::collections::BTreeMap;
 
-use base::{Identity, Stamp};
+use base::Stamp;
 
 use super::api::{Action, Done, Source};
 use super::draft::{Draft, FirstRound, Publish};
@@ -16,7 +18,7 @@ use crate::record::{
 };
 use crate::roster::{Person, Rank};
 use crate::{
-    AccountId, Address, Error, Joined, Kind, Link, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
+    AccountId, Address, Error, Joined, Kind, MAX_DESCRIPTION, MAX_MEMBERS, Message, RecordId,
 };
 
 /// So many void removals are overruled by one record. Those who once moderated can make any number.
@@ -108,7 +110,10 @@ impl<'a, E> Draft<'a, E> {
             Action::Invite(who) => self.invite(who)?,
             Action::CloseLinks { undo } => {
                 self.rank(Role::Moderator)?;
-                if !self.close_links(undo) {
+                if self.room.address.kind != Kind::Private {
+                    return Err(Error::PublicLink);
+                }
+                if !self.close_links(undo)? {
                     return Ok(None);
                 }
             }
@@ -116,10 +121,11 @@ impl<'a, E> Draft<'a, E> {
             Action::Remove { who, ban, undo, .. } => {
                 self.outrank(who)?;
                 // They may know a link, and a link gets the room's keys.
-                if !self.close_links(false) {
+                if !self.close_links(false)? {
                     return Ok(None);
                 }
                 self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
+                self.keep_links_closed();
             }
             Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
             Action::Purge(who) => {
@@ -167,9 +173,8 @@ impl<'a, E> Draft<'a, E> {
     fn join(&mut self, link: Option<Secret>) -> Result<Option<Outcome>, Error<E>> {
         let (room, me) = (self.room, self.account.id());
         if room.address.kind == Kind::Direct {
-            let mut both = room.address.peer.into_iter().chain([room.address.founder]);
-            let is_own =
-                both.any(|it| Address::direct(&self.account.key, it) == Some(room.address));
+            let direct = |other| Address::direct(&self.account.key, other);
+            let is_own = room.address.other(me).and_then(direct) == Some(room.address);
             return if is_own {
                 self.enter(&About::default()).map(Some)
             } else {
@@ -191,24 +196,6 @@ impl<'a, E> Draft<'a, E> {
         }
         room.role(me).ok_or(Error::Closed)?;
         self.enter(about).map(Some)
-    }
-
-    fn use_link(&mut self, link: Option<Secret>) -> Result<(), Error<E>> {
-        let (me, key) = (self.account.id(), link.map(|seed| Identity::from_seed(seed.0)));
-        let key = key.filter(|key| {
-            let link = self.person(AccountId::of(key));
-            link.role() == Some(Role::Link) && !link.is_closing()
-        });
-        match self.person(me).grant() {
-            // The publish of an earlier try may have failed.
-            Some(grant) if key.is_none() || !self.room.is_in_doubt(me) => self.repeat(grant.id),
-            _ => {
-                let key = key.ok_or(Error::Closed)?;
-                self.check_room()?;
-                self.change_as(&key, self.grant(me, Role::Member));
-            }
-        }
-        Ok(())
     }
 
     fn enter(&mut self, about: &About) -> Result<Outcome, Error<E>> {
@@ -302,68 +289,6 @@ impl<'a, E> Draft<'a, E> {
         let (source, topic) = (Source::Inbox(to), to.inbox(network));
         self.last.push(Publish::new(source, topic, payload));
         Ok(())
-    }
-
-    fn link(&mut self) -> Result<Link, Error<E>> {
-        let key = match self.room.address.kind {
-            Kind::Public | Kind::Announcements => None,
-            Kind::Private | Kind::Direct => {
-                self.rank(Role::Moderator)?;
-                self.check_room()?;
-                let seed = self.cx.rng.bytes();
-                self.change(self.grant(AccountId::of(&Identity::from_seed(seed)), Role::Link));
-                Some(Secret(seed))
-            }
-        };
-        Ok(Link { address: self.room.address, key })
-    }
-
-    /// Returns false if it has only given notice, as the first of two rounds.
-    fn close_links(&mut self, undo: bool) -> bool {
-        let Some(FirstRound { notices, .. }) = &self.first_round else {
-            let mut notices = BTreeMap::new();
-            for link in self.room.links() {
-                let salt = self.cx.rng.bytes();
-                notices.insert(link, self.change(Act::Closing { link, salt }));
-            }
-            self.first_round = (!notices.is_empty())
-                .then(|| FirstRound { notices, valid: self.room.roster.valid.clone() });
-            if self.first_round.is_none() && !undo {
-                self.admit_stranded();
-            }
-            return self.first_round.is_none();
-        };
-        for (link, notice) in notices.clone() {
-            let changes = self.changes_of(link).filter(|_| !undo).chain([notice]);
-            self.sanction(link, Sanction::Remove, changes, &Listed::new());
-        }
-        if !undo {
-            self.admit_stranded();
-        }
-        true
-    }
-
-    /// An earlier try of this account to close a link may yet be stored, even if another has closed it since.
-    /// So those who raced that try need a grant of their own.
-    fn admit_stranded(&mut self) {
-        let (room, me) = (self.room, self.account.id());
-        let present: Ids =
-            self.first_round.iter().flat_map(|it| it.notices.values()).copied().collect();
-        let was_tried = |link| {
-            let earlier =
-                room.roster.person(link).open_notices().filter(|id| !present.contains(id));
-            earlier.filter_map(|id| room.record(*id)).any(|it| it.author == me)
-        };
-        for (who, _) in room.roster.holders() {
-            let grant = self.person(who).grant().and_then(|it| it.id);
-            let has_yet_to_join = room.member(who).is_some_and(|it| it.name.is_none());
-            if has_yet_to_join
-                && room.is_in_doubt(who)
-                && room.link_of(grant).is_some_and(was_tried)
-            {
-                self.change(self.grant(who, Role::Member));
-            }
-        }
     }
 
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {

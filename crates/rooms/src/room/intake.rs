@@ -1,6 +1,6 @@
 //! Takes in what a room's log brings, and works out what follows from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 
 use base::{Identity, NodeId, Stamp};
@@ -17,10 +17,8 @@ use crate::{KeyId, Kind, Network, RecordId};
 
 /// Past this many bytes of items without a key, the oldest go, and the log is read again when a key comes.
 const MAX_UNOPENED: usize = 2 << 20;
-/// Past this many bytes of records that need no right, those of the node that brought most go.
-const MAX_UNEARNED: usize = 64 << 20;
 /// Roughly the memory that holding anything takes, beside its bytes.
-const OVERHEAD: usize = 256;
+pub(super) const OVERHEAD: usize = 256;
 
 /// What [`Room::settle`] found.
 #[derive(Default)]
@@ -266,32 +264,5 @@ impl Room {
         settled.reviews.extend((was_open != self.is_open()).then_some(Scope::All));
         settled.has_changed |= before.about != self.roster.about;
         !self.roster.valid.is_subset(&before.valid)
-    }
-
-    /// Anybody who knows the log can sign records, so those that no right stands behind are bounded.
-    fn shed(&mut self) {
-        if self.news.bytes < MAX_UNEARNED / 16 {
-            return;
-        }
-        self.news.bytes = 0;
-        let mut brought = BTreeMap::<_, (usize, Vec<_>)>::new();
-        for (record, Carrier { origin, .. }) in self.records.values() {
-            if !self.roster.valid.contains(&record.id) && !self.roster.lasting.contains(&record.id)
-            {
-                // Uninvited nodes cost nothing to make, and so count as one.
-                let (bytes, ids) = brought.entry(self.invited.get(origin)).or_default();
-                *bytes += record.bytes.len() + OVERHEAD;
-                ids.push(record.id);
-            }
-        }
-        let mut brought: Vec<_> = brought.into_values().collect();
-        brought.sort();
-        let mut total: usize = brought.iter().map(|(bytes, _)| bytes).sum();
-        while let Some((bytes, ids)) = brought.pop().filter(|_| total > MAX_UNEARNED) {
-            total -= bytes;
-            ids.into_iter().for_each(|id| self.drop_record(id));
-            self.has_skipped = true;
-            self.news.unsaved.insert(Part::Head);
-        }
     }
 }

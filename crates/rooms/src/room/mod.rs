@@ -3,6 +3,7 @@
 mod intake;
 mod receipts;
 mod saved;
+mod shedding;
 mod upkeep;
 mod view;
 

@@ -83,3 +83,23 @@ fn a_removed_member_cannot_make_nodes_read_a_topic_for_each_of_a_thousand_false_
     let reads = world.nodes[bob.node].reads - before;
     assert!(reads < 150, "{reads} reads");
 }
+
+#[test]
+fn a_flood_brings_back_no_deleted_message_and_takes_none_that_a_removal_let_stay() {
+    for junk in [record::Act::List, record::Act::Delete] {
+        let (mut world, [ada, di]) = World::of(["Ada", "Di"]);
+        let [bob, cy, mal] = ["Bob", "Cy", "Mal"].map(|name| world.add_account(ada.node, name));
+        let room = world.room(Kind::Public, &[ada, bob, cy, mal]);
+        let password = world.say(bob, room, "my password");
+        world.act(bob, room, Action::Delete(password));
+        world.say(cy, room, "stays");
+        world.act(ada, room, remove(cy));
+        let (mut modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+        for _ in 0..1150 {
+            let ids = (0..4000).map(|_| RecordId(base::MessageId(rng.bytes())));
+            modified.publish(&mut world, junk(ids.collect()));
+        }
+        world.admit(ada, room, di);
+        world.all_see(&[ada, di], room, &["stays"]);
+    }
+}

@@ -375,3 +375,81 @@ fn joins_that_keep_coming_do_not_put_off_a_removal_through_the_same_node() {
     }
     assert!(matches!(world.answers.get(&removal), Some((Ok(_), _))));
 }
+
+#[test]
+fn an_undo_opens_no_link_and_brings_back_whom_its_target_had_put_out() {
+    for was_undone in [false, true] {
+        let (mut world, [ada, mal, cy]) = World::of(["Ada", "Mal", "Cy"]);
+        let room = world.room(Kind::Private, &[ada, mal]);
+        let link = world.link(ada, room);
+        world.enter(cy, Request::Join(link));
+        world.say(cy, room, "hello");
+        world.act(ada, room, appoint(mal, Role::Moderator));
+        world.act(mal, room, Action::CloseLinks { undo: was_undone });
+        world.act(ada, room, undo(mal));
+        let secret = world.say(ada, room, "secret");
+        assert_eq!(world.ask(mal, Request::Join(link)), Err(Error::Closed));
+        let mut modified = Modified::of(&world, mal, room);
+        modified.learn_link(&link);
+        assert!(!modified.can_read(&world).contains(&secret));
+        world.all_see(&[ada, cy], room, &["hello", "secret"]);
+    }
+}
+
+#[test]
+fn an_undo_of_closed_links_puts_out_whom_the_last_admitted_however_often_it_is_asked() {
+    let (mut world, [ada, bob, mal, ned, oz]) = World::of(["Ada", "Bob", "Mal", "Ned", "Oz"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let old = world.link(ada, room);
+    world.enter(bob, Request::Join(old));
+    world.act(ada, room, Action::CloseLinks { undo: false });
+    for raider in [mal, ned, oz] {
+        let leaked = world.link(ada, room);
+        world.enter(raider, Request::Join(leaked));
+    }
+    world.act(ada, room, ban(mal));
+    for _ in 0..3 {
+        world.act(ada, room, Action::CloseLinks { undo: true });
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    }
+}
+
+#[test]
+fn an_undo_of_links_that_an_earlier_release_has_closed_in_no_known_order_is_refused() {
+    let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let mut earlier = Modified::of(&world, ada, room);
+    for guest in [bob, mal] {
+        let link = world.link(ada, room);
+        world.enter(guest, Request::Join(link));
+        earlier.study(&world);
+        let key = AccountId::of(&base::Identity::from_seed(link.key.unwrap().0));
+        let admitted = earlier.records.iter().filter(|it| it.author == key).map(|it| it.id);
+        let changes = vec![earlier.publish(&mut world, record::Act::List(admitted.collect()))];
+        let removal = record::Removal { changes, ..earlier.removal(key, record::Sanction::Remove) };
+        earlier.publish(&mut world, record::Act::Remove(removal));
+    }
+    let undo = Action::CloseLinks { undo: true };
+    assert_eq!(world.try_to(ada, room, undo), Err(Error::LinksUnordered));
+    assert_eq!(world.names(ada, room), ["Ada", "Bob", "Mal"]);
+}
+
+#[test]
+fn closing_the_link_of_a_room_that_is_not_private_is_refused() {
+    for (kind, undo) in [(Kind::Public, true), (Kind::Announcements, false)] {
+        let (mut world, [ada]) = World::of(["Ada"]);
+        let room = world.room(kind, &[ada]);
+        assert_eq!(world.try_to(ada, room, Action::CloseLinks { undo }), Err(Error::PublicLink));
+    }
+}
+
+#[test]
+fn only_a_direct_room_is_a_talk_with_somebody() {
+    let (_, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    for kind in [Kind::Public, Kind::Private, Kind::Announcements, Kind::Direct] {
+        let forged = base::codec::encode(&(kind, mal.id, Some(bob.id), [0u8; 32]));
+        let address: Address = base::codec::decode(&forged).unwrap();
+        assert_eq!(address.other(ada.id), None);
+        assert_eq!(address.other(bob.id), (kind == Kind::Direct).then_some(mal.id));
+    }
+}

@@ -68,6 +68,7 @@ impl From<Error<Refusal>> for Failure {
             AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
                 Code::Invalid
             }
+            PublicLink | LinksUnordered => Code::Invalid,
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
             Closing | Stale | Unread | Unconfirmed => Code::Unavailable,
