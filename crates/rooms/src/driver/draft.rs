@@ -32,7 +32,7 @@ pub(super) struct Publish {
 pub(super) struct Stored {
     /// The records that other nodes may build on, and so get a receipt for.
     pub shared: Ids,
-    /// This node's credential and presences.
+    /// This node's credential, presences and requests for direct messages.
     pub own: Ids,
 }
 
@@ -56,7 +56,7 @@ pub(super) struct Draft<'a, E> {
     pub cx: &'a mut Cx<E>,
     pub room: &'a Room,
     pub account: &'a Account,
-    due: Stamp,
+    pub due: Stamp,
     /// For the log. Each follows those that it needs.
     pub records: Vec<Signed<Change>>,
     credentials: Vec<Item>,

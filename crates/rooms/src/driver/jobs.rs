@@ -20,7 +20,7 @@ use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
 use crate::record::{About, Ids};
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Scope};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -105,7 +105,10 @@ impl<E> Job<E> {
     }
 
     fn is_waiting_send(&self) -> bool {
-        matches!((&self.task, &self.stage), (Task::Act(Action::Send { .. }), Stage::Waiting))
+        matches!(
+            (&self.task, &self.stage),
+            (Task::Act(Action::Send { .. }), Stage::Waiting | Stage::Listing(_))
+        )
     }
 
     /// Whether it has its turn at the log. One that is over has it until its account is changed.
@@ -127,13 +130,16 @@ impl<E> Job<E> {
     }
 
     /// The kept messages that it must know of.
-    fn scope(&self) -> Option<Scope> {
+    fn scope(&self, room: &Room) -> Option<Scope> {
         match self.task {
             Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
             Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
                 Some(Scope::Author(who))
             }
             Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
+            Task::Act(Action::Send { key: Some(_), .. }) => {
+                room.must_list_own(self.account).then_some(Scope::Author(self.account))
+            }
             Task::Act(Action::Leave) => Some(Scope::Author(self.account)),
             _ => None,
         }
@@ -170,6 +176,10 @@ impl<E: Clone> Space<E> {
         let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it) if it == ticket);
         let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
         job.stage = match messages {
+            Ok(all) if job.is_waiting_send() => {
+                self.room.list_own(job.account, all.iter().map(|it| &it.post));
+                Stage::Waiting
+            }
             Ok(all) => {
                 // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
                 let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
@@ -263,7 +273,7 @@ impl<E: Clone> Space<E> {
                         turn.is_wanted |= !job.is_join();
                         return Ok(());
                     }
-                    match job.scope() {
+                    match job.scope(&self.room) {
                         Some(scope) => {
                             let ticket = cx.ticket(log);
                             cx.push(Output::List(ticket, self.room.id, scope));
@@ -340,6 +350,7 @@ impl<E: Clone> Space<E> {
         account: &Account,
     ) -> Result<bool, Error<E>> {
         let is_private = self.room.address.kind == Kind::Private;
+        let if_listing = |need| job.scope(&self.room).map(|_| need);
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.
@@ -348,14 +359,16 @@ impl<E: Clone> Space<E> {
             {
                 return Ok(false);
             }
-            Task::Act(Action::Send { .. }) if is_private => (Need::Within(FRESH), None),
+            Task::Act(Action::Send { .. }) if is_private => {
+                (Need::Within(FRESH), if_listing(Need::Any))
+            }
             Task::Act(Action::Typing) if is_private => (Need::Within(FRESH / 2), None),
-            Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, None),
+            Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, if_listing(Need::Any)),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) => (Need::New, Some(Need::New)),
             Task::Upkeep => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
-            _ => (Need::New, job.scope().map(|_| Need::New)),
+            _ => (Need::New, if_listing(Need::New)),
         };
         let mut is_read = self.log.require(cx, job.since, log).map_err(Error::Network)?;
         if is_read && is_private && matches!(job.task, Task::Act(Action::Send { .. })) {

@@ -69,9 +69,7 @@ impl<'a, E> Draft<'a, E> {
             }
             Task::Join(key) => return self.join(*key),
             Task::Direct(other) => {
-                if self.room.member(*other).is_none_or(|it| it.name.is_none()) {
-                    self.send_invitation(*other)?;
-                }
+                self.request_talk(*other, true)?;
                 self.enter(&About::default())?
             }
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
@@ -157,9 +155,16 @@ impl<'a, E> Draft<'a, E> {
         let keyed =
             |key| crypto::hash("ledgerpost 3 message salt", &(self.account.key.seed(), key));
         let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| keyed(key).prefix().to_be_bytes());
-        let (name, content) = (self.account.name.clone(), content.clone());
-        let post = Post { salt, name, after: me.purges(), content };
-        let post = Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post);
+        let sign = |after| {
+            let (name, content) = (self.account.name.clone(), content.clone());
+            let post = Post { salt, name, after, content };
+            Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post)
+        };
+        let first_try = key.and_then(|_| room.first_try(self.account.id(), sign));
+        let post = first_try.unwrap_or_else(|| sign(me.purges()));
+        if room.is_deleted(&post) {
+            self.records.extend(room.deletions_of(&post).cloned());
+        }
         let secret = room.keyring.current.as_ref();
         let publish = Publish::new(
             Source::Messages(room.id, secret.map(Secret::id)),
@@ -167,6 +172,9 @@ impl<'a, E> Draft<'a, E> {
             Message::payload(None, &post.bytes),
         );
         self.last.push(Publish { keyed: key.map(|_| post.id), ..publish });
+        if let Some(other) = room.address.other(self.account.id()) {
+            self.request_talk(other, false)?;
+        }
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
     }
 
@@ -268,13 +276,40 @@ impl<'a, E> Draft<'a, E> {
             }
             _ => self.prepare(),
         }
-        self.send_invitation(who)
+        let salt = self.cx.rng.bytes();
+        let invitation = self.invitation(who, salt)?;
+        self.last.push(invitation);
+        Ok(())
     }
 
-    fn send_invitation(&mut self, to: AccountId) -> Result<(), Error<E>> {
+    /// Asks the other person into a direct room that they are not in. Unless it `insists`, it does so once
+    /// after they have left, and again before that request expires.
+    fn request_talk(&mut self, other: AccountId, insists: bool) -> Result<(), Error<E>> {
+        let room = self.room;
+        if room.member(other).is_some_and(|it| it.name.is_some()) {
+            return Ok(());
+        }
+        let farewell = room.presences(other).next().map(|it| it.0.id);
+        let absence = RecordId(crypto::hash("ledgerpost 3 absence", &(other, farewell)));
+        if !insists && room.is_stored_since(absence, self.due) {
+            return Ok(());
+        }
+        // A restart forgets that one was sent, and its repeat must stay declined.
+        let era = u128::from(self.cx.now.wall.0)
+            .checked_div(room.retention(&self.cx.network).as_micros());
+        let usual =
+            crypto::hash("ledgerpost 3 request salt", &(absence, era)).prefix().to_be_bytes();
+        let salt = if insists { self.cx.rng.bytes() } else { usual };
+        let mut request = self.invitation(other, salt)?;
+        request.completes.own.insert(absence);
+        self.last.push(request);
+        Ok(())
+    }
+
+    fn invitation(&mut self, to: AccountId, salt: [u8; 8]) -> Result<Publish, Error<E>> {
         let (network, from) = (&self.cx.network, self.account);
         let invitation = Invitation {
-            salt: self.cx.rng.bytes(),
+            salt,
             address: self.room.address,
             room_name: self.room.about().map_or(&from.name, |it| &it.name).clone(),
             from_name: from.name.clone(),
@@ -286,9 +321,7 @@ impl<'a, E> Draft<'a, E> {
         };
         let sealed = invitation.seal(&from.key, to, network.node, &mut self.cx.rng);
         let payload = sealed.filter(|_| to != from.id()).ok_or(Error::Target)?;
-        let (source, topic) = (Source::Inbox(to), to.inbox(network));
-        self.last.push(Publish::new(source, topic, payload));
-        Ok(())
+        Ok(Publish::new(Source::Inbox(to), to.inbox(network), payload))
     }
 
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {

@@ -107,8 +107,11 @@ impl<E: Clone> Space<E> {
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
             Source::Messages(..) => {
                 let message = Message::open(payload, id, origin, sent_at);
-                if let Some(message) = message.as_ref().filter(|_| sent_at > cx.now.wall) {
-                    self.room.note_postdated(message);
+                if let Some(message) = &message {
+                    self.room.note_copy(message, cx.now.wall);
+                    if origin == cx.network.node {
+                        self.room.note_own(&message.post);
+                    }
                 }
                 cx.outputs.extend(message.map(|it| Output::Keep(id, Box::new(it))));
             }

@@ -2,6 +2,7 @@
 
 mod intake;
 mod receipts;
+mod retries;
 mod saved;
 mod shedding;
 mod upkeep;
@@ -49,8 +50,10 @@ pub struct Room {
     pub(crate) latest: Stamp,
     /// The network held nothing of the room from before this time, when it was last asked.
     expired: Stamp,
-    /// The authors and times of messages that came dated ahead of this node's clock. Stores keep them longer.
+    /// The authors and times of messages that came dated ahead of this node's clock, or after their deletion.
+    /// Stores may keep them longer than that.
     postdated: BTreeMap<RecordId, (AccountId, Stamp)>,
+    earlier: BTreeMap<AccountId, retries::EarlierPosts>,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
 
@@ -95,6 +98,7 @@ impl Room {
             latest: Stamp(0),
             expired: Stamp(0),
             postdated: BTreeMap::new(),
+            earlier: BTreeMap::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),

@@ -34,8 +34,8 @@ impl Room {
     /// Whether a copy from `due` or later is stored.
     pub(crate) fn is_stored_since(&self, id: RecordId, due: Stamp) -> bool {
         // Anybody can write a receipt, which must not put off a renewal by itself.
-        let copied = self.records.get(&id).map(|(_, carrier)| &carrier.sent_at);
-        self.stored.get(&id).min(copied) >= Some(&due)
+        self.stored.get(&id) >= Some(&due)
+            && self.records.get(&id).is_none_or(|(_, carrier)| carrier.sent_at >= due)
     }
 
     /// Those of these records that have only been read.

@@ -7,8 +7,8 @@ use base::Stamp;
 
 use super::{Part, Room};
 use crate::packet::{Item, credential_id};
-use crate::record::{Act, Change, Ids, Signed};
-use crate::{Message, Network, RecordId};
+use crate::record::{Act, Change, Ids, Post, Signed};
+use crate::{AccountId, Message, Network, RecordId};
 
 /// A node whose clock is slow takes every message for postdated.
 const MAX_POSTDATED: usize = 1 << 14;
@@ -24,24 +24,37 @@ impl Room {
         self.records().filter(move |it| !self.is_stored_since(it.id, due)).filter(lasts)
     }
 
-    pub(crate) fn note_postdated(&mut self, message: &Message) {
-        if self.postdated.len() < MAX_POSTDATED {
-            self.postdated.insert(message.post.id, (message.post.author, message.published));
+    /// Notes a copy that may outlive its deletion.
+    pub(crate) fn note_copy(&mut self, Message { post, published, .. }: &Message, now: Stamp) {
+        let most = MAX_POSTDATED + self.retracted.len();
+        if self.is_deleted(post) || (*published > now && self.postdated.len() < most) {
+            let (_, latest) = self.postdated.entry(post.id).or_insert((post.author, *published));
+            *latest = *published.max(latest);
         }
     }
 
     /// The deletions that stores would drop before one of their messages, unless published again `now`.
     pub(crate) fn outlived_deletions(&self, now: Stamp) -> impl Iterator<Item = &Signed<Change>> {
-        let outlived = self.records.values().filter(move |(record, carrier)| {
+        self.records().filter(move |record| {
             let Act::Delete(messages) = &record.body.act else { return false };
-            let times = messages.iter().filter_map(|id| {
-                let (author, published) = self.postdated.get(id)?;
-                (*author == record.author || self.roster.valid.contains(&record.id))
-                    .then_some(published)
-            });
-            times.max().is_some_and(|it| (carrier.sent_at..now).contains(it))
-        });
-        outlived.map(|(record, _)| record)
+            let copies = messages.iter().filter_map(|id| self.postdated.get(id));
+            let times = copies.filter(|it| self.can_delete(record, it.0)).map(|it| it.1);
+            times.max().is_some_and(|it| it < now && !self.is_stored_since(record.id, it))
+        })
+    }
+
+    pub(crate) fn deletions_of(
+        &self,
+        post: &Signed<Post>,
+    ) -> impl Iterator<Item = &Signed<Change>> {
+        self.records().filter(|record| {
+            matches!(&record.body.act, Act::Delete(messages) if messages.contains(&post.id))
+                && self.can_delete(record, post.author)
+        })
+    }
+
+    fn can_delete(&self, deletion: &Signed<Change>, author: AccountId) -> bool {
+        deletion.author == author || self.roster.valid.contains(&deletion.id)
     }
 
     /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's unless it is stored.

@@ -144,8 +144,11 @@ impl Room {
     /// Whether it stands, whichever node it came through.
     pub(crate) fn allows(&self, post: &Signed<Post>) -> bool {
         self.roster.person(post.author).could_send(post, self.role_to_send())
-            && !self.roster.deleted.contains(&post.id)
-            && !self.retracted.contains(&(post.author, post.id))
+            && !self.is_deleted(post)
+    }
+
+    pub(crate) fn is_deleted(&self, post: &Signed<Post>) -> bool {
+        self.roster.deleted.contains(&post.id) || self.retracted.contains(&(post.author, post.id))
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -84,6 +84,19 @@ fn a_removed_member_cannot_make_nodes_read_a_topic_for_each_of_a_thousand_false_
     assert!(reads < 150, "{reads} reads");
 }
 
+/// A change with bytes after it, which readers keep and skip.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Padded(record::Change, bytes::Bytes);
+
+impl record::Body for Padded {
+    const PURPOSE: &str = record::Change::PURPOSE;
+    type Context = RoomId;
+
+    fn is_within_limits(&self) -> bool {
+        true
+    }
+}
+
 #[test]
 fn a_flood_brings_back_no_deleted_message_and_takes_none_that_a_removal_let_stay() {
     for junk in [record::Act::List, record::Act::Delete] {
@@ -94,10 +107,12 @@ fn a_flood_brings_back_no_deleted_message_and_takes_none_that_a_removal_let_stay
         world.act(bob, room, Action::Delete(password));
         world.say(cy, room, "stays");
         world.act(ada, room, remove(cy));
-        let (mut modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
-        for _ in 0..1150 {
-            let ids = (0..4000).map(|_| RecordId(base::MessageId(rng.bytes())));
-            modified.publish(&mut world, junk(ids.collect()));
+        let modified = Modified::of(&world, mal, room);
+        for length in 62_000..63_200 {
+            let change = record::Change { under: None, act: junk([].into()) };
+            let padded = Padded(change, vec![0; length].into());
+            let item = Item::Change(record::Signed::sign(&modified.keys[0], &room, padded).bytes);
+            modified.publish_items(&mut world, &[item]);
         }
         world.admit(ada, room, di);
         world.all_see(&[ada, di], room, &["stays"]);

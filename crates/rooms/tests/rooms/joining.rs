@@ -453,3 +453,20 @@ fn only_a_direct_room_is_a_talk_with_somebody() {
         assert_eq!(address.other(bob.id), (kind == Kind::Direct).then_some(mal.id));
     }
 }
+
+#[test]
+fn a_direct_message_to_one_who_has_left_brings_them_one_new_request() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.enter(ada, Request::Direct(bob.id));
+    world.accept(bob).unwrap();
+    for absence in [SECOND, SECOND, 3 * RETENTION] {
+        world.act(bob, room, Action::Leave);
+        world.run(absence);
+        let (before, _) = world.traffic();
+        let sent = ["are you there?", "hello?"].map(|text| world.say(ada, room, text));
+        assert_eq!(world.traffic().0, before + 3);
+        assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+        world.run(SECOND);
+        assert!(sent.iter().all(|id| world.nodes[bob.node].kept[&(room, *id)].1));
+    }
+}

@@ -184,3 +184,39 @@ fn an_operators_block_holds_on_that_node_alone_and_a_ban_from_there_does_not_spr
     world.all_see(&[ada], room, &[]);
     world.all_see(&[cy], room, &["one", "two"]);
 }
+
+#[test]
+fn a_retry_after_purges_is_the_same_message_though_the_node_has_restarted_or_lost_the_room() {
+    for kind in [Kind::Public, Kind::Private] {
+        let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(kind, &all);
+        let first = ["spam", "more"].map(|text| {
+            let sent = world.act(bob, room, keyed(text));
+            world.act(ada, room, Action::Purge(bob.id));
+            world.run(SECOND);
+            sent
+        });
+        for loses_room in [false, true, false] {
+            assert_eq!(["spam", "more"].map(|text| world.act(bob, room, keyed(text))), first);
+            if loses_room { world.lose_rooms(bob.node) } else { world.restart(bob.node) }
+        }
+        world.act(bob, room, keyed("sorry"));
+        world.all_see(&all, room, &["sorry"]);
+    }
+}
+
+#[test]
+fn a_deletion_outlives_a_retry_whether_or_not_its_sender_knows_of_it() {
+    for (kind, is_late) in [(Kind::Public, false), (Kind::Private, false), (Kind::Public, true)] {
+        let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(kind, &[ada, bob]);
+        let Done::Sent(id) = world.act(bob, room, keyed("abuse")) else { panic!("not sent") };
+        world.nodes[bob.node].lag = RETENTION * u32::from(is_late);
+        world.act(ada, room, Action::Delete(id));
+        world.run(RETENTION / 4);
+        world.act(bob, room, keyed("abuse"));
+        world.run(RETENTION * 9 / 10);
+        world.admit(ada, room, cy);
+        world.all_see(&[cy], room, &[]);
+    }
+}

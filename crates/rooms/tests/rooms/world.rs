@@ -154,6 +154,15 @@ impl World {
         node.life += 1;
     }
 
+    /// Restarts the node with only its accounts.
+    pub fn lose_rooms(&mut self, index: usize) {
+        self.poll(index);
+        let Node { disk, lasting, kept, .. } = &mut self.nodes[index];
+        disk.retain(|key, _| lasting.contains(key));
+        kept.clear();
+        self.restart(index);
+    }
+
     pub fn revoke(&mut self, node: usize) {
         let credential = self.nodes[node].driver.network().credential.clone().unwrap();
         let revocation = self.mint.founder(0).revoke(credential.chain()).unwrap();
@@ -501,6 +510,10 @@ pub fn text_of(message: &Message) -> &str {
 
 pub fn send(text: &str) -> Action {
     Action::Send { content: Content::Text(text.into()), key: None }
+}
+
+pub fn keyed(text: &str) -> Action {
+    Action::Send { content: Content::Text(text.into()), key: Some(text.into()) }
 }
 
 pub fn remove(who: Who) -> Action {
