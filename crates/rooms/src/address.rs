@@ -32,7 +32,7 @@ pub struct Address {
     pub kind: Kind,
     pub founder: AccountId,
     /// The second person in a direct room. An address from outside may have one in any kind.
-    pub peer: Option<AccountId>,
+    pub(crate) peer: Option<AccountId>,
     pub(crate) secret: Secret,
 }
 

@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{Method, Uri};
 use axum::response::Response;
-use client::Refusal;
 use client::wire::{CONNECTION, HEARTBEAT, Tag};
+use client::{Code, Refusal};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Map, Value};
@@ -67,7 +67,14 @@ pub async fn upgrade(mut session: Session, request: Request) -> Result<Response>
     tokio::spawn(async move {
         let Ok(upgraded) = upgrade.await else { return };
         let mut socket = Framed::new(upgraded, session.buffer_lease()).await;
-        if let Ok(Some(refusal)) = Box::pin(converse(&mut socket, &mut session)).await {
+        let mut writes = Vec::new();
+        if let Ok(Some(refusal)) = Box::pin(converse(&mut socket, &mut session, &mut writes)).await
+        {
+            let message = format!("it may have taken effect, but {}", refusal.message);
+            for tag in writes {
+                let doubt = Refusal::new(Code::Unavailable, message.clone());
+                _ = socket.feed(Data::Text, text::frame("error", tag, doubt)).await;
+            }
             _ = socket.feed(Data::Text, text::frame("error", CONNECTION, refusal)).await;
         }
         _ = socket.close(None).await;
@@ -75,10 +82,12 @@ pub async fn upgrade(mut session: Session, request: Request) -> Result<Response>
     Ok(response)
 }
 
-/// Returns why the node ends the connection, unless the client has.
+/// Returns why the node ends the connection, unless the client has. It leaves the tags of the `writes`
+/// that are under way, for which a lasting refusal would be untrue.
 async fn converse(
     socket: &mut Framed,
     session: &mut Session,
+    writes: &mut Vec<Tag>,
 ) -> std::result::Result<Option<Refusal>, framing::Error> {
     let (mut calls, mut heartbeat) = (FuturesUnordered::new(), tokio::time::interval(HEARTBEAT));
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -95,7 +104,10 @@ async fn converse(
             // The session has no requests, so all that it can bring is the end of its token.
             Err(refusal) = session.next() => return Ok(Some(refusal)),
             _ = heartbeat.tick() => Some(hello(session, CONNECTION)),
-            Some(frame) = calls.next() => Some(frame),
+            Some((tag, answer)) = calls.next() => {
+                writes.extract_if(.., |it| *it == tag).next();
+                Some(answer_frame(tag, answer))
+            }
             message = socket.receive(), if calls.len() < MAX_CALLS => match message {
                 None | Some(Ok(Message::Close(_))) => return Ok(None),
                 Some(Err(refusal)) => return Ok(Some(refusal)),
@@ -103,8 +115,9 @@ async fn converse(
                 Some(Ok(Message::Text(frame))) => match parse(&frame) {
                     (tag, Ok(None)) => Some(hello(session, tag)),
                     (tag, Ok(Some(call))) => {
+                        writes.extend((!only_reads(&call)).then_some(tag));
                         let answer = session.caller().call(call);
-                        calls.push(async move { answer_frame(tag, answer.await) });
+                        calls.push(async move { (tag, answer.await) });
                         None
                     }
                     (tag, Err(refusal)) => Some(answer_frame(tag, Err(refusal))),
@@ -113,6 +126,20 @@ async fn converse(
             },
         };
     }
+}
+
+fn only_reads(call: &Call) -> bool {
+    use Call::*;
+    matches!(
+        call,
+        Me {}
+            | Messages(_)
+            | Search(_)
+            | Updates { .. }
+            | Members { .. }
+            | Download { .. }
+            | Preview { .. }
+    )
 }
 
 /// The call is `None` for a request for a greeting.

@@ -1,6 +1,7 @@
 //! The calls over HTTP and the WebSocket.
 
 use client::Code;
+use futures_util::stream::SplitStream;
 use futures_util::{SinkExt, StreamExt};
 use membership::{Credential, Invitation, mint};
 use serde_json::{Value, json};
@@ -142,27 +143,60 @@ async fn bad_calls_and_calls_past_a_quota_are_refused() {
     );
 }
 
-#[tokio::test]
-async fn the_websocket_answers_calls_while_updates_wait_and_ends_with_its_token() {
-    let (cluster, _dir) = network(&[]).await;
-    let (ada, bob, room) = pair(&cluster, "public").await;
-    let phone = bob.device(json!({ "name": "phone" })).await;
+type Socket = tokio_tungstenite::WebSocketStream<tokio::net::TcpStream>;
+
+async fn connect(Person { node, token }: &Person) -> Socket {
     let mut request =
-        format!("{}/v1/chat", bob.node.api.replace("http", "ws")).into_client_request().unwrap();
-    request
-        .headers_mut()
-        .insert("authorization", format!("Bearer {}", phone.token).parse().unwrap());
+        format!("{}/v1/chat", node.api.replace("http", "ws")).into_client_request().unwrap();
+    request.headers_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
     let tcp =
         tokio::net::TcpStream::connect(request.uri().authority().unwrap().as_str()).await.unwrap();
-    let (mut sink, mut stream) =
-        tokio_tungstenite::client_async(request, tcp).await.unwrap().0.split();
-    let mut next = async || loop {
+    tokio_tungstenite::client_async(request, tcp).await.unwrap().0
+}
+
+async fn next_answer(stream: &mut SplitStream<Socket>) -> Value {
+    loop {
         let frame = tokio::time::timeout(PATIENCE, stream.next()).await.unwrap().unwrap().unwrap();
         let frame: Value = serde_json::from_str(frame.to_text().unwrap()).unwrap();
         if frame["type"] != "hello" {
             return frame;
         }
+    }
+}
+
+#[tokio::test]
+async fn sends_that_are_on_their_way_when_their_user_is_revoked_get_no_lasting_refusal() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (_, bob, room) = pair(&cluster, "public").await;
+    bob.say(&room, "hello").await;
+    let (mut sink, mut stream) = connect(&bob).await.split();
+    let published = async || {
+        let all = json!(bob.node.endpoint().accounts().await.unwrap());
+        let own = all["users"].as_array().unwrap().iter().find(|it| it["name"] == "bob").unwrap();
+        own["used"]["publish"].as_u64().unwrap()
     };
+    let (before, long) = (published().await, "x".repeat(10_000));
+    cluster.pause(0);
+    let frame = json!({ "type": "send", "tag": 1, "room": room, "text": long });
+    sink.send(frame.to_string().into()).await.unwrap();
+    let (answer, ()) =
+        tokio::join!(bob.try_once("send", json!({ "room": room, "text": long })), async {
+            eventually(true, async || published().await > before + 20_000).await;
+            bob.node.endpoint().revoke_user("bob").await.unwrap();
+        });
+    assert_eq!(code(answer), Some(Code::Unavailable));
+    let doubt = next_answer(&mut stream).await;
+    assert_eq!((&doubt["tag"], &doubt["error"]), (&json!(1), &json!("unavailable")));
+    assert_eq!(next_answer(&mut stream).await["error"], "unauthorized");
+}
+
+#[tokio::test]
+async fn the_websocket_answers_calls_while_updates_wait_and_ends_with_its_token() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let phone = bob.device(json!({ "name": "phone" })).await;
+    let (mut sink, mut stream) = connect(&phone).await.split();
+    let mut next = async || next_answer(&mut stream).await;
     let waiting =
         json!({ "type": "updates", "tag": 1, "after": bob.me().await["cursor"], "wait": true });
     for frame in [waiting, json!({ "type": "members", "tag": 2 })] {

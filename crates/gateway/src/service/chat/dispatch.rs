@@ -64,7 +64,9 @@ impl From<Error<Refusal>> for Failure {
         let code = match error {
             Network(refusal) => return refusal.into(),
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
-            NotMember | Closed | Banned | Role | Overruled | NotAuthor | Uninvited => Code::Forbidden,
+            NotMember | Closed | Banned | Role | Overruled | NotAuthor | Uninvited => {
+                Code::Forbidden
+            }
             AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
                 Code::Invalid
             }
@@ -130,7 +132,8 @@ impl Engine {
     ) -> anyhow::Result<()> {
         let Pending { asker, call, room, is_deferred, reply } =
             self.pending.remove(&number).expect("it was asked");
-        let done = self.driver.account(asker.account).ok_or(Error::NoAccount).and(done);
+        // A lasting refusal would say that nothing was published before its user was revoked.
+        let done = self.driver.account(asker.account).ok_or(Error::Unconfirmed).and(done);
         if done.is_ok() && is_deferred {
             room.into_iter().try_for_each(|room| self.place(room))?;
             return self.attempt(asker, call, reply, true);

@@ -85,8 +85,7 @@ impl Engine {
         let (me, joined) = (account.id(), &account.rooms[&id]);
         let (room, standing) = (self.driver.room(me, id).ok(), self.driver.standing(me, id));
         let about = room.and_then(|room| room.about());
-        let peer =
-            joined.address.peer.map(|peer| if peer == me { joined.address.founder } else { peer });
+        let peer = joined.address.other(me);
         // Until they accept, their name is known only from other rooms.
         let others = account.rooms.keys().filter_map(|it| self.driver.room(me, *it).ok());
         let name_of = |peer| room.into_iter().chain(others).find_map(|it| it.name_of(peer));
