@@ -653,7 +653,7 @@ paths:
               required: [room]
               properties:
                 room: { $ref: "#/components/schemas/Named" }
-                undo: { type: boolean, description: "Also put out all whom they admitted." }
+                undo: { type: boolean, description: "Also put out all whom they admitted. If none is open, that goes for those that were closed last." }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Error" }

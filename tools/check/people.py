@@ -167,7 +167,6 @@ def settle(here: Node, there: Node, receiver: Receiver) -> Json:
         until(PATIENCE, lambda: "weeds" in str(cat("messages", room=room)))  # noqa: B023
     cat("remove", room=private, who=rat_id)
     cat("remove", room=public, who=rat_id, ban=True, purge=True)
-    cat("close_links", room=public)
     cat("set_role", room=private, who=dan_id, role="moderator")
     cat("describe", room=public, name="Square", description="For all", open=True)
     dan("ignore", who=rat_id)
