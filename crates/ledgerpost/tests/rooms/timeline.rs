@@ -51,3 +51,50 @@ async fn a_cursor_skips_nothing_of_a_room_that_restored_accounts_lack() {
     cluster.restart(RELAYS[1]).unwrap();
     assert_eq!(each(&cy.call("updates", news).await["messages"], "text"), ["hello"]);
 }
+
+/// Moves `cursor` on, and returns the new texts.
+async fn poll(person: &Person, cursor: &mut serde_json::Value) -> Vec<String> {
+    let mut updates = person.call("updates", json!({ "after": cursor })).await;
+    *cursor = updates["cursor"].take();
+    each(&updates["messages"], "text")
+}
+
+#[tokio::test]
+async fn a_request_from_the_same_node_brings_its_message_once_to_every_cursor() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[RELAYS[0]];
+    let (ada, bob) = (Person::new(node, "ada").await, Person::new(node, "bob").await);
+    let mut idle = bob.me().await["cursor"].take();
+    let mut busy = idle.clone();
+    let room = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    ada.say(&room, "first").await;
+    ada.sees(&room, &["first"]).await;
+    eventually(true, async || bob.me().await["invitations"][0].is_object()).await;
+    assert_eq!(poll(&bob, &mut busy).await, [""; 0]);
+    bob.call("accept", json!({ "invitation": bob.me().await["invitations"][0]["id"] })).await;
+    ada.say(&room, "second").await;
+    for cursor in [&mut busy, &mut idle] {
+        assert_eq!(poll(&bob, cursor).await, ["first", "second"]);
+        assert_eq!(poll(&bob, cursor).await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn one_whose_removal_is_undone_gets_what_came_meanwhile() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mal = Person::new(&bob.node, "mal").await;
+    mal.call("join", ada.call("link", json!({ "room": room })).await).await;
+    let who = mal.id().await;
+    eventually(3, async || ada.names(&room).await.len()).await;
+    ada.call("set_role", json!({ "room": room, "who": who, "role": "moderator" })).await;
+    eventually(true, async || mal.me().await["rooms"][0]["role"] == "moderator").await;
+    let mut cursor = bob.me().await["cursor"].take();
+    mal.call("remove", json!({ "room": room, "who": bob.id().await })).await;
+    ada.say(&room, "meanwhile").await;
+    mal.sees(&room, &["meanwhile"]).await;
+    assert_eq!(poll(&bob, &mut cursor).await, [""; 0]);
+    ada.call("remove", json!({ "room": room, "who": who, "undo": true })).await;
+    eventually(true, async || bob.me().await["rooms"][0]["role"] == "member").await;
+    assert_eq!(poll(&bob, &mut cursor).await, ["meanwhile"]);
+}

@@ -89,7 +89,7 @@ pub enum Standing {
 }
 
 /// What a node's operator keeps from its users.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocked {
     pub accounts: BTreeSet<AccountId>,
     pub messages: BTreeSet<RecordId>,

@@ -78,6 +78,8 @@ enum Slot {
     Account(AccountId),
     Marks(AccountId),
     Cursor(Source),
+    /// What was blocked when the kept messages were last reviewed.
+    Blocked,
 }
 
 impl<E> Cx<E> {
@@ -134,13 +136,22 @@ impl<E: Clone> Driver<E> {
             next_save,
         };
         let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
-        let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?.into_iter();
+        let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?;
+        let knows_grounds = rows.contains_key(&Slot::Blocked);
         // Which topics a private room has follows from its records.
-        let (late, early): (Vec<_>, _) =
-            rows.partition(|(slot, _)| matches!(slot, Slot::Cursor(Source::Messages(..))));
+        let (late, early): (Vec<_>, _) = rows
+            .into_iter()
+            .partition(|(slot, _)| matches!(slot, Slot::Cursor(Source::Messages(..))));
         early.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
         driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
         late.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
+        if !knows_grounds {
+            driver
+                .cx
+                .outputs
+                .extend(driver.spaces.keys().map(|it| Output::Review(*it, Scope::All)));
+            driver.cx.save(Slot::Blocked, Some(codec::encode(&driver.blocked)));
+        }
         Some(driver)
     }
 
@@ -162,6 +173,7 @@ impl<E: Clone> Driver<E> {
                     }
                 }
             }
+            Slot::Blocked => self.blocked = crate::record::decode(&value)?,
             Slot::Cursor(source) => {
                 let cursor = String::from_utf8(value).ok();
                 self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
@@ -183,6 +195,9 @@ impl<E: Clone> Driver<E> {
     }
 
     pub fn set_blocked(&mut self, blocked: Blocked) {
+        if blocked != self.blocked {
+            self.cx.save(Slot::Blocked, Some(codec::encode(&blocked)));
+        }
         let Blocked { accounts, messages, nodes } = mem::replace(&mut self.blocked, blocked);
         let scopes = ((&accounts ^ &self.blocked.accounts).into_iter().map(Scope::Author))
             .chain((&messages ^ &self.blocked.messages).into_iter().map(Scope::Message))

@@ -63,11 +63,14 @@ impl<E: Clone> Space<E> {
         space
     }
 
-    /// Ends the loading. The kept messages were reviewed by these same records.
+    /// Ends the loading. The kept messages were reviewed by these same records, though not by the same
+    /// revocations.
     pub fn restore(&mut self, cx: &mut Cx<E>, accounts: &Accounts) {
         let (first, cursor) = (cx.outputs.len(), self.log.cursor.clone());
         self.settle(cx, accounts);
-        cx.outputs.truncate(first);
+        let outputs = cx.outputs.split_off(first).into_iter();
+        cx.outputs
+            .extend(outputs.filter(|it| matches!(it, Output::Review(_, crate::Scope::Node(_)))));
         // They may be of any age.
         self.expiry.note(Stamp(0));
         if self.log.cursor != cursor {

@@ -79,6 +79,7 @@ impl Room {
             let sound =
                 self.credentials.iter().filter(|(_, it)| !network.directory.is_revoked(&it.0));
             let before = mem::replace(&mut self.invited, sound.map(|(key, _)| key.0).collect());
+            self.news.unsaved.extend((before != self.invited).then_some(Part::Invited));
             settled.reviews.extend((&before ^ &self.invited).into_iter().map(Scope::Node));
         }
         settled.has_changed |= mem::take(&mut self.news.presences) || !settled.reviews.is_empty();

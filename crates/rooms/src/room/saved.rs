@@ -21,6 +21,8 @@ pub(crate) enum Part {
     Credential(NodeId, RecordId),
     Secret(KeyId),
     Checked,
+    /// The nodes that counted as invited when its messages were last reviewed.
+    Invited,
 }
 
 impl Room {
@@ -32,7 +34,7 @@ impl Room {
         let records = self.records.keys().copied().map(Part::Record);
         let credentials = self.credentials.keys().map(|(node, id)| Part::Credential(*node, *id));
         let secrets = self.secrets.keys().copied().map(Part::Secret);
-        records.chain(credentials).chain(secrets).chain([Part::Head, Part::Checked])
+        records.chain(credentials).chain(secrets).chain([Part::Head, Part::Checked, Part::Invited])
     }
 
     /// `None` if it is gone.
@@ -46,6 +48,7 @@ impl Room {
                 self.credentials.get(&(node, id)).map(|it| self.row(id, it))
             }
             Part::Secret(id) => self.secrets.get(&id).map(codec::encode),
+            Part::Invited => Some(codec::encode(&self.invited)),
             Part::Checked => Some(codec::encode(&self.keyring.checked)),
         }
     }
@@ -69,6 +72,7 @@ impl Room {
                 self.news.nodes = true;
             }
             Part::Secret(id) => _ = self.secrets.insert(id, decode(value)?),
+            Part::Invited => (self.invited, self.news.nodes) = (decode(value)?, true),
             Part::Checked => self.keyring.checked = decode(value)?,
         }
         Some(())

@@ -157,3 +157,23 @@ fn a_node_that_has_lost_a_room_and_is_cut_off_tells_nobody_that_they_were_remove
     assert_eq!(world.standing(bob, room), Some(Standing::Unknown));
     assert_eq!(world.nodes[bob.node].driver.room(bob.id, room).err(), Some(Error::Unread));
 }
+
+#[test]
+fn a_start_goes_by_the_blocks_and_revocations_of_its_day() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    world.say(bob, room, "blocked");
+    world.say(mal, room, "revoked");
+    let blocked = rooms::Blocked { accounts: [bob.id].into(), ..Default::default() };
+    world.nodes[ada.node].driver.set_blocked(blocked);
+    world.all_see(&[ada], room, &["revoked"]);
+    // The node stops before it has drawn anything from the revocation.
+    world.revoke(mal.node);
+    let Node { driver, disk, .. } = &mut world.nodes[ada.node];
+    *driver =
+        rooms::Driver::open(driver.network().clone(), Default::default(), [1; 32], disk.clone())
+            .unwrap();
+    driver.set_blocked(Default::default());
+    world.restart(ada.node);
+    world.all_see(&[ada], room, &["blocked"]);
+}

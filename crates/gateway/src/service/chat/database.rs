@@ -3,6 +3,7 @@
 mod image;
 #[cfg(test)]
 mod tests;
+mod wal;
 
 use std::cell::RefCell;
 use std::fs::OpenOptions;
@@ -18,8 +19,8 @@ use image::Image;
 
 const FORMAT: u32 = 2;
 
-/// With an [`Image`], the connection is to a copy in memory.
-pub struct Database(Connection, Option<RefCell<Image>>);
+/// With an [`Image`], the connection is to a copy in memory. The text begins a transaction.
+pub struct Database(Connection, Option<RefCell<Image>>, String);
 
 impl Database {
     /// Creates it if it is missing, so that only its owner can read it.
@@ -29,7 +30,10 @@ impl Database {
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
                 durable::sync_name(path)?;
             }
-            Self::prepare(Connection::open(path)?, schema, FORMAT, None)
+            wal::remove_if_foreign(&path.canonicalize()?)?;
+            let mut database = Self::prepare(Connection::open(path)?, schema, FORMAT, None)?;
+            database.2 = wal::begin_run(&database.0)?;
+            anyhow::Ok(database)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
@@ -60,13 +64,13 @@ impl Database {
         if format < latest {
             connection.pragma_update(None, "user_version", latest)?;
         }
-        Ok(Self(connection, image.map(RefCell::new)))
+        Ok(Self(connection, image.map(RefCell::new), "BEGIN".into()))
     }
 
     /// Returns how many rows it changed. It is on the disk after the next [`commit`](Self::commit).
     pub fn write(&self, sql: &str, params: impl Params) -> Result<usize> {
         if self.0.is_autocommit() {
-            self.0.execute_batch("BEGIN")?;
+            self.0.execute_batch(&self.2)?;
         }
         let mut statement = self.0.prepare_cached(sql)?;
         let Some(image) = &self.1 else { return Ok(statement.execute(params)?) };

@@ -379,12 +379,15 @@ impl Engine {
             Output::RoomChanged(room) => {
                 self.room_changes.insert(room, self.timeline.next_number());
                 self.timeline.news.insert(room);
+                let accounts = Vec::from_iter(self.driver.joined(room));
+                accounts.into_iter().try_for_each(|account| self.make_up(account, room))?;
             }
             Output::AccountChanged(account) => {
                 self.tallies.remove(&account);
                 self.note_change(account);
                 // Before a join is answered, or a message that follows it could lie below its floor.
                 self.set_floors(account)?;
+                self.hand_over_requests(account)?;
                 self.arrive_in_all(account)?;
             }
             Output::Answer(call, result) => self.conclude(call, result)?,

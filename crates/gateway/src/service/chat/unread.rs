@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use base::Stamp;
 use rooms::text::Mention;
-use rooms::{AccountId, Error, Mark, RoomId};
+use rooms::{AccountId, Error, Kind, Mark, RoomId};
 
 use super::answer::Unread;
 use super::dispatch::{Asker, Failure};
@@ -81,9 +81,35 @@ impl Engine {
         }
     }
 
+    /// All of a direct room is written to the one who accepts it. If the other is on this node, it has had
+    /// its numbers already.
+    pub fn hand_over_requests(&mut self, id: AccountId) -> Result<()> {
+        let rooms = self.driver.account(id).into_iter().flat_map(|it| &it.rooms);
+        let accepted = rooms.filter(|&(&room, joined)| {
+            joined.address.kind == Kind::Direct
+                && self.timeline.room(room).has_history
+                && self.timeline.arrival(room, id, joined.at).is_none()
+                && self.mark(id, room).is_none()
+        });
+        for room in Vec::from_iter(accepted.map(|it| *it.0)) {
+            self.arrive(id, room)?;
+            self.timeline.pass(room, id, 0)?;
+            self.timeline.make_up(room, id)?;
+        }
+        Ok(())
+    }
+
     pub fn arrive_in_all(&mut self, account: AccountId) -> Result<()> {
         let rooms = self.driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
-        Vec::from_iter(rooms.copied()).into_iter().try_for_each(|room| self.arrive(account, room))
+        Vec::from_iter(rooms.copied()).into_iter().try_for_each(|room| {
+            self.arrive(account, room)?;
+            self.make_up(account, room)
+        })
+    }
+
+    /// If the room is open to the account, gives it what its cursors passed while that was closed.
+    pub fn make_up(&mut self, account: AccountId, room: RoomId) -> Result<()> {
+        self.driver.room(account, room).map_or(Ok(()), |_| self.timeline.make_up(room, account))
     }
 
     /// Once the room has been read, finds the place here of a mark from another timeline.

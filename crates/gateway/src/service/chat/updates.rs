@@ -39,12 +39,14 @@ impl Engine {
         if let (Some(_), Err(refusal)) = (after, self.check_caught_up(asker)) {
             return Err(Failure::Missing(Request::RefreshBackup.into(), refusal));
         }
+        let rooms: Vec<_> = self.open_rooms(asker).collect();
         let last = self.timeline.number();
         let mut after = after.unwrap_or(last);
         let rebuilt = after != 0 && !self.timeline.has_given(after)?;
-        let rooms: Vec<_> = self.open_rooms(asker).collect();
-        if !self.timeline.may_have_given(after)? {
+        if rebuilt || after == 0 {
             self.check_rebuilt(asker)?;
+        }
+        if !self.timeline.may_have_given(after)? {
             // A cursor of a lost file says nothing of what its client has.
             let is_own =
                 |found, room: &_| anyhow::Ok(found || self.timeline.has_number(*room, after)?);
@@ -52,6 +54,7 @@ impl Engine {
                 after = 0;
             }
         }
+        self.pass_closed_rooms(asker, after)?;
         let is_new = |number: Option<&u64>| *number.unwrap_or(&self.timeline.first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
         updates
@@ -61,7 +64,8 @@ impl Engine {
         updates.me = is_account_new || !updates.rooms.is_empty();
 
         let found;
-        (found, updates.cursor) = self.timeline.since_in(&rooms, after, last, MAX_POSTS)?;
+        (found, updates.cursor) =
+            self.timeline.news_for(asker.account, &rooms, after, MAX_POSTS)?;
         let (mut bytes, mut told) = (0, Told::new());
         for (number, room, row) in found {
             let kept = self.timeline.row(room, row)?;
@@ -91,9 +95,19 @@ impl Engine {
         Ok(updates)
     }
 
-    /// History is numbered by its times, so a cursor must not pass those before all of it is there.
+    /// The asker is given a cursor that leaves out what those have had `after` this one.
+    fn pass_closed_rooms(&mut self, asker: &Asker, after: u64) -> Result<()> {
+        let closed =
+            self.rooms_of(asker).filter(|it| self.driver.room(asker.account, *it).is_err());
+        Vec::from_iter(closed)
+            .into_iter()
+            .try_for_each(|it| self.timeline.pass(it, asker.account, after))
+    }
+
+    /// History is numbered by its times, so a cursor must not pass those before all of it is there. And what
+    /// an old file reads again must come in answers that say `rebuilt`.
     fn check_rebuilt(&self, asker: &Asker) -> Result<(), Refusal> {
-        let is_read = |room| self.timeline.room(room).has_history;
+        let is_read = |room| self.driver.has_read(room);
         let problem =
             "the node is still reading your rooms; retry shortly, or start without a cursor";
         self.rooms_of(asker)

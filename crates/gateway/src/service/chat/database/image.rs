@@ -229,7 +229,7 @@ fn header(file: &File, at: u64) -> io::Result<u32> {
     file.read_at(&mut number, at).map(|_| u32::from_be_bytes(number))
 }
 
-fn beside(path: &Path, suffix: &str) -> PathBuf {
+pub(super) fn beside(path: &Path, suffix: &str) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(suffix);
     name.into()

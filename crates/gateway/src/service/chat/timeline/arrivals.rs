@@ -1,5 +1,8 @@
 //! When each account came to each of its rooms, in the timeline's own numbers. What has a later number is
 //! news to it, whatever the clocks say.
+//!
+//! An account's cursors pass the numbers of a room that is closed to it. If the room opens, those posts are
+//! *owed*: they get second numbers, which take the place of their own for that account alone.
 
 use std::collections::HashMap;
 
@@ -7,40 +10,45 @@ use anyhow::Result;
 use base::{NodeId, Stamp};
 use rooms::{AccountId, RoomId};
 
-use super::{Database, Timeline, integer};
+use super::reading::Numbered;
+use super::{Database, Timeline, integer, unsigned};
 
 /// By the rooms' keys.
 pub type Arrivals = HashMap<(i64, AccountId), Arrival>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Arrival {
     /// The time that the account has for this join, which tells it from its others.
     joined: Stamp,
     pub number: u64,
     /// The node was still catching up with the room until this number.
     pub backlog_end: u64,
+    /// A cursor has gone on from this number without the room.
+    passed: Option<u64>,
+    /// The last of the second numbers.
+    owed: u64,
 }
 
 pub(super) fn load(database: &Database) -> Result<Arrivals> {
-    let rows = database.all("SELECT room, account, joined, number FROM arrivals", [], |row| {
-        let (room, account, joined, number): (_, _, i64, i64) = row.try_into()?;
-        let (joined, number) = (Stamp(joined as u64), number as u64);
-        Ok(((room, AccountId(NodeId(account))), Arrival { joined, number, backlog_end: number }))
+    let sql = "SELECT room, account, joined, number, passed, owed FROM arrivals";
+    let rows = database.all(sql, [], |row| {
+        let get = |column| unsigned(row, column).map(Option::unwrap_or_default);
+        let (joined, number, passed) = (Stamp(get(2)?), get(3)?, unsigned(row, 4)?);
+        let arrival = Arrival { joined, number, backlog_end: number, passed, owed: get(5)? };
+        Ok(((row.get(0)?, AccountId(NodeId(row.get(1)?))), arrival))
     })?;
     Ok(rows.into_iter().collect())
 }
 
 impl Timeline {
     pub fn arrival(&self, room: RoomId, account: AccountId, joined: Stamp) -> Option<Arrival> {
-        self.arrivals.get(&(self.room(room).key, account)).copied().filter(|it| it.joined == joined)
+        self.last_arrival(room, account).filter(|it| it.joined == joined)
     }
 
     pub fn arrive(&mut self, room: RoomId, account: AccountId, joined: Stamp) -> Result<()> {
-        let (room, number) = (self.room(room), self.number);
-        debug_assert!(room.has_history, "the rest of its history would pass for news");
-        self.arrivals.insert((room.key, account), Arrival { joined, number, backlog_end: number });
-        let row = (room.key, account.0.0, integer(joined.0), integer(number));
-        self.database.write("REPLACE INTO arrivals VALUES (?, ?, ?, ?)", row).map(drop)
+        debug_assert!(self.room(room).has_history, "the rest of its history would pass for news");
+        let (number, last) = (self.number, self.last_arrival(room, account).unwrap_or_default());
+        self.set_arrival(room, account, Arrival { joined, number, backlog_end: number, ..last })
     }
 
     pub fn extend_backlog(&mut self, room: RoomId, account: AccountId) {
@@ -48,8 +56,71 @@ impl Timeline {
         self.arrivals.entry(key).and_modify(|it| it.backlog_end = self.number);
     }
 
+    /// A cursor of the account goes on from `cursor`, and leaves the room out.
+    pub fn pass(&mut self, room: RoomId, account: AccountId, cursor: u64) -> Result<()> {
+        match self.last_arrival(room, account).filter(|it| it.passed.is_none_or(|it| cursor < it)) {
+            Some(it) => self.set_arrival(room, account, Arrival { passed: Some(cursor), ..it }),
+            None => Ok(()),
+        }
+    }
+
+    /// The room is open to the account, which is owed all that its cursors have passed.
+    pub fn make_up(&mut self, id: RoomId, account: AccountId) -> Result<()> {
+        let Some(arrival @ Arrival { passed: Some(passed), .. }) = self.last_arrival(id, account)
+        else {
+            return Ok(());
+        };
+        let sql = "REPLACE INTO owed
+            SELECT ?1, ?2, first, ?4 + row_number() OVER (ORDER BY last) FROM (
+                SELECT posts.number AS first, coalesce(owed.second, posts.number) AS last FROM posts
+                LEFT JOIN owed ON owed.room = ?1 AND account = ?2 AND owed.first = posts.number
+                WHERE posts.room = ?1 AND posts.number > ?5 AND posts.number <= ?4
+            ) WHERE last > ?3";
+        let lowest = if passed < arrival.owed { 0 } else { passed };
+        let [passed, last, lowest] = [passed, self.number, lowest].map(integer);
+        let values = (self.room(id).key, account.0.0, passed, last, lowest);
+        self.number += self.database.write(sql, values)? as u64;
+        let owed = self.number_in(id)?;
+        self.set_arrival(id, account, Arrival { passed: None, owed, ..arrival })
+    }
+
+    /// [`since_in`](Self::since_in), by the numbers that hold for `account`.
+    pub fn news_for(
+        &self,
+        account: AccountId,
+        rooms: &[RoomId],
+        after: u64,
+        most: usize,
+    ) -> Result<(Vec<Numbered>, u64)> {
+        self.merge(rooms, after, self.number, most, |room, through| {
+            if self.last_arrival(room, account).is_none_or(|it| it.owed <= after) {
+                return self.since(room, after, through, most);
+            }
+            let sql = "SELECT number, rowid FROM posts WHERE room = ?1 AND number > ?3 AND number <= ?4
+                    AND NOT EXISTS (SELECT 1 FROM owed WHERE room = ?1 AND account = ?2 AND first = number)
+                UNION ALL SELECT second, posts.rowid FROM owed CROSS JOIN posts
+                    ON posts.room = ?1 AND number = first
+                    WHERE owed.room = ?1 AND account = ?2 AND second > ?3 AND second <= ?4
+                ORDER BY 1 LIMIT ?5";
+            let values = (self.room(room).key, account.0.0, integer(after), integer(through), most as i64);
+            self.database.all(sql, values, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+        })
+    }
+
     pub(super) fn forget_arrivals(&mut self, room: i64) -> Result<()> {
         self.arrivals.retain(|key, _| key.0 != room);
         self.database.write("DELETE FROM arrivals WHERE room = ?", [room]).map(drop)
+    }
+
+    fn last_arrival(&self, room: RoomId, account: AccountId) -> Option<Arrival> {
+        self.arrivals.get(&(self.room(room).key, account)).copied()
+    }
+
+    fn set_arrival(&mut self, room: RoomId, account: AccountId, it: Arrival) -> Result<()> {
+        let room = self.room(room).key;
+        self.arrivals.insert((room, account), it);
+        let [joined, number, owed] = [it.joined.0, it.number, it.owed].map(integer);
+        let row = (room, account.0.0, joined, number, it.passed.map(integer), owed);
+        self.database.write("REPLACE INTO arrivals VALUES (?, ?, ?, ?, ?, ?)", row).map(drop)
     }
 }

@@ -76,8 +76,13 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS arrivals (
         room INTEGER, account BLOB, joined INTEGER NOT NULL, number INTEGER NOT NULL,
-        PRIMARY KEY (room, account)
+        passed INTEGER, owed INTEGER NOT NULL, PRIMARY KEY (room, account)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS owed (
+        room INTEGER, account BLOB, first INTEGER, second INTEGER NOT NULL,
+        PRIMARY KEY (room, account, first)
+    ) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS by_second ON owed (room, account, second);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
 const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;

@@ -16,7 +16,7 @@ pub enum Direction {
 }
 
 /// A post's number, its room and its [row](Timeline::row).
-type Numbered = (u64, RoomId, i64);
+pub type Numbered = (u64, RoomId, i64);
 
 impl Timeline {
     /// Whether or not it is shown.
@@ -98,12 +98,25 @@ impl Timeline {
         &self,
         rooms: &[RoomId],
         after: u64,
+        through: u64,
+        most: usize,
+    ) -> Result<(Vec<Numbered>, u64)> {
+        self.merge(rooms, after, through, most, |room, through| {
+            self.since(room, after, through, most)
+        })
+    }
+
+    pub(super) fn merge(
+        &self,
+        rooms: &[RoomId],
+        after: u64,
         mut through: u64,
         most: usize,
+        since: impl Fn(RoomId, u64) -> Result<Vec<(u64, i64)>>,
     ) -> Result<(Vec<Numbered>, u64)> {
         let mut found = Vec::new();
         for &room in rooms.iter().filter(|room| self.room(**room).number > after) {
-            let numbers = self.since(room, after, through, most)?;
+            let numbers = since(room, through)?;
             found.extend(numbers.into_iter().map(|(number, row)| (number, room, row)));
             found.sort();
             found.truncate(most);

@@ -287,3 +287,28 @@ fn a_room_has_positions_left_after_the_last_time_and_after_a_file_that_used_them
     assert_eq!(find(&timeline, "word"), 4);
     assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
 }
+
+#[test]
+fn the_log_of_a_kill_is_played_onto_its_own_file_and_not_onto_a_restored_one() {
+    let (timeline, dir) = open();
+    drop(timeline);
+    let path = dir.path().join(FILE);
+    let run = |count| {
+        let mut timeline = Timeline::open(&path, clock::wall_clock()).unwrap();
+        (0..count).for_each(|_| timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap());
+        timeline.commit().unwrap();
+        timeline
+    };
+    drop(run(3));
+    let backup = std::fs::read(&path).unwrap();
+    drop(run(30));
+    let killed = run(1);
+    for (file, count) in [(std::fs::read(&path).unwrap(), 34), (backup, 3)] {
+        let left = tempfile::tempdir().unwrap();
+        std::fs::copy(dir.path().join("rooms.db-wal"), left.path().join("rooms.db-wal")).unwrap();
+        std::fs::write(left.path().join(FILE), file).unwrap();
+        let timeline = Timeline::open(&left.path().join(FILE), clock::wall_clock()).unwrap();
+        assert_eq!(find(&timeline, "word"), count);
+        assert_eq!(timeline.has_given(killed.number()).unwrap(), count == 34);
+    }
+}

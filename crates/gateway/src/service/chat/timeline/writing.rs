@@ -172,6 +172,9 @@ impl Timeline {
         self.database.write(&format!("DELETE {posts}"), range)?;
         self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
         self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
+        let owed = "DELETE FROM owed WHERE room = ?1
+            AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND number = first)";
+        self.database.write(owed, [range.0])?;
         if before == Stamp::MAX {
             (room.dropped, room.end, room.time) = (room.dropped.max(room.end), 0, Stamp(0));
             (room.has_history, room.is_inherited) = (false, false);
@@ -255,7 +258,7 @@ impl Timeline {
             .map(drop)
     }
 
-    fn number_in(&mut self, id: RoomId) -> Result<u64> {
+    pub(super) fn number_in(&mut self, id: RoomId) -> Result<u64> {
         let number = self.next_number();
         self.news.insert(id);
         let room = self.room_mut(id)?;
