@@ -8,12 +8,18 @@ use serde::{Deserialize, Serialize};
 #[serde(try_from = "String", into = "String")]
 pub struct Size(pub u64);
 
+impl Size {
+    /// A larger one means "no limit", and counts as this, so that sums of sizes cannot overflow.
+    const MAX: u64 = 1_000_000_000_000_000;
+}
+
 impl TryFrom<String> for Size {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let size = text.parse::<ByteSize>().ok().filter(|size| text.ends_with('B') && size.0 > 0);
-        size.map(|it| Self(it.0)).ok_or(r#"expected a size above zero, such as "50MB" or "2GiB""#)
+        size.map(|it| Self(it.0.min(Self::MAX)))
+            .ok_or(r#"expected a size above zero, such as "50MB" or "2GiB""#)
     }
 }
 

@@ -45,6 +45,13 @@ mod tests {
     }
 
     #[test]
+    fn a_size_beyond_any_machine_counts_as_a_petabyte() {
+        for huge in ["1PB", "9223372036854775807B", "999999999PB"] {
+            assert_eq!(parse(huge), Some(10_u64.pow(15)), "{huge}");
+        }
+    }
+
+    #[test]
     fn any_size_reads_back_exactly() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..1000 {
