@@ -23,6 +23,8 @@ mod socket;
 mod traffic;
 mod tunnels;
 mod turns;
+#[cfg(test)]
+mod twisted;
 mod voices;
 mod wire;
 mod x25519;

@@ -9,5 +9,6 @@ mod modified;
 mod overruled;
 mod promises;
 mod retention;
+mod twisted;
 mod unstored;
 mod world;

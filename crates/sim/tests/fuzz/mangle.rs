@@ -6,6 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use crate::twists::extreme;
+
 /// Most changes give no value of the type, so each is tried this often.
 const TRIES: usize = 8;
 /// Around the limits on pages, fetches and offers.
@@ -90,11 +92,4 @@ fn leaves(tree: &Value) -> usize {
         Value::Array(list) => 1 + list.iter().map(leaves).sum::<usize>(),
         _ => 1,
     }
-}
-
-/// A number at or beside `old`, zero, or the end of some integer type.
-fn extreme(rng: &mut Rng, old: u64) -> u64 {
-    let edges =
-        [old, old, 0, 7, 0xff, 0xffff, u32::MAX.into(), i64::MAX as u64, u64::MAX, u64::MAX];
-    edges[rng.usize(..edges.len())].saturating_add_signed(rng.i64(-1..=1))
 }
