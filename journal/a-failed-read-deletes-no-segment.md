@@ -31,3 +31,15 @@ The log of idempotency keys already stopped the start, and removes files only by
 **Tests.** `each_kind_of_call_fails_for_a_while_on_each_kind_of_file…` and `a_segment_that_reads_as_zeros…` in the store, and `operator/failing_disks.rs` on real processes.
 
 **Cost.** A node does not start while one of these files, a manifest or its last segment cannot be read.
+
+## A sector that never reads again
+
+Refusing alone would leave its messages on two disks for good, where the old rule had them copied. So the log notes the rows that failed, and after 5 s a ready keeper asks its fellows for just those.
+A copy gets the original's arrival and date. The original leaves its index only once the copy has been read back. The wait decides only when that happens, and no answer.
+Nothing is asked for while the log's last byte fails too, or a disk that takes writes and gives no reads would fill with copies.
+
+`the_records_of_a_bad_sector_stay_listed…` and `a_store_replaces_what_it_can_never_read…` test it. A bad sector in a segment whose index must be built again still needs an operator, who moves the file away.
+
+## A file that comes back
+
+A segment that was missing, short or misread stayed lost though it was whole again. Its index now remembers its full length as a last hole, and the scrub takes it up again (`a_segment_that_was_away_short_or_misread…`).

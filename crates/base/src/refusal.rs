@@ -90,8 +90,8 @@ pub enum Refusal {
     )]
     Unconfirmed,
     #[error(
-        "the topic's keepers wait for a store that is down, which their health checks name; its \
-         operator must start it, or theirs must run `ledgerpost give-up`"
+        "the topic's keepers wait for a store that is down or for lost files, as their health \
+         checks say; an operator must bring those back, or run `ledgerpost give-up`"
     )]
     Stranded,
     /// Said only by the origin, in place of [`Refusal::NeverStored`].

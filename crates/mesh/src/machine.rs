@@ -183,6 +183,8 @@ pub enum Output {
     Spans(Option<Vec<base::Span>>),
     /// See [`replica::Action::NoteClock`].
     NoteClock(Stamp),
+    /// See [`replica::Action::NoteUnsaved`].
+    NoteUnsaved(bool),
     Query {
         ticket: u64,
         query: Query,

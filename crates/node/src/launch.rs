@@ -102,7 +102,7 @@ impl Launch {
                 condition,
                 holdings,
                 largest_chapter: largest_chapter.map_or(u64::MAX, |size| size.0),
-                intact: disk.intact,
+                intact: replica::Intact::Unknown,
                 retention: store.retention,
                 replica: store.replica(),
             })
@@ -135,6 +135,8 @@ impl Launch {
         let (known, scribe) = known.transpose()?.unzip();
         let names = Names::start(&config, address)?;
         let addresses = names.addresses();
+        let store =
+            store.map(|it| StoreSetup { intact: disk.take_note(&data, &it.condition), ..it });
         let setup = Setup {
             identity,
             charter,

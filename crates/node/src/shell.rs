@@ -303,6 +303,7 @@ impl Shell {
                 Output::NoteClock(clock) => {
                     self.disk.note_clock(clock + (self.clock.instant() - self.now.instant))
                 }
+                Output::NoteUnsaved(is_unsaved) => self.disk.note_unsaved(is_unsaved),
                 Output::Directory(directory) => {
                     _ = self.scribe.as_ref().map(|it| it.note(directory))
                 }

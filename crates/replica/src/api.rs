@@ -136,6 +136,9 @@ pub enum Action {
     /// The arrival clock has stepped to this. Note it in memory that outlives the process, before
     /// anything more is sent.
     NoteClock(Stamp),
+    /// Whether we have let a fellow catch up, and have yet to save its life. Note it likewise. A
+    /// process that ends meanwhile forgets that life, so its folder must not count as [`Intact`].
+    NoteUnsaved(bool),
     /// The publish that `arrived` then has reached no more keepers than this, and repair makes the other copies.
     Underpaid {
         arrived: Stamp,

@@ -5,7 +5,7 @@ mod room;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Set, Span};
+use base::{GROUP, Instant, Map, NodeId, Set, Span, Stamp};
 use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
@@ -18,7 +18,7 @@ use crate::generation::Generation;
 use crate::heirs;
 use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status, Stay};
+use crate::note::{Integrity, MAX_LIVES, Question, Reply, Role, Standing, Status, Stay};
 use crate::quorum::{Quorum, has_lost_data};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
@@ -164,6 +164,14 @@ impl CatchUp {
         all.extend(memory.unheard.iter().chain(told));
         let is_merged = |id: &NodeId| *id == cx.me || self.standings().any(|it| it.0 == *id);
         all.into_iter().filter(|id| !is_merged(id) && !cx.directory.has_handed_over(id)).collect()
+    }
+
+    /// How many sources have lost messages. An empty disk that was never seen in use has lost none.
+    pub fn losers(&self, cx: &Context) -> usize {
+        let was_used =
+            |id: &NodeId| cx.fellows.seen.get(id).is_some_and(|it| it.earlier > Some(Stamp(0)));
+        let lossy = self.standings().filter(|it| it.1.integrity == Integrity::Lossy);
+        lossy.filter(|(id, it)| it.settled > Generation::default() || was_used(id)).count()
     }
 
     /// Takes them from the sources that we know ourselves to keep the span, or to have kept it.

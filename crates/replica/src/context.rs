@@ -56,6 +56,12 @@ pub(crate) struct Context {
     pub earlier: Option<Stamp>,
     /// At some time in this life, every span that we kept was ready.
     pub caught_up: bool,
+    /// Our log has lost messages, and no catch-up has made that good.
+    pub is_unmended: bool,
+    /// One has ended all the same, beside two fellows that had lost some too. So they may be gone.
+    pub is_bereft: bool,
+    /// See [`store::Condition::unreadable`].
+    pub has_unreadable: bool,
     /// We have the clock that the keepers share.
     pub clock_in_use: bool,
     /// Where the arrival clock of our last life ended, if we know.

@@ -59,9 +59,16 @@ impl Recovery {
         self.fork.open |= caught_up || self.outset.mark > Stamp(0);
     }
 
+    /// See [`Context::is_unmended`].
+    pub fn is_unmended(&self, condition: &Condition) -> bool {
+        condition.last_lost > Stamp(0) && Damage::of(condition) != self.mended
+    }
+
     /// Every span that we keep is ready.
-    pub fn complete(&mut self, condition: &Condition) {
+    pub fn complete(&mut self, cx: &Context, condition: &Condition) {
         (self.outset.lossy, self.can_vouch, self.fork.open) = (false, true, false);
-        self.mended = Damage::of(condition);
+        if !cx.is_bereft {
+            self.mended = Damage::of(condition);
+        }
     }
 }

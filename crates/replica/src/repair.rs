@@ -138,6 +138,8 @@ impl Repair {
     }
 
     pub fn advance(&mut self, cx: &mut Context, memory: &Memory, fenced: Option<Absence>) {
+        self.pickups
+            .rescue(cx, || Merge::of_unreadable(cx, memory.epoch, sources(cx, memory, false)));
         self.pickups.advance(cx, memory.epoch);
         if is_acting_home(cx, memory, &cx.me) {
             self.home.get_or_insert_default().advance(cx, memory, fenced, self.since);

@@ -28,6 +28,11 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         Some(store) if store.live && cx.directory.len() < COPIES => {
             Some(format!("the network has fewer than {COPIES} stores"))
         }
+        Some(_) if cx.is_bereft => Some(format!(
+            "refusing reads, since this store's log is damaged and two fellows have lost messages too. \
+             Put its files back, or accept that history may have holes with `ledgerpost give-up {}`",
+            cx.me
+        )),
         Some(_) => catching_up.or_else(|| kept().find_map(|share| unrecorded(cx, share))),
     };
     let excused = |id: &NodeId| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use base::{Bucket, Instant, Map, NodeId, Rate, Span, Stamp};
 use store::{Answer, Entry, Query, StoreError};
 
+use crate::api::Action;
 use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::note::{
@@ -49,6 +50,8 @@ pub(crate) struct Server {
     process: u64,
     /// Our disk has failed, so our standings promise nothing.
     pub failed: bool,
+    /// The save that the last of those has gone ahead of.
+    owed: Option<u64>,
     /// Standings, each waiting for a save, with the count of losses at the time.
     held: VecDeque<(u64, Asker, Standing, u64)>,
     /// Comparisons go first and are not capped, so that a long copy keeps no one from being ready.
@@ -68,6 +71,7 @@ impl Server {
             losses: 0,
             process,
             failed: false,
+            owed: None,
             held: VecDeque::new(),
             comparisons: VecDeque::new(),
             fetches: VecDeque::new(),
@@ -177,9 +181,15 @@ impl Server {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        while let Some((_, (peer, id), standing, losses)) =
+        if self.owed.take_if(|save| cx.saves.has_finished(*save)).is_some() {
+            cx.port.actions.push_back(Action::NoteUnsaved(false));
+        }
+        while let Some((save, (peer, id), standing, losses)) =
             self.held.pop_front_if(|(save, ..)| cx.saves.has_finished(*save) || self.failed)
         {
+            if !cx.saves.has_finished(save) && self.owed.replace(save).is_none() {
+                cx.port.actions.push_back(Action::NoteUnsaved(true));
+            }
             let standing = Standing { is_saved: !self.failed, ..standing };
             cx.port.send(peer, Body::Reply { id, losses, reply: Reply::Standing(standing.into()) });
         }

@@ -13,7 +13,7 @@ use crate::generation::Generation;
 use crate::heirs;
 use crate::memory::{Disk, Epoch, Heritage, Memory};
 use crate::merge::{Memo, Merge};
-use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
+use crate::note::{Health, Integrity, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
 use crate::repair::{Repair, must_stay};
 
@@ -182,7 +182,7 @@ impl Share {
             own: cx.lives.own(),
             lives: members.into_iter().map(|id| (id, cx.lives.of(&id))).take(MAX_LIVES).collect(),
             cleared: cleared.filter(|it| it.0.overlaps(&self.memory.epoch.span)).copied().collect(),
-            integrity: cx.integrity(&self.memory),
+            integrity: if cx.is_bereft { Integrity::Lossy } else { cx.integrity(&self.memory) },
             entered: self.memory.entered,
             generation: self.memory.generation,
             settled: self.memory.settled,
@@ -281,6 +281,7 @@ impl Share {
             if !catch_up.advance(cx, &self.memory) {
                 return false;
             }
+            cx.is_bereft |= cx.is_unmended && catch_up.losers(cx) + 1 >= COPIES;
             catch_up.note_disks_away(cx, &self.memory);
             catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));

@@ -250,6 +250,7 @@ impl Host {
             Output::Append(append) => self.storage.append(turn, append),
             Output::Expire(expiry) => self.storage.expire(expiry),
             Output::Spans(spans) => self.storage.set_spans(spans),
+            Output::NoteUnsaved(is_unsaved) => self.storage.is_unsaved = is_unsaved,
             Output::NoteClock(clock) => self.storage.clock = Some((clock, turn.now)),
             // Here a lost disk takes everything with it.
             Output::Directory(_) => {}

@@ -85,6 +85,8 @@ pub(crate) struct Storage {
     pub hangs: bool,
     /// The process has saved something, and the note of how far it came is still in memory.
     pub noted: bool,
+    /// That note counts for nothing, if the process ends now.
+    pub is_unsaved: bool,
     /// The arrival clock in that note, and when it was read.
     pub clock: Option<(Stamp, Instant)>,
     /// The log's last arrival, as long as the machine's memory has that.
@@ -137,7 +139,7 @@ impl Storage {
             self.commit_saves();
         }
         (self.saves, self.syncing) = (Vec::new(), 0);
-        self.noted &= how != Crash::PowerCut;
+        self.noted &= !std::mem::take(&mut self.is_unsaved) && how != Crash::PowerCut;
         let kept = self.log.as_ref().filter(|_| how != Crash::PowerCut);
         self.last_arrival = kept.map_or(Stamp(0), |log| log.store.last_arrival());
         let Some(log) = self.log.take() else { return };

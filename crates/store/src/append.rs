@@ -65,6 +65,9 @@ impl Store {
             let Plan { frames, added, overdue } = self.plan(batch)?;
             self.note_overdue(&overdue)?;
             let result = if frames.is_empty() { Ok(()) } else { self.commit(&mut writer, &frames) };
+            if self.state.read().unreadable.len() > 0 && batch.iter().any(|it| it.copy) {
+                self.state.write().unreadable.has_copies = true;
+            }
             Ok(result.map(|()| Synced { last_arrival: self.last_arrival(), added }))
         })?
     }
@@ -91,7 +94,18 @@ impl Store {
                 None => match found {
                     Some(held) => {
                         // Success is a promise that the record is here, so make sure of it.
-                        reader.records(&[held])?;
+                        match reader.records(&[held]) {
+                            Err(Fault::Unreadable(..))
+                                if copy && self.state.read().unreadable.has(&held) =>
+                            {
+                                let (arrived, stored_at) =
+                                    (held.row.arrived(), held.row.stored_at());
+                                planned.insert((topic, key.id), plan.len());
+                                let len = held.row.frame_len();
+                                plan.push(Planned { record, arrived, stored_at, len, copy });
+                            }
+                            read => drop(read?),
+                        }
                         Some((held.arrivals.last, held.row.stored_at()))
                     }
                     None => None,

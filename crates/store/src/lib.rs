@@ -26,6 +26,7 @@ mod stopped;
 mod store;
 mod summary;
 mod tally;
+mod unreadable;
 mod upkeep;
 
 pub use config::{Config, SECRET_NUMBERS};

@@ -99,7 +99,7 @@ pub struct Append {
     pub arrived: Stamp,
     /// When the message was published, or published again. Expiry counts from here.
     pub stored_at: Stamp,
-    /// From another keeper, not from a publisher. A copy of a held message changes nothing.
+    /// From another keeper, not from a publisher. A copy of a held message changes no answer.
     pub copy: bool,
 }
 
@@ -218,6 +218,9 @@ pub enum Query {
     /// What covers all that has expired in a span, and so all that an earlier answer has left out for
     /// its age. Answered by [`Answer::Expired`].
     Expired(Span),
+    /// The messages that the device fails to read, and that a copy would mend. Answered by
+    /// [`Answer::Entries`].
+    Unreadable(Span),
 }
 
 /// `more` says that a limit cut the answer short.
@@ -297,10 +300,13 @@ pub struct Condition {
     pub last_stored: Stamp,
     /// Rises whenever synced data is found missing or damaged. Zero for a whole log.
     pub damage: u64,
-    /// No lost message was stored after this. Zero once they would all have expired.
+    /// No lost message was stored after this. Zero once they would all have expired, or are back
+    /// in their files.
     pub last_lost: Stamp,
     /// Like `bytes`, this counts expired messages until their segment is dropped.
     pub messages: u64,
+    /// Those of them that the device has failed to read, and that have not been copied again.
+    pub unreadable: u64,
     pub bytes: u64,
     pub max_bytes: u64,
     /// The cap leaves so little room that publishes are refused, or soon will be.

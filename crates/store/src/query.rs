@@ -61,6 +61,7 @@ pub fn answer(store: &Store, reader: &mut Reader<'_>, query: &Query) -> Result<A
             let drawn = draw(reader, Period::of(stored), lot)?;
             Answer::Records { records: reader.records(drawn.as_slice())?, more: false }
         }
+        Query::Unreadable(span) => store.unreadable_in(span),
         Query::Expired(span) => Answer::Expired(store.expired(reader.segments, span)?),
     })
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use base::Stamp;
 use bytes::Bytes;
 
+use crate::disk::is_device_error;
 use crate::index::Blocks;
 use crate::row::{Period, Row, Selection};
 use crate::segment::{Fault, Segment};
@@ -23,7 +24,8 @@ const MAX_WAVE: usize = 128;
 #[derive(Clone, Copy, Debug)]
 pub struct Held {
     pub segment: u64,
-    /// The row of the frame with the record. Of several, it is the last to expire.
+    /// The row of the frame with the record. Of several, it is the last to expire, and then
+    /// the last written.
     pub row: Row,
     pub arrivals: Period,
 }
@@ -44,8 +46,10 @@ struct Sightings {
 impl Sightings {
     fn add(&mut self, segment: &Segment, row: &Row) {
         self.arrivals.add(row.arrived());
-        if row.has_record() && self.record.is_none_or(|(_, it)| it.stored_at() <= row.stored_at()) {
-            self.record = Some((segment.facts.number, *row));
+        let rank = |(segment, row): (u64, Row)| (row.stored_at(), segment, row.offset());
+        let sighting = (segment.facts.number, *row);
+        if row.has_record() && self.record.map(rank) < Some(rank(sighting)) {
+            self.record = Some(sighting);
         }
     }
 
@@ -228,7 +232,10 @@ impl<'a> Reader<'a> {
             buffer.resize(base + end(last) - start(first), 0);
             let name = FileName::Segment(first.segment);
             let read = self.blocks.read(name, start(first) as u64, &mut buffer[base..]);
-            read.map_err(|error| Fault::reading(first.segment, error))?;
+            read.map_err(|error| match is_device_error(&error) {
+                true => Fault::Unreadable(first.segment, run.iter().map(|it| it.1.row).collect()),
+                false => Fault::reading(first.segment, error),
+            })?;
             run.iter().for_each(|&(at, held)| places[at] = base + start(held) - start(first));
         }
 

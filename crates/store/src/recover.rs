@@ -1,6 +1,6 @@
 //! Opening a log: tells a torn tail, which is cut, from damage, which is counted and stepped over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -95,38 +95,48 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
     if saved.is_absent() && !lengths.is_empty() {
         history.count_damage(1, now);
     }
-    for (number, extent) in &saved.manifest.segments {
-        let is_short = lengths.get(number).unwrap_or(&0) < &extent.len.into();
-        let held_any = extent.last_stored > Stamp(0);
-        history.count_damage((is_short && held_any).into(), extent.last_stored);
-    }
 
     let (mut segments, mut resumes) = (Vec::new(), false);
-    for (&number, &len) in &lengths {
-        let is_last = lengths.range(number..).nth(1).is_none();
-        let (segment, lost) =
-            match open_sealed(disk, &files, number).filter(|it| u64::from(it.facts.len) <= len) {
-                Some(segment) => (segment, 0),
-                None => {
-                    let mut survey = Survey::take(disk, number, len)?;
-                    disk.owe(Chore::Remove(FileName::Index(number)))?;
-                    let extent = saved.manifest.segments.get(&number).copied().unwrap_or_default();
-                    if is_last {
-                        survey.settle_tail(disk, extent.len)?;
-                        resumes = survey.holes.is_empty()
-                            && survey.len >= extent.len
-                            && !config.is_guessable(number);
-                    }
-                    let lost = survey.holes.len() as u64;
-                    let mut segment = survey.into_segment(config);
-                    if extent.last_stored > Stamp(0) {
-                        segment.facts.stored.add(extent.last_stored);
-                    }
-                    // Sealed at once, so that memory holds one segment's rows at a time. On a full
-                    // disk they stay in memory, and upkeep tries again.
-                    (if resumes { segment } else { segment.sealed(disk).unwrap_or(segment) }, lost)
+    let numbers = expected_segments(&files, &saved);
+    for &number in &numbers {
+        let len = lengths.get(&number).copied().unwrap_or(0);
+        let sealed = open_sealed(disk, &files, number);
+        // An older manifest may have been restored with an older segment, so the index counts too.
+        let mut extent = saved.manifest.segments.get(&number).copied().unwrap_or_default();
+        if let Some(Segment { facts, .. }) = &sealed {
+            extent.len = extent.len.max(facts.len);
+            extent.last_stored = extent.last_stored.max(facts.stored.last);
+        }
+        let is_short = len < extent.len.into() && extent.last_stored > Stamp(0);
+        history.count_damage(is_short.into(), extent.last_stored);
+
+        resumes = false;
+        let (segment, lost) = match sealed {
+            Some(segment) if u64::from(segment.facts.len) <= len => (segment, 0),
+            outdated => {
+                let mut survey = Survey::take(disk, number, len)?;
+                if lengths.keys().next_back() == Some(&number) {
+                    survey.settle_tail(disk, extent.len)?;
+                    resumes = survey.holes.is_empty()
+                        && survey.len >= extent.len
+                        && !config.is_guessable(number);
                 }
-            };
+                let lost = survey.holes.len() as u64;
+                let mut segment = survey.into_segment(config);
+                segment.facts.recall(extent);
+                outdated.iter().for_each(|it| segment.facts.recall(it.facts.full_extent()));
+                // An outdated index may be all that shows the loss, so it stays until the manifest
+                // does. Other segments are sealed at once, so that memory holds the rows of one at a
+                // time. On a full disk they stay in memory, and upkeep tries again.
+                if outdated.is_none() {
+                    disk.owe(Chore::Remove(FileName::Index(number)))?;
+                    if !resumes {
+                        segment = segment.sealed(disk).unwrap_or(segment);
+                    }
+                }
+                (segment, lost)
+            }
+        };
         // Segments newer than the manifest are numbered without gaps.
         let skipped = number > history.next_segment && !saved.is_absent();
         history.count_damage(lost + u64::from(skipped), now.max(segment.facts.stored.last));
@@ -136,7 +146,7 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
     }
 
     for &name in files.keys() {
-        if matches!(name, FileName::Index(number) if !lengths.contains_key(&number)) {
+        if matches!(name, FileName::Index(number) if !numbers.contains(&number)) {
             disk.owe(Chore::Remove(name))?;
         }
     }
@@ -144,6 +154,18 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
         disk.owe(Chore::SyncFolder)?;
     }
     Ok(Recovered { segments, history, saved, resumes })
+}
+
+/// The segments that there are, and those that should be. An index outlasts its segment only if the
+/// manifest has been told of that one's end.
+pub fn expected_segments(files: &BTreeMap<FileName, u64>, saved: &Saved) -> BTreeSet<u64> {
+    let found = files.keys().filter_map(|name| match *name {
+        FileName::Segment(number) => Some(number),
+        FileName::Index(number) if number >= saved.manifest.history.next_segment => Some(number),
+        _ => None,
+    });
+    let promised = saved.manifest.segments.iter().filter(|it| it.1.last_stored > Stamp(0));
+    found.chain(promised.map(|it| *it.0)).collect()
 }
 
 pub fn segment_lengths(files: &BTreeMap<FileName, u64>) -> BTreeMap<u64, u64> {

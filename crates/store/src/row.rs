@@ -73,6 +73,11 @@ impl Row {
         self.frame_len.get() as usize
     }
 
+    /// The bytes that the frame takes in its segment.
+    pub fn place(&self) -> std::ops::Range<u32> {
+        self.offset()..self.offset() + self.frame_len.get()
+    }
+
     /// False for a later arrival of a message whose record is in another frame.
     pub fn has_record(&self) -> bool {
         self.frame_len() != REARRIVAL_FRAME

@@ -28,11 +28,11 @@ impl Store {
         if scrub.rest > 0 {
             return Ok(());
         }
-        let read = self.mending(|segments| {
-            self.check_lengths(segments)?;
-            scrub.next.get_or_insert((0, 0));
-            self.check_frames(segments, &mut scrub.next)
-        })?;
+        self.mending(|segments| self.check_lengths(segments))?;
+        scrub.next.get_or_insert((0, 0));
+        let read = self.mending(|segments| self.check_frames(segments, &mut scrub.next));
+        // A segment that cannot be checked or mended now must not keep the others from it.
+        let read = read.inspect_err(|_| scrub.next = scrub.next.map(|it| (it.0 + 1, 0)))?;
         scrub.settled |= scrub.next.is_none();
         if scrub.settled {
             scrub.rest = LEAST_REST.max(2 * LEAST_REST * read / self.config.scrub_bytes.max(1));
@@ -40,13 +40,15 @@ impl Store {
         Ok(())
     }
 
-    /// Finds files that were removed or cut short, which an open descriptor could hide for long.
+    /// Finds files that were removed or cut short, which an open descriptor could hide for long,
+    /// and those that have come back.
     fn check_lengths(&self, segments: &[Arc<Segment>]) -> Result<(), Fault> {
         let files: BTreeMap<_, _> = self.disk.list()?.into_iter().collect();
-        let short = segments.iter().map(|it| &it.facts).find(|facts| {
-            files.get(&FileName::Segment(facts.number)).unwrap_or(&0) < &facts.len.into()
+        let changed = segments.iter().map(|it| &it.facts).find(|facts| {
+            let len = files.get(&FileName::Segment(facts.number)).copied().unwrap_or(0);
+            len.min(facts.full_len().into()) != u64::from(facts.len)
         });
-        short.map_or(Ok(()), |facts| Err(Fault::Damaged(facts.number)))
+        changed.map_or(Ok(()), |facts| Err(Fault::Damaged(facts.number)))
     }
 
     /// Returns the bytes that it read.
@@ -67,12 +69,19 @@ impl Store {
             };
             let facts = &segment.facts;
             let start = if facts.number == number { offset.min(facts.len) } else { 0 };
+            *next = Some((facts.number, start));
             let step = start..start.saturating_add(budget);
-            let scanned = frame::scan_readable(&*self.disk, facts.number, step, facts.len, drop);
-            let (scanned, _) = scanned.map_err(|error| Fault::reading(facts.number, error))?;
-            if !scanned.holes.iter().all(|hole| facts.has_counted(hole)) {
+            let mut is_back = false;
+            let scanned = frame::scan_readable(&*self.disk, facts.number, step, facts.len, |it| {
+                is_back |= facts.has_counted(&it.row.place());
+            });
+            let (scanned, unread) = scanned.map_err(|error| Fault::reading(facts.number, error))?;
+            if is_back && unread.is_empty()
+                || !scanned.holes.iter().all(|hole| facts.has_counted(hole))
+            {
                 return Err(Fault::Damaged(facts.number));
             }
+            self.note_unreadable_parts(segment, &unread)?;
             if let Index::File(index) = &segment.index {
                 index.verify(&mut blocks, start..scanned.end, facts.len)?;
             }

@@ -5,11 +5,12 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::TopicId;
+use base::{Stamp, TopicId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{is_device_error, is_loss, unless_gone};
 use crate::index::{Blocks, FileIndex, Filter, MemoryIndex};
+use crate::manifest::Extent;
 use crate::row::{Period, Row, Selection};
 use crate::{Direction, Disk, FileName};
 
@@ -21,6 +22,8 @@ pub const INDEX_BYTES_PER_ROW: u64 = size_of::<Row>() as u64 + 4;
 pub enum Fault {
     /// The files of the segment with this number are not what they were.
     Damaged(u64),
+    /// The device has failed to read these frames of that segment.
+    Unreadable(u64, Vec<Row>),
     Io(io::Error),
 }
 
@@ -56,11 +59,33 @@ pub struct Facts {
     pub lag: Duration,
     /// The topic that takes the most room, after its bytes. Known once the segment is sealed.
     heaviest: Option<(u64, TopicId)>,
-    /// The stretches of damage that have been counted and left out of the index.
+    /// The stretches of damage that have been counted and left out of the index. If the file has
+    /// become shorter, the last goes on beyond `len`.
     pub holes: Vec<Range<u32>>,
 }
 
 impl Facts {
+    /// The most that its file has held.
+    pub fn full_len(&self) -> u32 {
+        self.holes.last().map_or(0, |it| it.end).max(self.len)
+    }
+
+    /// Takes in what the segment has once been. What seems lost may read again, so its file must stay
+    /// until that would have expired.
+    pub fn recall(&mut self, Extent { len, last_stored }: Extent) {
+        if last_stored > Stamp(0) {
+            self.stored.add(last_stored);
+        }
+        if len > self.full_len() {
+            let start = self.holes.pop_if(|it| it.end >= self.len).map_or(self.len, |it| it.start);
+            self.holes.push(start..len);
+        }
+    }
+
+    pub fn full_extent(&self) -> Extent {
+        Extent { len: self.full_len(), last_stored: self.stored.last }
+    }
+
     pub fn has_counted(&self, hole: &Range<u32>) -> bool {
         let at = self.holes.partition_point(|known| known.end <= hole.start);
         self.holes.get(at).is_some_and(|it| it.start <= hole.start && hole.end <= it.end)

@@ -57,7 +57,7 @@ impl Store {
         })
     }
 
-    fn rows(&self, segment: &Segment) -> Result<Vec<Row>, Fault> {
+    pub(crate) fn rows(&self, segment: &Segment) -> Result<Vec<Row>, Fault> {
         let mut rows = Vec::new();
         for all in Selection::span(Span::ALL, Period::ALL, Period::ALL) {
             segment.sweep(&mut Blocks::new(&*self.disk), &all, |row| rows.push(*row))?;

@@ -1,13 +1,13 @@
 //! Reading the log of a store that is stopped. It trusts no index, and changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use base::{MessageId, Record, Stamp};
 
 use crate::disk::is_loss;
 use crate::manifest::Saved;
-use crate::recover::{Survey, open_sealed, segment_lengths};
+use crate::recover::{Survey, expected_segments, open_sealed, segment_lengths};
 use crate::{Disk, FileName, StoreError, frame};
 
 /// A part of a log that may have held records, and gave none.
@@ -19,6 +19,8 @@ pub enum Gap {
     Damaged(FileName, u64),
     #[error("{0} is cut short by {1} bytes")]
     Short(FileName, u64),
+    #[error("{0} ends in {1} bytes of an unfinished record")]
+    Torn(FileName, u64),
     #[error("{0} is missing")]
     Missing(FileName),
     #[error("the manifest is missing or damaged, so other files may be too")]
@@ -44,7 +46,7 @@ pub fn list_ids(disk: &impl Disk, mut each: impl FnMut(MessageId)) -> Result<(),
 }
 
 /// Calls `each` with every record that can be read, and when it was stored. Returns what is amiss,
-/// beyond a torn tail and the damage that the store itself had counted.
+/// beyond the damage that the store itself had counted.
 pub fn list_records(
     disk: &impl Disk,
     mut each: impl FnMut(Record, Stamp),
@@ -58,7 +60,7 @@ pub fn list_records(
     let saved = saved.unwrap_or_default();
     let promised = &saved.manifest.segments;
     let mut next = saved.manifest.history.next_segment;
-    for &number in BTreeSet::from_iter(lengths.keys().chain(promised.keys())) {
+    for number in expected_segments(&files, &saved) {
         // Segments newer than the manifest are numbered without gaps.
         if number > next && !saved.is_absent() {
             gaps.push(Gap::Missing(FileName::Segment(next)));
@@ -86,11 +88,13 @@ pub fn list_records(
             }
         };
         let is_last = lengths.keys().next_back() == Some(&number);
-        holes.retain(|hole| (!is_last || hole.start < synced) && !facts.has_counted(hole));
+        holes.retain(|hole| !facts.has_counted(hole));
+        let torn = holes.split_off(holes.partition_point(|hole| !is_last || hole.start < synced));
         let bytes =
             |parts: &[Range<u32>]| parts.iter().map(|it| it.len() as u64).reduce(|a, b| a + b);
         gaps.extend(bytes(&unread).map(|it| Gap::Unreadable(name, it)));
         gaps.extend(bytes(&holes).map(|it| Gap::Damaged(name, it)));
+        gaps.extend(bytes(&torn).map(|it| Gap::Torn(name, it)));
     }
     Ok(gaps)
 }

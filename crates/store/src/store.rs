@@ -19,8 +19,10 @@ use crate::scrub::Scrub;
 use crate::segment::{Fault, Segment};
 use crate::shed::Duty;
 use crate::summary::Summaries;
+use crate::unreadable::Unreadable;
 use crate::{
-    Answer, Condition, Config, Disk, DiskFault, Expiry, Holdings, Query, StoreError, query,
+    Answer, Condition, Config, Disk, DiskFault, Expiry, FileName, Holdings, Query, StoreError,
+    query,
 };
 
 /// A topic is crowding the others out once it holds this many times the room that is left...
@@ -72,6 +74,7 @@ pub(crate) struct State {
     /// Expired segments that are being deleted. The manifest no longer promises them.
     pub doomed: BTreeSet<u64>,
     pub duty: Option<Duty>,
+    pub unreadable: Unreadable,
 }
 
 impl Store {
@@ -94,6 +97,7 @@ impl Store {
             fault: disk.settle().err().as_ref().map(DiskFault::of),
             doomed: BTreeSet::new(),
             duty: None,
+            unreadable: Unreadable::default(),
         };
         let store = Self {
             reported: found.history.damage.into(),
@@ -108,6 +112,7 @@ impl Store {
             summaries: Summaries::default(),
         };
         store.upkeep_manifest();
+        store.upkeep_indexes();
         Ok(store)
     }
 
@@ -156,6 +161,7 @@ impl Store {
             | Query::Arrived { .. }
             | Query::Appended { .. }
             | Query::Draw { .. }
+            | Query::Unreadable(_)
             | Query::Expired(_) => return None,
         };
         let (segments, horizon) = {
@@ -172,6 +178,11 @@ impl Store {
     /// The highest arrival on the disk. An append that repeats a message does not raise it.
     pub fn last_arrival(&self) -> Stamp {
         self.state.read().history.last_arrival
+    }
+
+    /// [`Condition::messages`].
+    pub fn messages(&self) -> u64 {
+        self.state.read().messages()
     }
 
     /// [`Condition::damage`], without taking the caller to have been told of it.
@@ -196,7 +207,8 @@ impl Store {
                 .unwrap_or_default(),
             damage: state.history.damage,
             last_lost: state.history.last_lost,
-            messages: state.segments.iter().map(|it| u64::from(it.facts.messages)).sum(),
+            messages: state.messages(),
+            unreadable: state.unreadable.len() as u64,
             bytes,
             max_bytes: self.config.max_bytes,
             full: room < self.config.max_bytes / NEARLY_FULL,
@@ -226,6 +238,13 @@ impl Store {
             let number = match read(&segments) {
                 Ok(value) => return Ok(value),
                 Err(Fault::Io(error)) => return Err(error.into()),
+                Err(Fault::Unreadable(number, rows)) => {
+                    self.note_unreadable(number, rows);
+                    return Err(StoreError::Io(format!(
+                        "cannot read {}",
+                        FileName::Segment(number)
+                    )));
+                }
                 Err(Fault::Damaged(number)) => number,
             };
             mended.push(number);
@@ -249,6 +268,10 @@ impl Store {
 impl State {
     pub fn bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes()).sum()
+    }
+
+    fn messages(&self) -> u64 {
+        self.segments.iter().map(|it| u64::from(it.facts.messages)).sum()
     }
 
     pub fn is_active(&self, number: u64) -> bool {

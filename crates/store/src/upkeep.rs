@@ -21,6 +21,7 @@ impl Store {
         self.close_active(|_, began| now - began > retention / MIN_SEGMENTS);
         report("drop expired segments", self.expire());
         report("check its files", self.scrub());
+        report("replace what it cannot read", self.review_unreadable());
         self.upkeep_indexes();
         report("free what it has handed over", self.shed());
         self.upkeep_manifest();
@@ -37,7 +38,8 @@ impl Store {
         self.state.read().history.next_segment
     }
 
-    pub(crate) fn upkeep_manifest(&self) {
+    /// The part of upkeep to call after the last append, so that a copy which lacks that shows it.
+    pub fn upkeep_manifest(&self) {
         // A disk that was never appended to stays empty.
         if self.state.read().history.next_segment > 0 {
             let mut saved = self.saved.lock();
@@ -47,7 +49,7 @@ impl Store {
     }
 
     /// Ends appends to the active segment, if `is_due` says so of its number and beginning.
-    fn close_active(&self, is_due: impl Fn(u64, Stamp) -> bool) {
+    pub(crate) fn close_active(&self, is_due: impl Fn(u64, Stamp) -> bool) {
         let due = || self.state.read().active.is_some_and(|(number, began)| is_due(number, began));
         if due() {
             let _between_appends = self.writer.lock();
@@ -118,8 +120,8 @@ impl Store {
     }
 
     /// Builds the index of a segment again from the frames that are whole. This is the one cure
-    /// for a bad record, a bad index and a file that has shrunk or gone. `edition` is the one
-    /// that the caller read.
+    /// for a bad record, a bad index and a file that has shrunk, gone or come back. `edition` is
+    /// the one that the caller read.
     pub(crate) fn mend(&self, number: u64, edition: Option<u32>) -> io::Result<()> {
         self.close_active(|active, _| active == number);
         let _files = self.files.lock();
@@ -129,20 +131,22 @@ impl Store {
 
         let files = self.disk.list()?;
         let file = files.iter().find(|(name, _)| *name == FileName::Segment(number));
-        let len = file.map_or(0, |(_, len)| *len).min(old.facts.len.into());
+        let len = file.map_or(0, |(_, len)| *len).min(old.facts.full_len().into());
         let mut new = Survey::take(&*self.disk, number, len)?.into_segment(&self.config);
         new.edition = old.edition + 1;
-        // What seems lost may read again, so the file stays until that would have expired.
-        new.facts.stored.join(old.facts.stored);
+        new.facts.recall(old.facts.full_extent());
         // The rows alone do not tell, since some that were unreadable may be back.
-        let has_more_damage = new.facts.len < old.facts.len
-            || !new.facts.holes.iter().all(|hole| old.facts.has_counted(hole));
+        let has_more_damage = !new.facts.holes.iter().all(|hole| old.facts.has_counted(hole));
         let lost = old.facts.rows.saturating_sub(new.facts.rows).max(has_more_damage.into());
         tracing::warn!(segment = number, lost, "the log rebuilt the index of a damaged segment");
         {
             let mut state = self.state.write();
             state.history.count_damage(lost.into(), old.facts.stored.last);
             state.replace(new);
+            let is_whole = state.segments.iter().all(|it| it.facts.holes.is_empty());
+            if is_whole && lost == 0 && !old.facts.holes.is_empty() {
+                state.history.last_lost = Stamp(0);
+            }
             state.revision += 1;
         }
         self.upkeep_manifest();

@@ -9,7 +9,8 @@ use super::target::Target;
 #[derive(clap::Args)]
 pub struct Args {
     /// The dead store's id, or its start as the health check shows it. Make sure that it can never
-    /// run again: if it still ran behind a partition, its readers would miss messages.
+    /// run again: if it still ran behind a partition, its readers would miss messages. A store's own id
+    /// gives up the messages that it has lost, if its health check asks for that.
     store: String,
     #[command(flatten)]
     target: Target,
@@ -17,8 +18,13 @@ pub struct Args {
 
 pub async fn run(Args { store, target }: Args) -> Result<()> {
     let endpoint = target.endpoint()?;
-    let own = Store::of(&endpoint.status().await?)?;
+    let status = endpoint.status().await?;
+    let own = Store::of(&status)?;
     let own = own.context("this node stores nothing; run this on a store that is waiting")?;
+    if own.log.damage > 0 && store.len() >= 8 && status.id.to_string().starts_with(&store) {
+        endpoint.give_up(status.id).await?;
+        return Ok(say!("Gave up what this store has lost. Its pages count as whole again.")?);
+    }
     let missing = own.replica.missing;
     let named: Vec<_> = missing.iter().filter(|id| id.to_string().starts_with(&store)).collect();
     let (&[&id], true) = (&named[..], store.len() >= 8) else {

@@ -10,7 +10,7 @@ use base::{Record, Stamp, TopicId, codec};
 use client::{Endpoint, Error};
 use futures_util::{StreamExt, stream};
 use mesh::{Imported, MAX_IMPORT};
-use store::FileDisk;
+use store::{FileDisk, Gap};
 use tokio::sync::mpsc;
 
 use super::print::say;
@@ -53,7 +53,10 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     let retention = status.store.and_then(|it| it["retention_seconds"].as_u64());
     let retention = retention.context("this node stores nothing; run this on a store")?;
     let now = Stamp(std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64);
-    let horizon = now - Duration::from_secs(retention);
+    // This machine's clock must not make a message expire by itself.
+    let ahead = status.clock_ahead_seconds;
+    let ahead = ahead.context("this store has yet to compare its clock with others'; try again")?;
+    let horizon = now - Duration::from_secs_f64(ahead.max(0.0)) - Duration::from_secs(retention);
 
     let (sender, mut records) = mpsc::channel(MAX_IMPORT);
     let reader = std::thread::spawn(move || {
@@ -76,7 +79,7 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     }
     let read = reader.join().expect("reading does not panic");
     let gaps = read.with_context(|| format!("cannot read {}", data_dir.display()))?;
-    gaps.iter().for_each(|gap| eprintln!("{gap}"));
+    gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
     ensure!(
         total.lacking == 0,
         "keepers did not take {} messages; keep the folder, check this store's allowance in \
@@ -84,13 +87,20 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
         total.lacking
     );
     ensure!(
-        gaps.is_empty(),
+        gaps.iter().all(|gap| matches!(gap, Gap::Torn(..))),
         "{} is damaged or cannot all be read, so messages may have been left out. The network holds \
          the {found} that were read, of which {} were added. Keep the folder, mend its disk or copy \
          it again, and run this again",
         data_dir.display(),
         total.added
     );
+    if !gaps.is_empty() {
+        return Ok(say!(
+            "The network holds the {found} unexpired messages that are whole; {} were added. Unless \
+             that store crashed or lost power, this copy is cut short: copy the folder again.",
+            total.added
+        )?);
+    }
     Ok(say!("The network holds all {found} unexpired messages; {} were added.", total.added)?)
 }
 

@@ -156,3 +156,46 @@ fn each_other_kind_of_call_fails_for_a_while_and_nothing_is_lost() {
         &[&[("stat", "state.redb")], &calls.map(|call| (call, "/data/"))[..]].concat(),
     );
 }
+
+#[test]
+fn a_store_replaces_what_it_can_never_read_with_its_fellows_copies() {
+    let mut stores = Stores::new();
+    fs::write(stores.network.path("large"), [0xff; 64 << 10]).unwrap();
+    let closed = |network: &Network| {
+        let names =
+            fs::read_dir(network.path("n0/data/log")).unwrap().map(|it| it.unwrap().file_name());
+        names.flat_map(|it| it.into_string()).find(|it| it.ends_with(".index"))
+    };
+    for topic in 0..60 {
+        let large = File::open(stores.network.path("large")).unwrap();
+        succeed(stores.network.command(&at(0, &format!("publish t{topic}"))).stdin(large));
+    }
+    stores.mend();
+    stores.fail("read", &closed(&stores.network).unwrap().replace("index", "log"));
+    stores.restart();
+    stores.network.await_output(&at(0, "status --json"), |status| {
+        let store = &serde_json::from_str::<Value>(status).unwrap()["store"];
+        assert_eq!(store["log"]["damage"], 0);
+        store["replica"]["copied_messages"].as_u64() > Some(40) && store["log"]["unreadable"] == 0
+    });
+}
+
+#[test]
+fn stores_that_all_lack_a_segment_refuse_pages_until_it_is_given_up() {
+    let mut stores = Stores::new();
+    stores.publish(0);
+    stores.stop();
+    succeed(
+        Command::new("sh").args(["-c", "rm n?/data/log/*.log"]).current_dir(&stores.network.folder),
+    );
+    stores.restart();
+    let network = &stores.network;
+    let asks =
+        |n| network.await_output(&at(n, "status --json"), |it| it.contains("refusing reads"));
+    let statuses = [0, 1, 2].map(|n| serde_json::from_str::<Value>(&asks(n)).unwrap());
+    network.refused(&at(0, "history t"), "give-up");
+    for (n, status) in statuses.iter().enumerate() {
+        network.ok(&at(n, &format!("give-up {}", status["id"].as_str().unwrap())));
+    }
+    network.await_output(&at(0, "history t --json"), str::is_empty);
+}

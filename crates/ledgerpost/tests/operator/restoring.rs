@@ -84,3 +84,13 @@ fn only_a_store_that_is_not_running_is_marked_and_its_next_start_uses_the_marker
     network.await_ready(0);
     assert!(!marker.exists());
 }
+
+#[test]
+fn a_start_that_fails_uses_no_marker_up() {
+    let mut network = Network::running();
+    network.running.remove(&0);
+    network.ok(&at(0, "mark-stopped"));
+    let _other = std::net::TcpListener::bind(network.address(0)).unwrap();
+    network.refused(&at(0, "node"), "cannot start the API");
+    assert!(network.path("n0/data/stopped").exists());
+}

@@ -102,6 +102,7 @@ impl Core {
             }
             replica::Action::Save(value) => self.save(Shelf::Replica, &[], Some(value)),
             replica::Action::NoteClock(clock) => self.out.push(Output::NoteClock(clock)),
+            replica::Action::NoteUnsaved(it) => self.out.push(Output::NoteUnsaved(it)),
             replica::Action::Underpaid { arrived, copies } => {
                 self.transfer.handle_underpaid(now, &mut self.ledger, arrived, copies)
             }

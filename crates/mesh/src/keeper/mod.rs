@@ -448,6 +448,10 @@ impl Keeper {
         let (asked, kept) = (self.retention.setting(), self.retention.agreed());
         if let hindrance @ Some(_) = self.replica.hindrance() {
             hindrance
+        } else if let count @ 1.. = self.condition.unreadable {
+            Some(format!(
+                "the disk fails to read {count} messages, so fellows are asked for them; see the kernel's log"
+            ))
         } else if self.condition.full {
             Some("this store has used over 90% of store.max_bytes, and refuses publishes at 95%; raise it".into())
         } else if self.condition.crowding.is_some() {

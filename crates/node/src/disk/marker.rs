@@ -54,12 +54,23 @@ struct Note {
     position: Position,
     /// The arrival clock, and the machine's uptime when it was read.
     clock: Option<(Stamp, Duration)>,
+    /// See [`replica::Action::NoteUnsaved`].
+    #[serde(skip)]
+    is_unsaved: bool,
 }
 
 impl Note {
     /// One that vouches for no folder.
     fn spent(&self) -> Self {
-        Self { position: Position { messages: u64::MAX, ..self.position }, clock: None }
+        Self {
+            position: Position { messages: u64::MAX, ..self.position },
+            clock: None,
+            is_unsaved: false,
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        if self.is_unsaved { codec::encode(&self.spent()) } else { codec::encode(self) }
     }
 
     fn is_spent(&self) -> bool {
@@ -103,7 +114,7 @@ impl Marker {
                  tmpfs which the node may write to"
             );
         }
-        let note = Mutex::new((Note { position: own, clock: None }, file));
+        let note = Mutex::new((Note { position: own, clock: None, is_unsaved: false }, file));
         let marker = Self { in_folder, in_memory, note };
         // This start may fail before it has saved that, so the note says it until the next append.
         if is_old {
@@ -121,6 +132,10 @@ impl Marker {
         self.write(|note| note.clock = Some((clock, at)));
     }
 
+    pub fn note_unsaved(&self, is_unsaved: bool) {
+        self.write(|note| note.is_unsaved = is_unsaved);
+    }
+
     fn write(&self, change: impl FnOnce(&mut Note)) {
         let (note, file) = &mut *self.lock();
         change(note);
@@ -128,7 +143,7 @@ impl Marker {
         if file.as_ref().is_some_and(|file| file.metadata().is_ok_and(|it| it.nlink() == 0)) {
             *file = self.in_memory.as_deref().and_then(create);
         }
-        let written = |file: &mut File| file.write_all_at(&codec::encode(note), 0).is_ok();
+        let written = |file: &mut File| file.write_all_at(&note.encode(), 0).is_ok();
         if file.take_if(|file| !written(file)).is_some() {
             self.forget();
         }
@@ -173,7 +188,7 @@ pub fn mark_stopped(data: &Path) -> Result<bool> {
 
 /// It is not synced: one that is lost or cut short only costs the next start a catch-up.
 fn write_marker(path: &Path, note: &Note) -> io::Result<()> {
-    File::create_new(path)?.write_all(&codec::encode(note))
+    File::create_new(path)?.write_all(&note.encode())
 }
 
 /// `None` unless a note there is sure to end with the page cache.
@@ -266,6 +281,20 @@ mod tests {
         assert_eq!(Marker::open(data, left, left).1, Intact::Unknown);
         fs::write(data.join(FILE), backup).unwrap();
         assert_eq!(Marker::open(data, old, at(3, 0, 5, 5)).1, Intact::Refuted);
+    }
+
+    #[test]
+    fn a_process_that_ends_before_it_has_saved_what_it_let_fellows_do_is_not_resumed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, left) = (folder.path(), at(1, 5, 5, 5));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        for is_unsaved in [true, false] {
+            let (marker, _) = Marker::open(data, Position::default(), left);
+            [true, is_unsaved].into_iter().for_each(|it| marker.note_unsaved(it));
+            marker.note_clock(Stamp(1 << 50));
+            drop(marker);
+            assert_eq!(Marker::open(data, left, left).1 == Intact::Unknown, is_unsaved);
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ use anyhow::{Context, Result, bail};
 use base::NodeId;
 use membership::Charter;
 use mesh::Input;
+use replica::Intact;
 use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreError};
 
 pub use self::marker::mark_stopped;
@@ -60,9 +61,8 @@ pub struct Disk {
     versions: Option<[Version; 2]>,
     /// The data folder had this node's label before this start.
     was_labelled: bool,
-    /// See [`State::is_unsynced`].
-    is_unsynced: bool,
-    pub intact: replica::Intact,
+    /// No note can vouch for the folder.
+    is_doubtful: bool,
 }
 
 struct Log {
@@ -128,8 +128,7 @@ impl Disk {
             versions: None,
             lock: None,
             was_labelled: false,
-            is_unsynced: false,
-            intact: replica::Intact::Unknown,
+            is_doubtful: false,
         }
     }
 
@@ -138,7 +137,7 @@ impl Disk {
         self.lock = Some(lock(data)?);
         let (state, saved) = State::open(data.join(STATE_FILE))?;
         self.was_labelled = label::claim(data, charter, me, &saved)?;
-        (self.versions, self.is_unsynced) = (Some([state.found, state.version]), state.is_unsynced);
+        (self.versions, self.is_doubtful) = (Some([state.found, state.version]), state.is_unsynced);
         let ((saver, queue), reporter) = (mpsc::channel(), self.reporter.clone());
         self.threads.spawn("save", || workers::save(state, queue, reporter))?;
         self.saver = Some(saver);
@@ -162,16 +161,8 @@ impl Disk {
         let (log_was_labelled, store) =
             open().with_context(|| format!("cannot open {}", folder.display()))?;
         let (condition, holdings) = (store.condition(), store.holdings());
-        if let Some([found, own]) =
-            self.versions.map(|it| it.map(|it| Position::of(it, &condition)))
-        {
-            let (marker, intact) = Marker::open(data, found, own);
-            self.marker.get_or_init(|| marker);
-            // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
-            if (log_was_labelled || !self.was_labelled) && !self.is_unsynced {
-                self.intact = intact;
-            }
-        }
+        // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
+        self.is_doubtful |= self.was_labelled && !log_was_labelled;
         let share = || (Arc::clone(&store), self.reporter.clone());
 
         let ((upkeep, closed), (log, reporter)) = (mpsc::channel(), share());
@@ -198,6 +189,16 @@ impl Disk {
         Ok((condition, holdings))
     }
 
+    /// Whether the folder, whose `log` was opened so, is as its last process left it. That can be asked
+    /// only once, so call it when the start can no longer fail.
+    pub fn take_note(&self, data: &Path, log: &Condition) -> Intact {
+        let Some(versions) = self.versions else { return Intact::Unknown };
+        let [found, own] = versions.map(|it| Position::of(it, log));
+        let (marker, intact) = Marker::open(data, found, own);
+        self.marker.get_or_init(|| marker);
+        if self.is_doubtful { Intact::Unknown } else { intact }
+    }
+
     /// For other threads whose results are to come with the disk's.
     pub fn reporter(&self) -> Reporter {
         self.reporter.clone()
@@ -209,6 +210,10 @@ impl Disk {
 
     pub fn note_clock(&self, clock: base::Stamp) {
         self.marker.get().inspect(|marker| marker.note_clock(clock));
+    }
+
+    pub fn note_unsaved(&self, is_unsaved: bool) {
+        self.marker.get().inspect(|marker| marker.note_unsaved(is_unsaved));
     }
 
     pub fn expire(&mut self, expiry: Expiry) {
@@ -317,13 +322,36 @@ mod tests {
             labels.iter().for_each(|it| std::fs::remove_file(data.join(it)).unwrap());
             let mut disk = Disk::new(bell.clone());
             disk.open_state(data, mint.charter(), me).unwrap();
-            disk.open_log(data, me, store::Config::default(), None).unwrap();
+            let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
+            let intact = disk.take_note(data, &log);
             disk.save(vec![0], None);
             disk.submit();
-            disk.intact != replica::Intact::Unknown
+            intact != Intact::Unknown
         };
         let lost: [&[&str]; 5] = [&[], &[], &["node", "log/node"], &["log/node"], &[]];
         assert_eq!(lost.map(resumes_without), [false, true, true, false, true]);
+    }
+
+    /// The manifest and the index may be as old as the segment.
+    #[test]
+    fn a_log_that_lacks_a_publish_before_its_last_is_not_resumed() {
+        let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let bell = Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap());
+        let (data, me, mint) =
+            (folder.path(), NodeId([1; 32]), membership::mint::Mint::new("a", 1, 1));
+        let resumes = |(turn, lost): (u64, u64)| {
+            let mut disk = Disk::new(bell.clone());
+            disk.open_state(data, mint.charter(), me).unwrap();
+            let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
+            let intact = disk.take_note(data, &Condition { messages: log.messages - lost, ..log });
+            let time = Stamp(8 * turn);
+            let record = Record::decoy(TopicId([1; 16]), me, time, 0, &[0; 20]);
+            disk.append(Append { record, arrived: time, stored_at: time, copy: false });
+            disk.save(vec![0], None);
+            disk.submit();
+            intact != Intact::Unknown
+        };
+        assert_eq!([(1, 0), (2, 0), (3, 1)].map(resumes), [false, true, false]);
     }
 
     #[test]

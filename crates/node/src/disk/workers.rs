@@ -70,10 +70,7 @@ pub fn append(
         }
         last_result = result.as_ref().map(drop).map_err(Clone::clone);
         reporter.note(|position| {
-            position.last_arrival = store.last_arrival();
-            if group.iter().any(|append| append.copy) {
-                position.messages = store.condition().messages;
-            }
+            (position.last_arrival, position.messages) = (store.last_arrival(), store.messages());
         });
         reporter.report(Input::Appended { count: group.len(), result });
         if std::mem::replace(&mut segments, store.segments_begun()) != segments {
@@ -93,7 +90,7 @@ pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
     let (mut reported, mut due) = (store.condition(), Instant::now() + UPKEEP_INTERVAL);
     loop {
         match closed.recv_timeout(due.saturating_duration_since(Instant::now())) {
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Disconnected) => return store.upkeep_manifest(),
             Ok(()) if Instant::now() < due => {
                 store.upkeep_indexes();
                 continue;
@@ -102,10 +99,8 @@ pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
         }
         let condition = store.upkeep();
         due = Instant::now() + UPKEEP_INTERVAL;
-        if condition.messages < reported.messages || condition.bytes < reported.bytes {
-            reporter.note(|position| position.messages = store.condition().messages);
-        }
         if std::mem::replace(&mut reported, condition) != condition {
+            reporter.note(|position| position.messages = store.messages());
             reporter.report(Input::Condition(condition));
         }
     }

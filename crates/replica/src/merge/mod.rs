@@ -137,6 +137,17 @@ impl Merge {
         merge
     }
 
+    /// A merge of only the records that our log holds, and cannot read.
+    pub fn of_unreadable(
+        cx: &Context,
+        epoch: Epoch,
+        sources: impl IntoIterator<Item = Source>,
+    ) -> Self {
+        let mut merge = Self::idle(cx, epoch, sources);
+        merge.push(Step::Unreadable);
+        merge
+    }
+
     fn idle(cx: &Context, epoch: Epoch, sources: impl IntoIterator<Item = Source>) -> Self {
         let sources: Vec<_> = sources.into_iter().take(Sources::MAX).collect();
         let alive = (0..sources.len()).collect();
@@ -353,6 +364,9 @@ impl Merge {
                 let own = Query::Appended { span: self.epoch.span, since: None, limit: 1 };
                 calls.insert(cx.port.query(own), None);
             }
+            Step::Unreadable => {
+                calls.insert(cx.port.query(Query::Unreadable(self.epoch.span)), None);
+            }
             Step::Expired => ask(self.alive, Question::Expired),
             Step::Compare { sent, shift, salt, from, .. } => {
                 let (span, sent, shift, salt) = (self.epoch.span, sent.clone(), *shift, *salt);
@@ -464,6 +478,15 @@ impl Merge {
                 }
                 next
             }
+            Step::Unreadable => match answer.filter(|_| !self.alive.is_empty()) {
+                Some(Answer::Entries { entries, .. }) => {
+                    let wanted = |(entry, arrived)| {
+                        ((entry, Shown { arrived, is_settled: true }), self.alive)
+                    };
+                    plan::fetches(entries.into_iter().map(wanted).collect())
+                }
+                _ => Vec::new(),
+            },
             Step::Store { .. } | Step::Expired => Vec::new(),
         };
         if !is_fetch {

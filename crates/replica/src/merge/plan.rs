@@ -107,6 +107,8 @@ pub(super) enum Step {
     },
     /// Asks the sources what they have let expire.
     Expired,
+    /// Asks our own log what it cannot read.
+    Unreadable,
 }
 
 impl Step {
@@ -117,7 +119,7 @@ impl Step {
     /// The lowest starts first: later steps, which bounds the queue, then the fewest copies.
     pub fn rank(&self) -> (u8, u32) {
         match self {
-            Self::Store { .. } | Self::Appended | Self::Expired => (0, 0),
+            Self::Store { .. } | Self::Appended | Self::Expired | Self::Unreadable => (0, 0),
             Self::Fetch { from, .. } => (1, from.len()),
             Self::Check(_) | Self::Inquire { .. } => (2, 0),
             Self::List(listing) => (3, listing.from.len()),
@@ -128,7 +130,11 @@ impl Step {
     pub fn missing(&self) -> u64 {
         match self {
             Self::Compare { missing, .. } | Self::List(Listing { missing, .. }) => *missing,
-            Self::Check(_) | Self::Inquire { .. } | Self::Appended | Self::Expired => 0,
+            Self::Check(_)
+            | Self::Inquire { .. }
+            | Self::Appended
+            | Self::Expired
+            | Self::Unreadable => 0,
             Self::Fetch { entries, .. } => entries.len() as u64,
             Self::Store { count, .. } => *count as u64,
         }

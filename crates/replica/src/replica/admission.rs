@@ -25,6 +25,9 @@ impl Replica {
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
         let share = share.ok_or(Refusal::StaleView)?;
+        if self.cx.is_bereft && access != Access::Write {
+            return Err(Refusal::Stranded);
+        }
         let readiness = match &share.state {
             State::Ready(_) => Readiness::Ready {
                 is_stranded: is_stranded(&self.cx, &share.memory),

@@ -22,6 +22,7 @@ use crate::delays::PROOF_LIFE;
 use crate::generation::Generation;
 use crate::heart::Heart;
 use crate::heirs;
+use crate::memory::Damage;
 use crate::note::{Health, Role};
 use crate::plans::Plans;
 use crate::recovery::Recovery;
@@ -150,10 +151,16 @@ impl Replica {
     }
 
     /// Takes the operator's word that `store` will never run again, and passes it on. Returns false
-    /// unless it is a fellow that we cannot reach.
+    /// unless it is a fellow that we cannot reach. Our own id gives up the messages that no fellow could
+    /// give back.
     pub fn give_up(&mut self, now: Now, store: NodeId) -> bool {
         let cx = &mut self.cx;
         cx.now = now;
+        if store == cx.me && cx.is_bereft {
+            self.recovery.mended = Damage::of(&self.condition);
+            self.advance();
+            return true;
+        }
         if cx.is_missing(&store) && cx.absent.give_up_here(&cx.lives, store) {
             cx.saves.request();
             self.advance();
@@ -349,12 +356,14 @@ impl Replica {
         let (cx, Condition { bytes, max_bytes, fault, .. }) = (&mut self.cx, self.condition);
         cx.room = if fault.is_some() { 0 } else { max_bytes.saturating_sub(bytes) };
         cx.bytes = bytes.checked_next_power_of_two().unwrap_or(bytes);
+        cx.has_unreadable = self.condition.unreadable > 0;
+        cx.is_unmended = self.recovery.is_unmended(&self.condition);
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
         let clock = self.clock.read(cx.now.instant).time;
         cx.ceiling = Generation::ceiling(clock);
         self.settling.advance(cx, &mut self.shares);
-        let mut changed = false;
+        let mut changed = !cx.is_unmended && std::mem::take(&mut cx.is_bereft);
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);
             if over {
@@ -372,7 +381,7 @@ impl Replica {
             let mut kept = self.shares.iter().filter(|share| share.is_kept()).peekable();
             if kept.peek().is_some() && kept.all(Share::is_ready) {
                 cx.caught_up = true;
-                self.recovery.complete(&self.condition);
+                self.recovery.complete(cx, &self.condition);
             }
         }
         self.plans.advance(cx, &self.shares);

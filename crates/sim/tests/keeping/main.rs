@@ -8,6 +8,7 @@ mod fences;
 mod full;
 mod laggards;
 mod late;
+mod losses;
 #[path = "../common/revocation.rs"]
 mod revocation;
 mod settling;

@@ -519,7 +519,7 @@ fn two_stopped_stores_that_wrote_elsewhere_acknowledge_nothing_from_their_old_ma
     });
 }
 
-/// A keeper whose disk hangs lets both catch up and saves neither's new life, so it can later work with
+/// A keeper whose disk hangs lets both catch up and saves neither's new life, so it must not later work with
 /// their old machines. Returns whether a whole page then lacks a message.
 fn has_hole_after_moves_beside_a_hung_disk(seed: u64, stores: usize) -> Option<bool> {
     let mut world = filled(lossy(seed, stores));
@@ -552,9 +552,7 @@ fn two_of_five_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machin
     assert_none(4, |seed| has_hole_after_moves_beside_a_hung_disk(seed, 5));
 }
 
-/// This is why the guarantees count them as two keys that run twice.
 #[test]
-#[should_panic(expected = "of 4 seeds")]
 fn two_of_four_that_moved_beside_a_hung_disk_serve_no_hole_from_their_old_machines() {
     assert_none(4, |seed| has_hole_after_moves_beside_a_hung_disk(seed, 4));
 }

@@ -99,7 +99,9 @@ impl Model {
                 Answer::Records { records, more }
             }
             Query::Expired(_) => unreachable!("notes may cover more than has expired"),
-            Query::Draw { .. } | Query::Appended { .. } => unreachable!("it depends on the layout"),
+            Query::Draw { .. } | Query::Unreadable(_) | Query::Appended { .. } => {
+                unreachable!("it depends on the layout")
+            }
             Query::Held(entries) => {
                 let found = self.fetch(entries.iter().copied()).into_iter();
                 let entry = |it: &Record| Entry { topic: it.topic(), key: it.key() };

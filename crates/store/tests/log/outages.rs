@@ -173,7 +173,10 @@ fn a_stopped_log_gives_all_that_it_can_and_names_the_rest() {
         (COUNT - count, gaps.into_iter().next())
     };
     assert_eq!(list(&|_, _| ()), (0, None));
-    assert_eq!(list(&|disk, frame| disk.write(last, 10 * frame, b"torn").unwrap()), (0, None));
+    assert_eq!(
+        list(&|disk, frame| disk.write(last, 10 * frame, b"torn").unwrap()),
+        (0, Some(Gap::Torn(last, 4)))
+    );
     assert_eq!(list(&|disk, _| disk.remove(last).unwrap()), (10, Some(Gap::Missing(last))));
     for name in [second, last] {
         let short = list(&|disk, frame| disk.truncate(name, 5 * frame).unwrap());
@@ -190,4 +193,86 @@ fn a_stopped_log_gives_all_that_it_can_and_names_the_rest() {
     let no_manifest =
         |disk: &Flaky, _| (0..2).for_each(|n| disk.remove(FileName::Manifest(n)).unwrap());
     assert_eq!(list(&no_manifest), (0, Some(Gap::NoManifest)));
+}
+
+fn contents(disk: &impl Disk, name: FileName) -> Vec<u8> {
+    let (_, len) = disk.list().unwrap().into_iter().find(|it| it.0 == name).unwrap();
+    let mut bytes = vec![0; len as usize];
+    disk.read(name, 0, &mut bytes).unwrap();
+    bytes
+}
+
+fn put(disk: &impl Disk, name: FileName, bytes: &[u8]) {
+    disk.create(name).and_then(|()| disk.write(name, 0, bytes)).unwrap();
+}
+
+#[test]
+fn a_segment_that_was_away_short_or_misread_is_taken_up_again() {
+    for (harm, restarts) in (0..3).flat_map(|harm| (0..4).map(move |restarts| (harm, restarts))) {
+        for name in [1, 4].map(FileName::Segment) {
+            let (disk, _) = Flaky::filled();
+            let (mut store, bytes) = (disk.open().unwrap(), contents(&disk, name));
+            match harm {
+                0 => disk.remove(name).unwrap(),
+                1 => put(&disk, name, &bytes[..500]),
+                _ => put(&disk, name, &vec![0; bytes.len()]),
+            }
+            if restarts & 1 != 0 {
+                store = disk.open().unwrap();
+            }
+            (0..3).for_each(|_| assert!(store.upkeep().last_lost > Stamp(0)));
+            put(&disk, name, &bytes);
+            if restarts & 2 != 0 {
+                store = disk.open().unwrap();
+            }
+            let lost = (0..30).map(|_| store.upkeep().last_lost).min();
+            assert_eq!(
+                (lost, paged(&store)),
+                (Some(Stamp(0)), Some(150)),
+                "{name} {harm} {restarts}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_older_log_that_is_copied_over_the_current_one_is_damage() {
+    let (disk, _) = Flaky::filled();
+    let (backup, store) = (disk.sound.snapshot(), disk.open().unwrap());
+    publishes(START + seconds(1), 60).chunks(5).for_each(|batch| store.append(batch).unwrap());
+    store.upkeep();
+    for (name, _) in backup.list().unwrap() {
+        put(&disk, name, &contents(&backup, name));
+    }
+    for _ in 0..2 {
+        let store = disk.open().unwrap();
+        assert_eq!((store.upkeep().damage, paged(&store)), (1, Some(185)));
+    }
+}
+
+#[test]
+fn the_records_of_a_bad_sector_stay_listed_and_a_copy_takes_their_place() {
+    let (disk, sent) = Flaky::filled();
+    let store = disk.open().unwrap();
+    let before = store.query(&latest(&topic(0), 999));
+    disk.fail(Some(Box::new(|call, name, bytes| {
+        (call, name) == (Call::Read, Some(FileName::Segment(1))) && bytes.start < 4096
+    })));
+    assert_eq!(store.upkeep().unreadable, 19);
+    assert!(paged(&store).is_none() && listed(&store).len() == sent.len());
+    let Ok(Answer::Entries { entries, .. }) = store.query(&Query::Unreadable(Span::ALL)) else {
+        panic!("the log has no answer")
+    };
+
+    let wanted = sent.iter().filter(|it| entries.iter().any(|named| named.0 == entry(it)));
+    let later = START + seconds(9);
+    let copy = |it: &Append| Append { copy: true, arrived: later, stored_at: later, ..it.clone() };
+    store.append(&Vec::from_iter(wanted.map(copy))).unwrap();
+    store.upkeep();
+    for store in [store, disk.open().unwrap()] {
+        let condition = store.upkeep();
+        assert_eq!((condition.unreadable, condition.damage, condition.messages), (0, 0, COUNT));
+        assert_eq!((paged(&store), summarised(&store)), (Some(sent.len()), sent.len()));
+        assert_eq!(store.query(&latest(&topic(0), 999)), before);
+    }
 }

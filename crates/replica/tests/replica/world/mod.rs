@@ -324,6 +324,7 @@ impl World {
             Action::Pardon(peer) => _ = self.votes.remove(&(host, self.index(&peer))),
             Action::Reconcile(peer) => self.reconcile(host, self.index(&peer)),
             Action::NoteClock(clock) => self.hosts[host].data.clock = Some((clock, self.instant)),
+            Action::NoteUnsaved(_) => unreachable!("no disk here fails to save"),
             Action::Overtaken | Action::Underpaid { .. } | Action::Expired(..) => {}
             Action::Changed => self.dial(host),
         }

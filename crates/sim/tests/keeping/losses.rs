@@ -1,0 +1,77 @@
+//! Keepers whose logs lose the same messages.
+
+use sim::{Node, Settings, World};
+use store::{Disk, FileName, MemoryDisk};
+
+use crate::{SECOND, keepers, serves, topic};
+
+/// So many homes of the first topic start without their segments. Also returns their logs as they were.
+fn after_losses(stores: usize, losers: usize) -> (World, Vec<(Node, MemoryDisk)>) {
+    let mut world = World::running(Settings { stores, relays: 1, ..Settings::default() });
+    let (relay, homes) = (world.relays()[0], keepers(&world));
+    world.publish(relay, &topic(0), b"first").unwrap();
+    world.run_for(15 * SECOND);
+    let mut logs = Vec::new();
+    for &home in &homes[..losers] {
+        world.stop(home);
+        let log = &world.disk(home).log;
+        logs.push((home, log.snapshot()));
+        segments(log).for_each(|(name, _)| log.remove(name).unwrap());
+    }
+    homes[..losers].iter().for_each(|&home| world.start(home));
+    world.run_for(30 * SECOND);
+    (world, logs)
+}
+
+fn segments(log: &MemoryDisk) -> impl Iterator<Item = (FileName, u64)> {
+    log.list().unwrap().into_iter().filter(|it| matches!(it.0, FileName::Segment(_)))
+}
+
+fn page_length(world: &mut World) -> Option<usize> {
+    world.history(world.relays()[0], &topic(0)).ok().map(|page| page.len())
+}
+
+#[test]
+fn what_two_homes_lose_is_made_good_unasked() {
+    for stores in 3..=5 {
+        assert_eq!(page_length(&mut after_losses(stores, 2).0), Some(1));
+    }
+}
+
+#[test]
+fn no_page_is_whole_over_what_three_have_lost_until_their_operators_give_it_up() {
+    for stores in 3..=5 {
+        let (mut world, logs) = after_losses(stores, 3);
+        for (&(home, _), end) in logs.iter().zip([World::kill, World::stop, World::power_cut]) {
+            assert_eq!(page_length(&mut world), None);
+            end(&mut world, home);
+            world.start(home);
+            world.run_for(30 * SECOND);
+        }
+        let relay = world.relays()[0];
+        assert!(serves(&mut world, relay) && page_length(&mut world).is_none());
+        for &(home, _) in &logs {
+            assert!(world.status(home).not_ready.unwrap().contains("give-up"));
+            assert!(world.give_up(home, home));
+        }
+        world.run_for(5 * SECOND);
+        assert_eq!(page_length(&mut world), Some(1));
+        logs.iter().for_each(|it| world.power_cut(it.0));
+        logs.iter().for_each(|it| world.start(it.0));
+        world.settle(30 * SECOND).unwrap();
+    }
+}
+
+#[test]
+fn pages_are_whole_again_once_the_files_are_back() {
+    let (mut world, logs) = after_losses(3, 3);
+    for (home, old) in logs {
+        for (name, len) in segments(&old) {
+            let (log, mut bytes) = (&world.disk(home).log, vec![0; len as usize]);
+            old.read(name, 0, &mut bytes).unwrap();
+            log.create(name).and_then(|()| log.write(name, 0, &bytes)).unwrap();
+        }
+    }
+    world.run_for(30 * SECOND);
+    assert_eq!(page_length(&mut world), Some(1));
+}
