@@ -93,7 +93,7 @@ pub enum Command {
     Revoke(Box<membership::Revocation>),
     /// Has this store bring in those of these messages that the network lacks. They are up to
     /// [`MAX_IMPORT`] records of one topic or chapter. Answered by [`Reply::Imported`].
-    Import(Vec<Record>),
+    Import(Vec<(Record, base::Stamp)>),
 }
 
 #[derive(Clone, Debug)]

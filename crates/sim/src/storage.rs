@@ -45,9 +45,11 @@ impl Disk {
         ids
     }
 
-    pub fn records(&self) -> Vec<base::Record> {
+    /// The same in full, each with its date.
+    pub fn records(&self) -> Vec<(base::Record, Stamp)> {
         let mut records = Vec::new();
-        store::list_records(&self.log, |record, _| records.push(record)).expect("it is readable");
+        store::list_records(&self.log, |record, date| records.push((record, date)))
+            .expect("it is readable");
         records
     }
 }

@@ -337,7 +337,10 @@ impl Service {
         }
     }
 
-    pub async fn import(&self, records: Vec<base::Record>) -> Result<mesh::Imported, Refusal> {
+    pub async fn import(
+        &self,
+        records: Vec<(base::Record, base::Stamp)>,
+    ) -> Result<mesh::Imported, Refusal> {
         match self.call(Command::Import(records)).await? {
             Reply::Imported(Err(base::Refusal::Invalid)) => Err(invalid(format!(
                 "an import needs a listed store, and 1 to {} records of one topic",

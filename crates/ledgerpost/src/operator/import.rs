@@ -25,6 +25,9 @@ const REQUESTS_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
+/// A record, and when it was stored.
+type Dated = (Record, Stamp);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The data folder of a stopped store of this network. It is only read.
@@ -53,16 +56,15 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     let retention = status.store.and_then(|it| it["retention_seconds"].as_u64());
     let retention = retention.context("this node stores nothing; run this on a store")?;
     let now = Stamp(std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64);
-    // This machine's clock must not make a message expire by itself.
-    let ahead = status.clock_ahead_seconds;
-    let ahead = ahead.context("this store has yet to compare its clock with others'; try again")?;
-    let horizon = now - Duration::from_secs_f64(ahead.max(0.0)) - Duration::from_secs(retention);
+    // This machine's clock must not make a message expire. In doubt the keepers judge by its date.
+    let ahead = status.clock_ahead_seconds.map(|it| Duration::from_secs_f64(it.max(0.0)));
+    let horizon = ahead.map_or(Stamp(0), |ahead| now - ahead - Duration::from_secs(retention));
 
     let (sender, mut records) = mpsc::channel(MAX_IMPORT);
     let reader = std::thread::spawn(move || {
         let send = |record: Record, stored_at: Stamp| {
             if stored_at >= horizon && !record.topic().is_contents() {
-                _ = sender.blocking_send(record);
+                _ = sender.blocking_send((record, stored_at));
             }
         };
         anyhow::Ok(store::list_records(&FileDisk::read_only(&log)?, send)?)
@@ -104,17 +106,17 @@ pub async fn run(Args { data_dir, target }: Args) -> Result<()> {
     Ok(say!("The network holds all {found} unexpired messages; {} were added.", total.added)?)
 }
 
-async fn next_portion(records: &mut mpsc::Receiver<Record>) -> Option<Vec<Vec<Record>>> {
-    let mut filling = BTreeMap::<[TopicId; 2], (usize, Vec<Record>)>::new();
+async fn next_portion(records: &mut mpsc::Receiver<Dated>) -> Option<Vec<Vec<Dated>>> {
+    let mut filling = BTreeMap::<[TopicId; 2], (usize, Vec<Dated>)>::new();
     let (mut requests, mut read) = (Vec::new(), 0);
     while read < PORTION
-        && let Some(record) = records.recv().await
+        && let Some((record, date)) = records.recv().await
     {
         let home = record.out_of_chapter().map_or(record.topic(), |it| it.topic());
         let request = filling.entry([record.topic(), home]).or_default();
         read += record.bytes().len();
         request.0 += record.bytes().len();
-        request.1.push(record);
+        request.1.push((record, date));
         if request.0 >= REQUEST || request.1.len() == MAX_IMPORT {
             requests.push(std::mem::take(request).1);
         }
@@ -123,7 +125,7 @@ async fn next_portion(records: &mut mpsc::Receiver<Record>) -> Option<Vec<Vec<Re
     (read > 0).then_some(requests)
 }
 
-async fn import(endpoint: &Endpoint, records: Vec<Record>) -> Result<Imported> {
+async fn import(endpoint: &Endpoint, records: Vec<Dated>) -> Result<Imported> {
     let (body, mut added, mut advanced) = (codec::encode(&records), 0, Instant::now());
     loop {
         let is_patient = advanced.elapsed() < PATIENCE;

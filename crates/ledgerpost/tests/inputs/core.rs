@@ -107,7 +107,10 @@ fn survives(seed: u64) {
             0..3 => _ = world.send(node, &topic, b"plain"),
             3..6 if forges_records => {
                 let record = forged_record(rng, (&world, node), &topic, &mut ids);
-                world.command(node, Command::Import(vec![record.clone(); rng.usize(..3)]));
+                world.command(
+                    node,
+                    Command::Import(vec![(record.clone(), record.sent_at()); rng.usize(..3)]),
+                );
                 world.command(node, Command::Publish(record));
             }
             6 | 7 => {

@@ -94,3 +94,26 @@ fn a_start_that_fails_uses_no_marker_up() {
     network.refused(&at(0, "node"), "cannot start the API");
     assert!(network.path("n0/data/stopped").exists());
 }
+
+/// Needs libfaketime (Debian's `faketime`).
+#[test]
+fn an_import_takes_no_message_for_expired_by_its_own_machines_clock() {
+    let library =
+        format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    assert!(fs::exists(&library).unwrap(), "{library} is not installed");
+    let ahead =
+        [("LD_PRELOAD", &*library), ("FAKETIME", "+40d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+    let mut network = Network::running();
+    network.ok(&at(1, "publish t first"));
+    network.running.remove(&2);
+    succeed(Command::new("cp").args(["-a", "n2/data", "kept"]).current_dir(&network.folder));
+    let node = network.command(&at(2, "node --log=error")).envs(ahead).spawn().unwrap();
+    network.running.insert(2, super::Process(node));
+    network.await_output(&at(2, "status --json"), |it| it.contains(r#""neighbours":2,"#));
+    let output = network.command(&at(2, "import kept")).envs(ahead).output().unwrap();
+    let (said, count) = (
+        String::from_utf8_lossy(&output.stdout),
+        network.ok("inspect messages kept").lines().count(),
+    );
+    assert!(!output.status.success() || said.contains(&format!("all {count} ")), "{said}");
+}

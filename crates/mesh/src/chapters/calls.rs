@@ -113,8 +113,8 @@ impl Calls {
     }
 
     /// Has this node take a message to its topic's home.
-    pub fn carry(&mut self, purpose: Purpose, (me, record): (NodeId, Record)) {
-        let work = Work::Store(Bundle::carried(record, me));
+    pub fn carry(&mut self, purpose: Purpose, bundle: Bundle) {
+        let work = Work::Store(bundle);
         let call = self.begin(Call::NOBODY, purpose);
         self.actions.push_back(Action::Consult { call, work, all: false });
     }

@@ -2,21 +2,26 @@
 //!
 //! Each is looked for where readers would find it: in its chapter if a pointer names that, and at its
 //! topic's home. What too few keepers hold is carried home, at this store's cost. So no pointer from
-//! that disk is trusted, and importing twice adds nothing.
+//! that disk is trusted, and importing twice adds nothing. A message keeps its date.
 
-use base::{COPIES, Map, NodeId, Record, Refusal, TopicId};
+use base::{COPIES, Map, MessageId, NodeId, Record, Refusal, Stamp, TopicId};
 
 use super::book::{Book, arrival};
 use super::calls::{Calls, Purpose};
 use super::{Chapters, Context};
 use crate::api::{Call, Imported, MAX_IMPORT, Reply};
+use crate::wire::bundle::Bundle;
 use crate::wire::frame::{Finding, Question};
 
 /// A call carries no more once it has carried this many bytes, since each has only a second.
 const PORTION: usize = 32 << 10;
 
 #[derive(Default)]
-pub struct Imports(Map<Call, Stage>);
+pub struct Imports {
+    stages: Map<Call, Stage>,
+    /// The latest that each message had on that disk.
+    dates: Map<Call, Map<MessageId, Stamp>>,
+}
 
 enum Stage {
     /// The contents of this topic are being read, for the chapter of these records.
@@ -29,16 +34,19 @@ enum Stage {
 }
 
 impl Chapters {
-    pub fn import(&mut self, cx: &Context, call: Call, records: Vec<Record>) {
+    pub fn import(&mut self, cx: &Context, call: Call, mut dated: Vec<(Record, Stamp)>) {
+        let records = Vec::from_iter(dated.iter().map(|it| it.0.clone()));
         let is_valid = (1..=MAX_IMPORT).contains(&records.len())
             && records.iter().all(|it| it.topic() == records[0].topic())
             && cx.directory.live_store(&cx.id).is_some();
         if !is_valid {
             return self.calls.reply(call, Reply::Imported(Err(Refusal::Invalid)));
         }
+        dated.sort_by_key(|it| it.1);
+        self.imports.dates.insert(call, dated.iter().map(|it| (it.0.id(), it.1)).collect());
         match records[0].out_of_chapter().map(|it| it.topic()) {
             Some(topic) => {
-                self.imports.0.insert(call, Stage::Contents(topic, records));
+                self.imports.stages.insert(call, Stage::Contents(topic, records));
                 self.book(cx.now.instant, topic);
                 self.update(cx.now.instant, Call::NOBODY, topic);
             }
@@ -50,7 +58,7 @@ impl Chapters {
 impl Imports {
     /// A topic's contents have been read, to their end if the book `is_fresh`.
     pub fn on_updated(&mut self, me: NodeId, calls: &mut Calls, book: &Book, is_fresh: bool) {
-        let waiting = self.0.iter().filter_map(|(&call, stage)| match stage {
+        let waiting = self.stages.iter().filter_map(|(&call, stage)| match stage {
             Stage::Contents(topic, records) if *topic == book.topic => {
                 Some((call, records.clone()))
             }
@@ -72,7 +80,7 @@ impl Imports {
         findings: &[(NodeId, Finding)],
         is_whole: bool,
     ) {
-        match &mut self.0[&call] {
+        match &mut self.stages[&call] {
             Stage::Contents(..) => unreachable!("no keeper has been asked yet"),
             Stage::Sought(_) if findings.len() < COPIES => {
                 self.finish(calls, call, Err(Refusal::Unreachable))
@@ -103,7 +111,7 @@ impl Imports {
         };
         let question = Question::Locate(records.iter().map(Record::key).collect());
         calls.consult(Purpose::Import(call), (me, place, question), true);
-        self.0.insert(call, Stage::Sought(records));
+        self.stages.insert(call, Stage::Sought(records));
     }
 
     fn carry(&mut self, me: NodeId, calls: &mut Calls, call: Call, records: Vec<Record>) {
@@ -112,14 +120,16 @@ impl Imports {
         for record in records {
             if bytes < PORTION {
                 (unanswered, bytes) = (unanswered + 1, bytes + record.bytes().len().max(1024));
-                calls.carry(Purpose::Import(call), (me, record));
+                let date = self.dates[&call][&record.id()];
+                calls.carry(Purpose::Import(call), Bundle::imported(record, me, date));
             }
         }
-        self.0.insert(call, Stage::Carried { unanswered, so_far });
+        self.stages.insert(call, Stage::Carried { unanswered, so_far });
     }
 
     fn finish(&mut self, calls: &mut Calls, call: Call, result: Result<Imported, Refusal>) {
-        self.0.swap_remove(&call);
+        self.stages.swap_remove(&call);
+        self.dates.swap_remove(&call);
         calls.reply(call, Reply::Imported(result));
     }
 }

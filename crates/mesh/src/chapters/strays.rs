@@ -16,6 +16,7 @@ use super::calls::{Action, Calls, Purpose};
 use super::{Chapters, Context};
 use crate::api::{Call, MAX_AHEAD, MAX_BEHIND};
 use crate::wire::arrival::Came;
+use crate::wire::bundle::Bundle;
 use crate::wire::chapter::{GRACE, MARGIN};
 use crate::wire::frame::{Finding, Question};
 
@@ -259,7 +260,8 @@ impl Strays {
                     || record.origin() == cx.id
                     || self.carried.take(now, cx.carrying, record.bytes().len() as f64);
                 match *is_paid_for {
-                    true => calls.carry(Purpose::BringHome(call), (cx.id, record.clone())),
+                    true => calls
+                        .carry(Purpose::BringHome(call), Bundle::carried(record.clone(), cx.id)),
                     false => self.postpone(now, call),
                 }
             } else if is_whole && target.keepers.iter().copied().all(has_answered) {

@@ -25,8 +25,8 @@ impl Keeper {
     ) -> Result<(), Refusal> {
         let [record] = &bundle[..] else { return Err(Refusal::Invalid) };
         let (topic, is_own) = (record.topic(), bundle.sender() == record.origin());
-        if topic.is_chapter() || topic.is_contents() || !is_own && !host.is_store(&bundle.sender())
-        {
+        let may_carry = is_own && bundle.date().is_none() || host.is_store(&bundle.sender());
+        if topic.is_chapter() || topic.is_contents() || !may_carry {
             return Err(Refusal::Invalid);
         }
         if !is_own && record.sent_at() > now.wall + MAX_AHEAD {

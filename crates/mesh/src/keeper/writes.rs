@@ -318,6 +318,9 @@ impl Writes {
             let arrived = self.clock.for_publish(now.instant);
             let stored_at = retention.stamp(now, duty.arrived, record.sent_at())
                 + retention.head_start(record.topic());
+            // An import must not make a message outlive what came after it, such as its deletion.
+            let stored_at =
+                bundle.date().map_or(stored_at, |it| it.clamp(record.sent_at(), stored_at));
             let append = Append { record, arrived, stored_at, copy: bundle.is_carried() };
             self.begin(now.instant, append, Some(count == bundle.len()));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use base::codec::extensible::Rest;
-use base::{NodeId, Record};
+use base::{NodeId, Record, Stamp, codec};
 use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -20,6 +20,7 @@ const MAX_BLOCKS: usize = 32;
 pub struct Bundle {
     records: Arc<[Record]>,
     carrier: Option<Arc<NodeId>>,
+    /// The fields after those of release 0.3.0. The first is the [date](Self::date), as an `Option`.
     pub(crate) rest: Rest,
 }
 
@@ -27,6 +28,17 @@ impl Bundle {
     /// A message that was too late for its chapter, and that `carrier` takes to its topic's home.
     pub fn carried(record: Record, carrier: NodeId) -> Self {
         Self { carrier: Some(carrier.into()), ..record.into() }
+    }
+
+    /// The same for one from a stopped store's disk, where it had this `date`.
+    pub fn imported(record: Record, carrier: NodeId, date: Stamp) -> Self {
+        let rest = codec::decode(&codec::encode(&Some(date))).expect("a date is short");
+        Self { rest, ..Self::carried(record, carrier) }
+    }
+
+    /// The time that its expiry is to count from, if that is not the present.
+    pub fn date(&self) -> Option<Stamp> {
+        self.carrier.as_ref().and_then(|_| codec::decode_prefix(self.rest.bytes()).ok()?.0)
     }
 
     pub fn is_carried(&self) -> bool {

@@ -183,14 +183,14 @@ fn saved_beyond_the_strangers_allowance(help: fn(&mut World)) -> usize {
 fn import(world: &mut World) {
     world.stop(ISLAND[1]);
     let mut records = world.disk(ISLAND[1]).records();
-    records.sort_by_key(Record::topic);
+    records.sort_by_key(|it| it.0.topic());
     let stores = joined(world);
-    let mut step = |store, records: &[Record]| {
+    let mut step = |store, records: &[(Record, Stamp)]| {
         let call = world.command(store, Command::Import(records.to_vec()));
         let Reply::Imported(Ok(imported)) = world.wait(call) else { panic!("it is refused") };
         imported
     };
-    let (places, mut turn) = (records.chunk_by(|a, b| a.topic() == b.topic()), 0);
+    let (places, mut turn) = (records.chunk_by(|a, b| a.0.topic() == b.0.topic()), 0);
     for records in places.flat_map(|it| it.chunks(mesh::MAX_IMPORT)) {
         while let imported @ mesh::Imported { lacking: 1.., .. } = step(stores[turn], records) {
             turn += usize::from(imported.added == 0);
@@ -219,6 +219,26 @@ fn an_import_saves_what_exceeds_the_strangers_allowance() {
     assert_eq!(saved_beyond_the_strangers_allowance(import), 600);
 }
 
+/// Or a room's message could outlive its deletion, which is in another topic.
+#[test]
+fn an_import_makes_no_message_outlive_a_later_one() {
+    let mut world = filled(Settings { retention: 600 * SECOND, ..lossy(0, 5) });
+    let (store, relay, topic) = (world.stores()[0], world.relays()[0], topic(0));
+    let record = world.seal(store, world.now(), &topic, b"abuse");
+    world.run_for(10 * SECOND);
+    let ids = [record.id(), world.publish(relay, &topic, b"deletion").unwrap().0];
+    world.run_for(400 * SECOND);
+    let call = world.command(store, Command::Import(vec![(record.clone(), record.sent_at())]));
+    world.wait(call);
+    let mut stages = Vec::from_iter((0..100).map(|_| {
+        world.run_for(5 * SECOND);
+        let page = world.history(relay, &topic).unwrap();
+        ids.map(|id| page.iter().any(|it| it.key.id == id))
+    }));
+    stages.dedup();
+    assert_eq!(stages, [[true, true], [false, true], [false, false]]);
+}
+
 #[test]
 fn a_store_imports_old_messages_of_its_own_too_and_a_relay_imports_nothing() {
     let mut world = filled(lossy(0, 5));
@@ -226,7 +246,7 @@ fn a_store_imports_old_messages_of_its_own_too_and_a_relay_imports_nothing() {
         let record = world.seal(node, world.now(), &topic(0), b"old");
         world.nodes().for_each(|it| world.set_clock(it, 25 * 3_600_000));
         world.run_for(60 * SECOND);
-        let call = world.command(node, Command::Import(vec![record]));
+        let call = world.command(node, Command::Import(vec![(record.clone(), record.sent_at())]));
         let Reply::Imported(result) = world.wait(call) else { unreachable!() };
         assert_eq!(result.ok().map(|it| it.added), expected);
     }
