@@ -25,7 +25,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--state", type=State, nargs="+", default=list(State), help="run only the cases in these states"
     )
-    parser.add_argument("--strict", action="store_true", help="fail if even one open case does not show its bug")
+    parser.add_argument("--strict", action="store_true", help="fail even if only one case misses")
     parser.add_argument("--control", action="store_true", help="leave each fault out, and expect a pass")
     parser.add_argument("--verbose", action="store_true", help="print all output, also of cases that went as expected")
     return parser.parse_intermixed_args()
@@ -77,7 +77,8 @@ def main() -> int:
         if not case.expects(outcome):
             print("FAILED" if case in failed else "missed", f"{case.name} ({case.state.value}) {outcome.value}")
     counts = Counter(outcomes.values())
-    passed, showed, not_reached = (counts[it] for it in Outcome)
+    passed, showed = counts[Outcome.PASSED], counts[Outcome.SHOWED]
+    not_reached = len(cases) - passed - showed
     print(f"{passed} passed, {showed} showed their bugs and {not_reached} were not reached; {len(failed)} fail the run")
     return bool(failed) or stop.is_set()
 

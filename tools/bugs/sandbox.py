@@ -10,7 +10,14 @@ from contextlib import suppress
 from signal import SIGKILL
 
 # The shell stays as the first process. It reaps orphans, and the kernel kills all others when it ends.
-FIRST_PROCESS = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 125; "$@"; exit $?'
+FIRST_PROCESS = """
+set -e
+ip link set lo up
+mount -t tmpfs tmpfs /dev/shm
+# That hides a checkout which is in shared memory.
+[ -d "$PWD" ] || mount --mkdir --no-canonicalize --bind . "$PWD"
+IN_OWN_NAMESPACES=1 "$@" || exit
+"""
 
 
 def run(

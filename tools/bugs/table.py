@@ -19,6 +19,7 @@ class Outcome(Enum):
     PASSED = "passed"
     SHOWED = "showed its bug"
     NOT_REACHED = "was not reached"
+    UNLUCKY = "lost the race that it needs"
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Case:
     state: State
     shows: str
     seconds: int
+    unlucky: str | None = None
     weight: int = 1
     in_memory: bool = False
     release: str | None = None
@@ -48,6 +50,8 @@ class Case:
         figure = last_line(output)
         if status == 1 and not figure.startswith("set-up") and re.search(self.shows, figure):
             return Outcome.SHOWED
+        if status is not None and self.unlucky and re.match(f"set-up: ({self.unlucky})", figure):
+            return Outcome.UNLUCKY
         return Outcome.NOT_REACHED
 
     def expects(self, outcome: Outcome) -> bool:
@@ -55,7 +59,7 @@ class Case:
             case State.OPEN:
                 return outcome is Outcome.SHOWED
             case State.SOMETIMES:
-                return outcome is not Outcome.NOT_REACHED
+                return outcome in (Outcome.PASSED, Outcome.SHOWED)
             case State.MENDED:
                 return outcome is Outcome.PASSED
 
@@ -72,10 +76,15 @@ def load() -> list[Case]:
 def failures(outcomes: dict[Case, Outcome], is_strict: bool) -> list[Case]:
     """The cases that fail the run.
 
-    A mended case must pass. An open one can lose the race that it needs, which is no fault of the program. So one in
-    five of those may miss. More than that means that the drivers or the table are out of date.
+    A mended case must pass, unless its set-up lost a race that its row names. An open one can lose a race in any way.
+    Those are misses. More than one in five of either kind means that the drivers or the table are out of date.
     """
-    unexpected = [case for case, outcome in outcomes.items() if not case.expects(outcome)]
-    mended = [case for case in unexpected if case.state is State.MENDED]
-    allowed = 0 if is_strict else sum(case.state is not State.MENDED for case in outcomes) // 5
-    return unexpected if len(unexpected) - len(mended) > allowed else mended
+    failed = []
+    for is_mended in (True, False):
+        cases = [it for it in outcomes if (it.state is State.MENDED) == is_mended]
+        unexpected = [it for it in cases if not it.expects(outcomes[it])]
+        if is_strict or len(unexpected) > len(cases) // 5:
+            failed += unexpected
+        elif is_mended:
+            failed += [it for it in unexpected if outcomes[it] is not Outcome.UNLUCKY]
+    return failed

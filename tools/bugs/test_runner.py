@@ -16,7 +16,7 @@ from .table import HERE, Case, Outcome, State, failures, load
 
 
 def case(state: State, name: str = "case", weight: int = 1) -> Case:
-    return Case(name, state, shows="messages were lost", seconds=1, weight=weight)
+    return Case(name, state, shows="messages were lost", seconds=1, unlucky="no calls crossed", weight=weight)
 
 
 def shell(script: str, limit: float = 60) -> tuple[int | None, str]:
@@ -31,6 +31,7 @@ class Verdicts(unittest.TestCase):
             (1, "the nodes did not become ready\n", Outcome.NOT_REACHED),
             (1, "set-up: messages were lost before the fault\n", Outcome.NOT_REACHED),
             (1, "0 messages were lost\nTraceback:\nKeyError: 'id'\n", Outcome.NOT_REACHED),
+            (1, "set-up: no calls crossed\n", Outcome.UNLUCKY),
             (137, "0 messages were lost\n", Outcome.NOT_REACHED),
             (None, "3 messages were lost\n", Outcome.NOT_REACHED),
             (1, "", Outcome.NOT_REACHED),
@@ -39,13 +40,13 @@ class Verdicts(unittest.TestCase):
 
     def test_a_mended_case_must_pass(self) -> None:
         mended = case(State.MENDED)
-        others = {case(State.OPEN, str(number)): Outcome.SHOWED for number in range(100)}
+        others = {case(State.MENDED, str(number)): Outcome.PASSED for number in range(100)}
         failing = [it for it in Outcome if failures({**others, mended: it}, is_strict=False)]
         self.assertEqual(failing, [Outcome.SHOWED, Outcome.NOT_REACHED])
 
     def test_a_bug_that_shows_sometimes_need_only_be_reached(self) -> None:
         failing = [it for it in Outcome if failures({case(State.SOMETIMES): it}, is_strict=True)]
-        self.assertEqual(failing, [Outcome.NOT_REACHED])
+        self.assertEqual(failing, [Outcome.NOT_REACHED, Outcome.UNLUCKY])
 
     def test_one_open_case_in_five_may_miss_unless_the_run_is_strict(self) -> None:
         cases = [case(State.OPEN, str(number)) for number in range(5)]

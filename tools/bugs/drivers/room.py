@@ -1,4 +1,4 @@
-"""Gives a script its own network and mounts, so that nothing it does shows outside."""
+"""Faults that need a network and mounts of their own."""
 
 import os
 import signal
@@ -10,13 +10,8 @@ from pathlib import Path
 
 
 def enter():
-    """Starts this script again in new namespaces, unless it is in them already."""
     if not os.environ.get("IN_OWN_NAMESPACES"):
-        os.environ["IN_OWN_NAMESPACES"] = "1"
-        user = [] if os.getuid() == 0 else ["--user", "--map-root-user"]
-        os.execvp("unshare", ["unshare", *user, "--net", "--mount", sys.executable, *sys.argv])
-    sh("ip link set lo up")
-    sh("mount -t tmpfs tmpfs /dev/shm")
+        sys.exit("set-up: it needs namespaces of its own, so run it with python3 -m tools.bugs")
 
 
 def sh(command):
