@@ -121,3 +121,22 @@ fn after_a_second_death_one_power_cut_needs_an_operator_and_one_is_enough() {
     world.settle(10 * SECOND).unwrap();
     assert_eq!(ids(&world.history(user, &topic).unwrap()), [first]);
 }
+
+/// The emptied store waits for the dead one, so that is never excused. The two that ran on hold all that
+/// the third had before its power cut, but nothing tells it so.
+#[test]
+#[should_panic(expected = "it refuses publishes")]
+fn publishes_go_on_after_a_power_cut_while_an_emptied_keeper_waits_for_a_dead_one() {
+    let (mut world, topic) = (World::running(lossy(1, 5, 1)), topic(0));
+    let user = world.relays()[0];
+    world.publish(user, &topic, b"first").unwrap();
+    world.run_for(10 * SECOND);
+    inflict(&mut world, Fault::EmptyDisk, Node(0));
+    world.run_for(SECOND);
+    world.kill(Node(1));
+    world.run_for(30 * SECOND);
+    world.publish(user, &topic, b"meanwhile").unwrap();
+    inflict(&mut world, Fault::Restart, Node(2));
+    world.run_for(60 * SECOND);
+    assert_eq!(world.publish(user, &topic, b"last").err(), None, "it refuses publishes");
+}
