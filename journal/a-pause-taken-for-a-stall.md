@@ -34,4 +34,7 @@ The network must still be seen serving within 90 s, and with nothing at all outs
 **Too wide at first.** That rule excused any violation for those 42 s, however long it had lasted. It now excuses only refusals and stores that are not ready, within 10 s of a look at which the network served.
 The seed still passes on c7d9d2b6.
 
+**Still too wide, a review found.** One new place excused 10 s of any unreadiness, such as a failing disk, and refused pages too, though growth promises neither.
+Now only a catch-up is excused, and only at the look that finds a new place and at the next. The 10 s remain as the limit for pauses that overlap. The seed passes on c7d9d2b6 as before.
+
 **Not known.** When the 40 stores would have finished growing.

@@ -19,6 +19,7 @@
 | 13003720 | no | Beside a destroyed store, a page gave up after 240 ms and a `Relinking`, 10 ms before its fourth answer. |
 
 We first took eight against two for a regression. Six are older. The last two take another course on the older commit, so for them a regression is not ruled out.
+The last five rows are first readings. [Tracing them further](reads-that-gave-up-early.md) found other causes.
 
 ## A standby that took over: 13005633
 

@@ -50,6 +50,8 @@ struct Entry<P> {
     /// When its wait in line began to count.
     since: Instant,
     wake: Instant,
+    /// It makes no more attempts, and only waits for answers that are on their way.
+    is_spent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,7 +93,8 @@ impl<P> Errands<P> {
             _ => Stage::Free,
         };
         let (full, errand, wake) = (task.kind().backlogged(), Errand::new(task), Instant::MAX);
-        self.table.insert(number, Box::new(Entry { purpose, errand, stage, since: now, wake }));
+        let entry = Entry { purpose, errand, stage, since: now, wake, is_spent: false };
+        self.table.insert(number, Box::new(entry));
         match turn {
             Turn::Pass => self.attempt(cx, number),
             Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
@@ -108,10 +111,16 @@ impl<P> Errands<P> {
             Outcome::Proven(proven) => match errand.on_proven(cx, &mut self.bars, proven, strained)
             {
                 true => Next::End(Ok(())),
-                false => return,
+                false => return self.review(cx, ticket.errand),
             },
-            Outcome::Failed(failed) => return errand.on_failed(cx, &mut self.bars, failed),
-            Outcome::Dropped(slots) => return errand.quorum.stop_waiting(slots),
+            Outcome::Failed(failed) => {
+                errand.on_failed(cx, &mut self.bars, failed);
+                return self.review(cx, ticket.errand);
+            }
+            Outcome::Dropped(slots) => {
+                errand.quorum.stop_waiting(slots);
+                return self.review(cx, ticket.errand);
+            }
             Outcome::Over(over) => {
                 let gate = &mut self.gates[gate_of(errand.task.kind())];
                 let is_queued = slowness(cx, errand, over) > TARGET && !hangs_on_one_keeper(errand);
@@ -236,10 +245,25 @@ impl<P> Errands<P> {
         self.go(cx, number, next);
     }
 
+    /// Ends an errand that is spent, once the answers that it awaits would be too few.
+    fn review(&mut self, cx: &mut Context, number: u64) {
+        let Entry { errand, is_spent, .. } = &*self.table[&number];
+        if *is_spent {
+            self.go(cx, number, errand.give_up(self.is_strained(cx.net.now)));
+        }
+    }
+
     fn go(&mut self, cx: &mut Context, number: u64, next: Next) {
         let (now, entry) = (cx.net.now, &mut self.table[&number]);
         let deadline = entry.errand.task.deadline;
         entry.wake = match next {
+            // A keeper that is only late is not out of reach. Under strain it counts as overloaded.
+            Next::End(Err(Refusal::Unreachable))
+                if now < deadline && entry.errand.quorum.may_be_completed() =>
+            {
+                entry.is_spent = true;
+                deadline
+            }
             Next::End(result) => return self.end(cx, number, result),
             Next::Retry(at) if at <= now && now < deadline => return self.attempt(cx, number),
             Next::Retry(at) => at.min(deadline),

@@ -189,6 +189,12 @@ impl Quorum {
         !self.has_majority() && self.keepers.iter().filter(may_answer).count() >= self.need
     }
 
+    /// Whether all that it lacks may yet come, from keepers that have its request on their own links.
+    pub fn may_be_completed(&self) -> bool {
+        let waiting = self.keepers.iter().filter(|it| it.waiting).count();
+        (1..=waiting).contains(&self.lacking())
+    }
+
     /// Those of the first `ranks` keepers whose proofs count.
     pub fn copies(&self, ranks: usize) -> impl Iterator<Item = NodeId> {
         self.keepers.iter().take(ranks).filter(|it| it.proven.is_some()).map(|it| it.id)

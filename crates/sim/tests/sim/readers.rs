@@ -6,6 +6,7 @@ mod hindered;
 mod minorities;
 mod named;
 mod partial;
+mod patience;
 mod progress;
 mod repeats;
 mod strays;

@@ -22,6 +22,7 @@ use self::cache::Cache;
 use self::opening::Openings;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
+use self::rounds::lone_renewal;
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
 use super::quorum::{Whom, is_sure};
@@ -367,8 +368,9 @@ impl History {
             return self.take_step(at, paging, Step::Scan);
         }
         // It was left out and proved needed, but would have the lap begin again without end.
-        let breaks_lap = |it: &&(NodeId, Finding)| it.1.renewed && paging.spoilers == [it.0];
-        if let Some(&(keeper, _)) = findings.iter().find(breaks_lap).filter(|_| is_scan) {
+        if let Some(keeper) =
+            lone_renewal(&findings).filter(|&it| is_scan && paging.spoilers == [it])
+        {
             if !paging.insists() {
                 paging.cast_out(keeper);
                 return self.take_step(at, paging, Step::Scan);

@@ -167,15 +167,14 @@ impl Paging {
 
     /// A keeper that has caught up since the lap began. That breaks the lap, and it could say so in
     /// every one. So a reader whose earlier laps have long covered nothing goes on with another, as
-    /// does a page that is running out of rounds. Of two that say so, one is honest.
+    /// does a page that is running out of rounds.
     pub(super) fn renewed(&self, findings: &[(NodeId, Finding)]) -> Option<NodeId> {
         let is_free = matches!(self.reader, Reader::User { .. }) && self.spoilers.is_empty();
         let Cursor { through, ref marks, .. } = self.from;
         let is_stuck = self.at.through < through && marks.newest() - marks.covered() > LOOK_BACK;
         let is_stuck = is_stuck || (self.messages.is_empty() && self.rounds >= MAX_ROUNDS / 4);
         let may_change = is_free && is_stuck && self.waiting.is_none() && self.is_in_lap();
-        let mut claims = findings.iter().filter(|it| may_change && it.1.renewed);
-        claims.next().filter(|_| claims.next().is_none()).map(|it| it.0)
+        lone_renewal(findings).filter(|_| may_change)
     }
 
     pub(super) fn cast_out(&mut self, keeper: NodeId) {
@@ -464,6 +463,12 @@ impl Paging {
         newer.at_end |= complete && (self.latest || self.direction == Direction::Newer && !more);
         Page { messages, cursors, older, newer, more, complete, expired, signs }
     }
+}
+
+/// The only keeper to say that it has caught up since the lap began. Of two, one would be honest.
+pub(super) fn lone_renewal(findings: &[(NodeId, Finding)]) -> Option<NodeId> {
+    let mut claims = findings.iter().filter(|it| it.1.renewed);
+    claims.next().filter(|_| claims.next().is_none()).map(|it| it.0)
 }
 
 impl Round {
