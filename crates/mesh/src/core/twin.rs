@@ -10,7 +10,7 @@ impl Core {
             Action::Output(output) => self.out.push(*output),
             Action::DialFailed(address) => self.overlay.on_dial_failed(self.now.instant, address),
             Action::Yield => {
-                self.overlay(|overlay, cx| overlay.close_all(cx, "another process has our key"));
+                self.overlay(|overlay, cx| overlay.stand_by(cx));
                 self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().displaced(self.now));
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use base::{COPIES, NodeId};
 use ledger::Admission;
 
+use super::deposits::Depositor;
 use super::greetings::Greeting;
 use super::room::{self, Room};
 use super::{Action, Context, Overlay, joining, silence};
@@ -243,9 +244,15 @@ impl Overlay {
         self.remove(cx, id);
     }
 
-    pub fn close_all(&mut self, cx: &mut Context, why: &str) {
+    /// Leaves every link to a [twin](super::twin). That will sign and deposit in our place, so we come back
+    /// as from a start on an old disk.
+    pub fn stand_by(&mut self, cx: &mut Context) {
+        for contact in Vec::from_iter(self.partners(cx)) {
+            self.absent.resume(cx.now.instant, contact, false);
+        }
+        (self.depositor, self.unsaved) = (Depositor::default(), true);
         let ids: Vec<_> = self.greetings.ids().chain(cx.links.ids()).collect();
-        ids.into_iter().for_each(|id| self.close(cx, id, why));
+        ids.into_iter().for_each(|id| self.close(cx, id, "another process has our key"));
     }
 
     /// The peer has closed the link, or did not answer.

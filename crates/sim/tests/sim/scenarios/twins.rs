@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use base::{MessageId, NodeId, Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
-use mesh::{Core, Input, Output, Setup};
-use sim::{Blocks, Disk, Node, World};
+use mesh::{Command, Core, Input, Output, Setup};
+use sim::{Blocks, Disk, Node, Role, Settings, World};
 
-use crate::{SECOND, ids, lossy, topic};
+use crate::{SECOND, ids, lossy, offer, topic};
 
 /// Publishes and reads through each of `nodes` in turn. Any page must be whole.
 fn exercise(world: &mut World, nodes: &[Node], rounds: usize, acknowledged: &mut Vec<MessageId>) {
@@ -126,6 +126,64 @@ fn twins_that_cannot_meet_do_not_fight_over_the_listing() {
         exercise(&mut world, &relays, 400, &mut acknowledged);
         assert_eq!(acknowledged.len(), 401, "seed {seed}");
         assert!(world.now() - started < 150 * SECOND, "seed {seed}: {:?}", world.now() - started);
+    }
+}
+
+/// A copy takes the first store's place while that is paused. Returns both.
+fn displaced(mut settings: Settings) -> (World, [Node; 2]) {
+    settings.ledger.checkpoint_interval = SECOND;
+    let (mut world, store) = (World::running(settings), Node(0));
+    sign(&mut world, 0);
+    let copy = world.add_twin(store, true);
+    world.pause(store);
+    world.start(copy);
+    world.run_for(20 * SECOND);
+    (world, [store, copy])
+}
+
+/// Starts so many `new` relays, and has every relay sign with its neighbours.
+fn sign(world: &mut World, new: usize) {
+    for _ in 0..new {
+        let relay = world.add(Role::Relay);
+        world.start(relay);
+    }
+    world.run_for(10 * SECOND);
+    offer(world, &world.relays(), 10, 5 * SECOND);
+    world.run_for(30 * SECOND);
+}
+
+/// The `store` stands by, and takes over when its `copy` dies.
+fn assert_that_checkpoints_agree_after_a_takeover(mut world: World, [store, copy]: [Node; 2]) {
+    assert!(world.status(store).not_ready.unwrap().contains("running twice"));
+    world.kill(copy);
+    while world.status(store).twin.is_some() {
+        world.run_for(SECOND / 4);
+    }
+    let running: Vec<_> = world.nodes().filter(|&node| world.is_running(node)).collect();
+    assert_eq!(world.disagreements(&running), []);
+}
+
+#[test]
+fn a_standby_that_takes_over_meets_those_that_signed_only_with_its_twin() {
+    for seed in 0..4 {
+        let (mut world, twins) = displaced(Settings { cells: Some(2), ..lossy(seed, 16, 4) });
+        sign(&mut world, 24);
+        world.resume(twins[0]);
+        world.run_for(10 * SECOND);
+        assert_that_checkpoints_agree_after_a_takeover(world, twins);
+    }
+}
+
+/// The directory then gives the twin's address for good.
+#[test]
+fn a_standby_that_leaves_meets_those_that_signed_only_with_its_twin() {
+    for seed in 0..4 {
+        let (mut world, twins) = displaced(lossy(seed, 5, 1));
+        sign(&mut world, 2);
+        world.resume(twins[0]);
+        world.run_for(10 * SECOND);
+        world.command(twins[0], Command::Leave);
+        assert_that_checkpoints_agree_after_a_takeover(world, twins);
     }
 }
 
