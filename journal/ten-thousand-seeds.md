@@ -35,7 +35,7 @@ It takes no leave: in a script with two cells and none, seven relays still disag
 | **a store that stands by comes back as from a start** | Chosen. It asks its custodians again, and counts all its own partners as unmet. It costs nothing without a twin. |
 
 Both `a_standby_that_…meets_those_that_signed_only_with_its_twin` tests fail without it.
-By reasoning, it does not cover a twin that never made the other stand by, such as a relay's, or one that died before it reached any custodian.
+It does not cover [a twin that never made the other stand by](a-twins-deposit.md), such as a relay's.
 
 ## Two that needed `give-up`
 

@@ -76,6 +76,14 @@ impl Absent {
         self.missed.entry(contact.id).and_modify(|it| it.unmet = true);
     }
 
+    /// A twin may have signed with any of them.
+    pub fn doubt_all(&mut self, now: Instant) {
+        self.missed.values_mut().for_each(|it| it.unmet = true);
+        for (id, address) in std::mem::take(&mut self.parted) {
+            self.resume(now, Contact { id, address }, false);
+        }
+    }
+
     pub fn part(&mut self, Contact { id, address }: Contact) {
         if !self.missed.contains_key(&id) {
             self.parted.insert(id, address);

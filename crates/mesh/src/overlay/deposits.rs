@@ -2,6 +2,7 @@
 //!
 //! A node deposits the list with the first three keepers of its position that it reaches, and recalls it
 //! from all after every start. It deposits with none that has not answered, so a short list replaces no long one.
+//! A custodian has it recall again if a twin has deposited meanwhile.
 
 use std::cmp::Reverse;
 
@@ -10,7 +11,7 @@ use membership::Seat;
 use serde::Serialize;
 
 use super::absent::MAX_ABSENT;
-use crate::wire::meeting::{Contact, Note};
+use crate::wire::meeting::{Contact, Note, Process};
 
 /// The most contacts that a store keeps for all owners. The family that has the most there loses its
 /// longest unchanged deposit first.
@@ -21,6 +22,7 @@ const MAX_ADDED: usize = 256;
 /// The owner's side.
 #[derive(Default)]
 pub struct Depositor {
+    process: Process,
     list: Vec<Contact>,
     /// What was added to it since a whole list last went to all custodians, in order.
     added: Vec<Contact>,
@@ -30,6 +32,8 @@ pub struct Depositor {
 #[derive(Clone, Copy, PartialEq)]
 enum Custodian {
     Asked,
+    /// It has answered before, and has had a twin's deposit since.
+    AskedAgain,
     /// It has answered in this run, and needs the whole list.
     Answered,
     /// It has the list, with so many of the additions.
@@ -37,6 +41,17 @@ enum Custodian {
 }
 
 impl Depositor {
+    /// `secret` is this process's own.
+    pub fn new(secret: &[u8; 32]) -> Self {
+        let [a, b, c, d, ..] = blake3::derive_key("ledgerpost 4 depositor", secret);
+        Self { process: [a, b, c, d], ..Self::default() }
+    }
+
+    /// Each custodian will be asked as after a start.
+    pub fn start_over(&mut self) {
+        self.custodians.clear();
+    }
+
     pub fn set(&mut self, mut list: Vec<Contact>) {
         list.drain(..list.len().saturating_sub(MAX_ABSENT));
         let known: Set<_> = self.list.iter().collect();
@@ -58,9 +73,20 @@ impl Depositor {
             && self.custodians.insert(peer, Custodian::Asked).is_none()
     }
 
+    /// Whether to send `Recall` to a peer that has refused our deposit.
+    pub fn asks_again(&mut self, peer: NodeId) -> bool {
+        let sent = self.custodians.get_mut(&peer).filter(|it| matches!(it, Custodian::Current(_)));
+        sent.map(|custodian| *custodian = Custodian::AskedAgain).is_some()
+    }
+
+    pub fn has_asked_again(&self, peer: NodeId) -> bool {
+        self.custodians.get(&peer) == Some(&Custodian::AskedAgain)
+    }
+
     /// Whether we asked for this answer.
     pub fn on_recalled(&mut self, peer: NodeId) -> bool {
-        let asked = self.custodians.get_mut(&peer).filter(|it| **it == Custodian::Asked);
+        let is_asked = |it: &&mut _| matches!(it, Custodian::Asked | Custodian::AskedAgain);
+        let asked = self.custodians.get_mut(&peer).filter(is_asked);
         asked.map(|custodian| *custodian = Custodian::Answered).is_some()
     }
 
@@ -77,12 +103,16 @@ impl Depositor {
     pub fn update_for(&mut self, custodian: &NodeId) -> Option<Note> {
         let custodian = self.custodians.get_mut(custodian)?;
         let (whole, contacts) = match *custodian {
-            Custodian::Asked => return None,
+            Custodian::Asked | Custodian::AskedAgain => return None,
             Custodian::Answered => (true, self.list.clone()),
             Custodian::Current(sent) => (false, self.added[sent..].to_vec()),
         };
         *custodian = Custodian::Current(self.added.len());
-        (!contacts.is_empty()).then_some(Note::Deposit { whole, contacts })
+        (!contacts.is_empty()).then_some(Note::Deposit {
+            whole,
+            contacts,
+            process: Some(self.process),
+        })
     }
 }
 
@@ -99,12 +129,15 @@ struct Deposit {
     added: Vec<Contact>,
     /// That of its owner. Earlier releases did not save it.
     family: Option<Seat>,
+    /// The one that sent `list`.
+    process: Option<Process>,
 }
 
 impl Deposit {
     fn read(saved: &[u8]) -> Option<Self> {
         let ((list, added), rest) = codec::decode_prefix(saved).ok()?;
-        Some(Self { list, added, family: codec::decode(rest).ok().flatten() })
+        let (family, rest) = codec::decode_prefix(rest).unwrap_or_default();
+        Some(Self { list, added, family, process: codec::decode(rest).ok().flatten() })
     }
 
     /// An empty one takes room too.
@@ -121,28 +154,34 @@ impl Vault {
         Self { deposits: saved.into_iter().filter_map(read).collect(), unsaved: Set::default() }
     }
 
+    /// Whether the deposit of `owner` is from another process than this.
+    pub fn is_anothers(&self, owner: &NodeId, process: Option<Process>) -> bool {
+        let held = self.deposits.get(owner).and_then(|it| it.process);
+        held.zip(process).is_some_and(|(held, process)| held != process)
+    }
+
     pub fn add(
         &mut self,
-        owner: NodeId,
+        (owner, sender): (NodeId, Option<Process>),
         family: Option<Seat>,
         whole: bool,
         mut contacts: Vec<Contact>,
     ) {
-        let Deposit { mut list, mut added, .. } =
+        let Deposit { mut list, mut added, mut process, .. } =
             self.deposits.shift_remove(&owner).unwrap_or_default();
         if whole {
             // An addition may have overtaken the list that it adds to.
             let named: Set<_> = contacts.iter().map(|it| it.id).collect();
             contacts.extend(added.drain(..).filter(|it| !named.contains(&it.id)));
             contacts.truncate(MAX_ABSENT + MAX_ADDED);
-            list = contacts;
+            (list, process) = (contacts, sender);
         } else {
             added.extend(contacts);
             added.drain(..added.len().saturating_sub(MAX_ADDED));
         }
         list.shrink_to_fit();
         added.shrink_to_fit();
-        self.deposits.insert(owner, Deposit { list, added, family });
+        self.deposits.insert(owner, Deposit { list, added, family, process });
         self.unsaved.insert(owner);
         while self.deposits.values().map(Deposit::weight).sum::<usize>() > MAX_KEPT {
             let mut weights = Map::<_, usize>::default();
@@ -196,8 +235,8 @@ mod tests {
             }
             rng.shuffle(&mut notes);
             for note in notes {
-                let Note::Deposit { whole, contacts } = note else { unreachable!() };
-                vault.add(owner, None, whole, contacts);
+                let Note::Deposit { whole, contacts, process } = note else { unreachable!() };
+                vault.add((owner, process), None, whole, contacts);
             }
             let saved = vault.take_unsaved().map(|(id, value)| (id.0.to_vec(), value.unwrap()));
             vault = Vault::open(saved.collect());
@@ -214,9 +253,9 @@ mod tests {
         let [ours, theirs] = [(); 2].map(|()| Some(mint.credential(&old.id).pedigree().family()));
         let as_earlier_releases = codec::encode(&(vec![honest], Vec::<Contact>::new()));
         let mut vault = Vault::open(vec![(old.id.0.to_vec(), as_earlier_releases)]);
-        vault.add(honest.id, ours, true, vec![old]);
+        vault.add((honest.id, None), ours, true, vec![old]);
         for owner in 0..64 {
-            vault.add(contact(owner).id, theirs, true, (0..9000).map(contact).collect());
+            vault.add((contact(owner).id, None), theirs, true, (0..9000).map(contact).collect());
         }
         assert!(vault.of(&old.id).eq([honest]) && vault.of(&honest.id).eq([old]));
     }
@@ -225,7 +264,7 @@ mod tests {
     fn a_vault_is_bounded() {
         let mut vault = Vault::default();
         for owner in 0..64 {
-            vault.add(contact(owner).id, None, true, (0..9000).map(contact).collect());
+            vault.add((contact(owner).id, None), None, true, (0..9000).map(contact).collect());
         }
         assert!((0..64).map(|it| vault.of(&contact(it).id).count()).sum::<usize>() <= MAX_KEPT);
         assert!(vault.take_unsaved().any(|(_, value)| value.is_none()));

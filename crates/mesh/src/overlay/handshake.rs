@@ -6,7 +6,6 @@ use std::time::Duration;
 use base::{COPIES, NodeId};
 use ledger::Admission;
 
-use super::deposits::Depositor;
 use super::greetings::Greeting;
 use super::room::{self, Room};
 use super::{Action, Context, Overlay, joining, silence};
@@ -250,7 +249,8 @@ impl Overlay {
         for contact in Vec::from_iter(self.partners(cx)) {
             self.absent.resume(cx.now.instant, contact, false);
         }
-        (self.depositor, self.unsaved) = (Depositor::default(), true);
+        self.depositor.start_over();
+        self.unsaved = true;
         let ids: Vec<_> = self.greetings.ids().chain(cx.links.ids()).collect();
         ids.into_iter().for_each(|id| self.close(cx, id, "another process has our key"));
     }

@@ -191,7 +191,7 @@ impl Overlay {
             joining: Joining::new(config.bootstrap),
             absent,
             signers: Signers::default(),
-            depositor: Depositor::default(),
+            depositor: Depositor::new(&secret),
             vault: Vault::open(config.deposits),
             round: None,
             complete: false,
@@ -295,24 +295,26 @@ impl Overlay {
                 self.dial_soon(cx.now.instant);
             }
             Note::Seek | Note::Introduced(_) => {}
-            Note::Deposit { whole, contacts } if near => {
-                self.vault.add(peer, cx.links[id].family(), whole, contacts)
+            Note::Deposit { whole: true, process, .. }
+                if near && !cx.links[id].recalled && self.vault.is_anothers(&peer, process) =>
+            {
+                self.send(id, Note::Displaced)
+            }
+            Note::Deposit { whole, contacts, process } if near => {
+                self.vault.add((peer, process), cx.links[id].family(), whole, contacts)
             }
             Note::Deposit { .. } => {}
+            Note::Displaced if self.depositor.asks_again(peer) => {
+                self.absent.doubt_all(cx.now.instant);
+                self.send(id, Note::Recall);
+            }
+            Note::Displaced => {}
             Note::Recall if member && cx.links.recall(id) => {
                 let contacts = self.vault.of(&peer).take(absent::MAX_ABSENT).collect();
                 self.send(id, Note::Recalled(contacts));
             }
             Note::Recall => {}
-            Note::Recalled(contacts) if self.depositor.on_recalled(peer) => {
-                for contact in contacts.into_iter().collect::<Set<_>>() {
-                    if contact.id != self.id && cx.links.to(&contact.id).is_none() {
-                        self.unsaved |= self.absent.recall(cx.now.instant, contact);
-                    }
-                }
-                self.dial_soon(cx.now.instant);
-            }
-            Note::Recalled(_) => {}
+            Note::Recalled(contacts) => self.on_recalled(cx, peer, contacts),
             Note::Look(calls) => self.on_look(cx, id, &calls),
             Note::Seen(address) => self.whereabouts.on_seen(id, address),
             Note::Where(store) => self.on_where(cx, id, store),
@@ -400,6 +402,22 @@ impl Overlay {
                 self.actions.push_back(Action::Probe(id));
             }
         }
+    }
+
+    fn on_recalled(&mut self, cx: &mut Context, custodian: NodeId, mut contacts: Vec<Contact>) {
+        // Its word must not count as a second custodian's.
+        if self.depositor.has_asked_again(custodian) {
+            contacts.retain(|it| !self.absent.contains(&it.id));
+        }
+        if !self.depositor.on_recalled(custodian) {
+            return;
+        }
+        for contact in contacts.into_iter().collect::<Set<_>>() {
+            if contact.id != self.id && cx.links.to(&contact.id).is_none() {
+                self.unsaved |= self.absent.recall(cx.now.instant, contact);
+            }
+        }
+        self.dial_soon(cx.now.instant);
     }
 
     /// Call this before the account of `peer` is saved, so that nobody holds a checkpoint with us

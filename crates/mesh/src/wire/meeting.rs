@@ -75,6 +75,9 @@ pub enum Note {
     Deposit {
         whole: bool,
         contacts: Vec<Contact>,
+        /// Differs at every start. Release 0.3.0 names none.
+        #[serde(default)]
+        process: Option<Process>,
     },
     /// The sender has started, and asks whom it should dial. Answered once on a link.
     Recall,
@@ -98,7 +101,11 @@ pub enum Note {
     Carry(ShortId, Bytes),
     /// One that this fellow has asked the sender to pass on.
     Carried(ShortId, Bytes),
+    /// Refuses a deposit until the receiver has recalled the one that another process of its key has made.
+    Displaced,
 }
+
+pub type Process = [u8; 4];
 
 /// Each with the token to send there.
 pub type CallBacks = ArrayVec<(SocketAddr, u64), 6>;

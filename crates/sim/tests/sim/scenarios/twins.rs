@@ -187,6 +187,46 @@ fn a_standby_that_leaves_meets_those_that_signed_only_with_its_twin() {
     }
 }
 
+/// A copy takes a relay's place while that is paused, on an empty disk, and finds other partners.
+/// The relay never learns of it from the directory, and so never stands by.
+fn disagreements_after_a_relays_twin(seed: u64, reaches_custodians: bool) -> Vec<(Node, Node)> {
+    let mut settings = Settings { cells: Some(4), ..lossy(seed, 24, 1) };
+    settings.ledger.checkpoint_interval = SECOND;
+    let mut world = World::running(settings);
+    let relay = world.relays()[0];
+    sign(&mut world, 0);
+    let copy = world.add_twin(relay, true);
+    world.swap_disk(copy, Disk::default());
+    world.pause(relay);
+    let directory = world.setup(Node(0)).directory.clone();
+    let custodians = &directory.group(directory.position_of(&world.id(relay))).keepers;
+    let custodians = Vec::from_iter(custodians.iter().map(|id| world.node(*id).unwrap()));
+    let cut = (!reaches_custodians).then(|| world.sever(&[copy], &custodians));
+    world.start(copy);
+    world.run_for(20 * SECOND);
+    offer(&mut world, &[copy], 10, 5 * SECOND);
+    world.run_for(30 * SECOND);
+    world.kill(copy);
+    cut.into_iter().for_each(|cut| world.heal(cut));
+    world.resume(relay);
+    let running: Vec<_> = world.nodes().filter(|&node| world.is_running(node)).collect();
+    world.disagreements(&running)
+}
+
+#[test]
+fn a_relay_meets_those_that_signed_only_with_its_twin() {
+    (0..4).for_each(|seed| assert_eq!(disagreements_after_a_relays_twin(seed, true), []));
+}
+
+/// Nobody whom the relay asks has heard of those, and they know only the twin's address.
+#[test]
+#[should_panic(expected = "they disagree")]
+fn a_relay_meets_those_that_signed_with_a_twin_which_reached_no_custodian() {
+    for seed in 0..4 {
+        assert_eq!(disagreements_after_a_relays_twin(seed, false), [], "they disagree");
+    }
+}
+
 /// Fails every call to its own key.
 struct Blind(NodeId);
 
