@@ -32,3 +32,7 @@ The cost: beside a dead keeper and one that hangs on a live link, each refusal t
 So did 1,500 fresh seeds from 14000000, with 1.1 million messages, before the change to streams. At the earlier rate they would have had about one failure.
 
 **A test that passed in vain.** The one for 13008443 first passed without the fix. Its keeper's short answers still named the late messages, so the page gave up with those in hand, which is no refusal.
+
+**The change to streams was lost** with its commit, and was written again from the line above (K67). Its test is `a_stream_that_regrouping_keepers_refused…`.
+
+**The 5 s were kept.** A review listed them as a defect. But a keeper that hangs on a live link looks the same as one that is late, so any shorter wait refuses a page that could have been served.

@@ -111,6 +111,8 @@ struct Outage {
     began: Instant,
     phase: Phase,
     tries: u8,
+    /// Those that regrouping keepers refused at once, which says nothing of how slow the next will be.
+    regroupings: u8,
     avoid: ArrayVec<LinkId, { GROUP + 1 }>,
     /// A neighbour has refused us at our hard limit, which explains whatever else fails.
     over_quota: Option<Refusal>,
@@ -188,7 +190,15 @@ impl Search {
 impl Outage {
     fn new(began: Instant) -> Box<Self> {
         let (phase, avoid) = (Phase::Begun, ArrayVec::new());
-        Box::new(Self { began, phase, tries: 0, avoid, over_quota: None, lacks_room: false })
+        Box::new(Self {
+            began,
+            phase,
+            tries: 0,
+            regroupings: 0,
+            avoid,
+            over_quota: None,
+            lacks_room: false,
+        })
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -307,7 +317,8 @@ impl Channel {
         // A source that is only slow has done most of the work, and the next would be as slow.
         let hops =
             if self.root.is_some() { 2 } else { u32::from(cx.host.distance(self.topic)) + 3 };
-        let tries = 1 + u32::from(self.search.outage(cx.now).tries.saturating_sub(1).min(3));
+        let Outage { tries, regroupings, .. } = *self.search.outage(cx.now);
+        let tries = u32::from(tries.saturating_sub(regroupings).clamp(1, 4));
         let slowness =
             self.unstarted().map(|link| cx.host.slowness(link).min(START_PATIENCE)).max();
         let deadline = cx.now + (START_PATIENCE * tries + slowness.unwrap_or_default()) * hops;
@@ -396,6 +407,9 @@ impl Channel {
             outage.began = now - SINK_PATIENCE;
         }
         outage.lacks_room |= !was_live && reason.is_for_load();
+        if matches!(reason, Refusal::CatchingUp | Refusal::StaleView) {
+            outage.regroupings = outage.regroupings.saturating_add(1).min(u8::MAX / 2);
+        }
         if pauses {
             // A debtor's pause is shorter, as it hears of its hard limit only when it asks.
             outage.tries = if reason.is_for_debt() { QUICK_TRIES } else { 2 * QUICK_TRIES - 1 };

@@ -162,7 +162,6 @@ fn a_page_believes_two_keepers_that_have_caught_up_since_its_lap_began() {
 }
 
 #[test]
-#[should_panic = "the stream is refused"]
 fn a_stream_that_regrouping_keepers_refused_does_not_spend_all_its_time_on_a_slow_one() {
     let (mut world, [refusers @ .., slow]) = scripted();
     let refuse = |does| refusers.iter().for_each(|it| it.1.with(|it| it.refuses_streams = does));
