@@ -43,4 +43,21 @@ The second started 60 newcomers and hoped, and passed without the fix. It now pi
 
 The first two releases noted no heirs, so a store that is upgraded from one counts all until then as forgotten (`…that_an_earlier_release_did_not_note`, which failed without that).
 
-**What is left.** A store that has run 04958a8 cannot tell what it had forgotten by then, or never noted.
+## What 0.2.0 forgot
+
+A store that has run 0.2.0 cannot tell what it had forgotten by then, or never noted. 0.3.0 saved that state in its own format with no note (K4). So both formats are doubted, and a store that has noted the doubt saves the same layout as format 5.
+
+| option | verdict |
+|---|---|
+| doubt only a list of exactly 64 | Reasoned: a later handover can shorten a list that has overflowed, and heirs from before 0.2.0 were never in it. |
+| count as forgotten only what is older than the oldest named group | Reasoned: that release dropped heirs in the order of their handovers, which need not be that of their generations. |
+| **count all up to the store's highest generation as forgotten** | Chosen, as for the first two releases. |
+
+Its farewells left heirs out silently too. So a farewell now lists `ffffffff` among its stores even if no group names it, which 0.3.0 ignores. One without it may lack any heirs up to its last.
+
+**The first fix, which was taken back,** doubted only 0.2.0's format, and so missed every store that had run 0.3.0 since. It also gave old farewells the highest generation of all, which no later group could stand for.
+
+**Tests.** `…forgot_without_a_note` is no longer expected to fail. It writes the same bytes as before, which are 0.3.0's. Old farewells have only a unit test, `only_a_will_that_says_so_has_forgotten_no_heirs`.
+
+**Cost.** A farewell grows by 32 bytes. Newcomers that find three upgraded keepers of a group without the span, and no store that has been ready in it since, also wait for `ffffffff`, until a true heir answers or it is given up.
+That wait cannot be avoided: the three look the same whether or not they have forgotten an heir. 0.3.0 takes a state of format 5 for an empty one, and catches up.

@@ -33,6 +33,7 @@ impl Heirs {
 /// Such groups, with each store named once, so that a farewell stays small.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Will {
+    /// With [`Heirs::FORGOTTEN`], if `groups` accounts for all heirs. Earlier releases did not say so.
     stores: Vec<NodeId>,
     groups: Vec<(Span, ArrayVec<u8, GROUP>, u64)>,
 }
@@ -54,6 +55,7 @@ impl Will {
             }
         }
         forgotten.into_iter().for_each(|it| add(&mut stores, &Heirs::forgotten(it)));
+        stores.insert(Heirs::FORGOTTEN);
         Self { stores: stores.into_iter().collect(), groups }
     }
 
@@ -65,10 +67,30 @@ impl Will {
 
     pub fn heirs(&self) -> impl Iterator<Item = Heirs> {
         let store = |at: &u8| self.stores.get(usize::from(*at)).copied();
-        self.groups.iter().map(move |(span, places, generation)| Heirs {
+        let told = self.groups.iter().map(move |(span, places, generation)| Heirs {
             span: *span,
             keepers: places.iter().filter_map(store).collect(),
             generation: *generation,
-        })
+        });
+        // The last handover is always named, and a store's generation only grows.
+        let latest = self.groups.iter().map(|it| it.2).max();
+        told.chain(
+            latest.filter(|_| !self.stores.contains(&Heirs::FORGOTTEN)).map(Heirs::forgotten),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_will_that_says_so_has_forgotten_no_heirs() {
+        let (span, heir) = (Span::ALL, NodeId([1; 32]));
+        let named = [Heirs { span, keepers: [heir].into_iter().collect(), generation: 7 }];
+        let will = Will::new(&named);
+        assert_eq!(Vec::from_iter(will.heirs()), named);
+        let old = Will { stores: vec![heir], ..will };
+        assert!(old.heirs().eq(named.into_iter().chain([Heirs::forgotten(7)])));
     }
 }

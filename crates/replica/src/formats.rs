@@ -6,9 +6,11 @@ use serde::Deserialize;
 
 use crate::arrivals::Watermark;
 use crate::generation::Generation;
-use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage};
+use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage, forget_oldest_heirs};
 
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
+/// The same layout, but a store that came from the third has not noted that it may lack heirs.
+const FOURTH_FORMAT: u8 = 4;
 /// It ends before [`Saved::watermark`], and each memory ends in a [`Cut`].
 const THIRD_FORMAT: u8 = 3;
 /// It has no generations.
@@ -85,12 +87,9 @@ impl Saved {
     pub fn decode(bytes: &[u8], directory: &Directory) -> Option<Self> {
         let (&format, body) = bytes.split_first()?;
         let roll = match format {
-            FORMAT => {
-                let (mut saved, here): (Self, _) = codec::decode(body).ok()?;
-                saved.roll.absent.here = here;
-                return Some(saved);
-            }
-            THIRD_FORMAT => return Self::decode_third(body),
+            FORMAT => return Self::decode_fourth(body),
+            FOURTH_FORMAT => return Self::decode_fourth(body).map(Self::doubt_heirs),
+            THIRD_FORMAT => return Self::decode_third(body).map(Self::doubt_heirs),
             SECOND_FORMAT => Vec::new(),
             FIRST_FORMAT => codec::encode(&Roll::default()),
             _ => return None,
@@ -111,6 +110,19 @@ impl Saved {
         let heirs = vec![Heirs::forgotten(generation.previous().into())];
         let rest = Self { generation, heirs, ..Self::upgraded() };
         Some(Self { memories, seen, can_vouch, mended, anchor, roll, ..rest })
+    }
+
+    /// Release 0.2.0 dropped heirs without a note, and had none from before its own upgrade.
+    fn doubt_heirs(mut self) -> Self {
+        self.heirs.insert(0, Heirs::forgotten(self.generation.into()));
+        forget_oldest_heirs(&mut self.heirs);
+        self
+    }
+
+    fn decode_fourth(body: &[u8]) -> Option<Self> {
+        let (mut saved, here): (Self, _) = codec::decode(body).ok()?;
+        saved.roll.absent.here = here;
+        Some(saved)
     }
 
     fn decode_third(body: &[u8]) -> Option<Self> {

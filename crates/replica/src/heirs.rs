@@ -8,11 +8,11 @@
 //! group, whose only keeper is [`Heirs::FORGOTTEN`].
 
 use base::{NodeId, Span};
-use membership::{Heirs, MAX_HEIRS};
+use membership::Heirs;
 
 use crate::context::Context;
 use crate::generation::Generation;
-use crate::memory::{Memory, Past};
+use crate::memory::{Memory, Past, forget_oldest_heirs};
 use crate::note::Standing;
 
 impl Past {
@@ -34,11 +34,7 @@ pub(crate) fn add(all: &mut Vec<Heirs>, memory: &Memory) {
     let named = all.iter().filter(|it| !it.are_forgotten());
     let known: Vec<_> = named.map(|it| (it.span, it.generation.into())).collect();
     all.retain(|it| !Past::of_heirs(it).is_superseded(it.span, &known));
-    if all.len() > MAX_HEIRS {
-        all.sort_by_key(|it| (!it.are_forgotten(), it.generation));
-        let highest = all.drain(..=all.len() - MAX_HEIRS).map(|it| it.generation).max();
-        all.splice(..0, highest.map(Heirs::forgotten));
-    }
+    forget_oldest_heirs(all);
 }
 
 /// Those that `id` names, in its `standing` or in its farewell.

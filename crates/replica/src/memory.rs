@@ -1,7 +1,7 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
 use base::{COPIES, NodeId, Set, Signature, Span, Stamp};
-use membership::{Directory, Group, Heirs, View};
+use membership::{Directory, Group, Heirs, MAX_HEIRS, View};
 use serde::{Deserialize, Serialize};
 use store::Condition;
 
@@ -319,4 +319,13 @@ pub(crate) struct Roll {
     pub fork: Fork,
     /// The arrival clock when the process stopped, if this was its last save.
     pub stopped_at: Option<Stamp>,
+}
+
+/// Leaves no more than a store may name.
+pub(crate) fn forget_oldest_heirs(all: &mut Vec<Heirs>) {
+    if all.len() > MAX_HEIRS {
+        all.sort_by_key(|it| (!it.are_forgotten(), it.generation));
+        let highest = all.drain(..=all.len() - MAX_HEIRS).map(|it| it.generation).max();
+        all.splice(..0, highest.map(Heirs::forgotten));
+    }
 }

@@ -104,7 +104,8 @@ fn newcomers_wait_for_heirs_that_an_earlier_release_did_not_note() {
     }
 }
 
-/// The first three start again with no note of having forgotten any heirs, as release 0.2.0 left them.
+/// The first three start again with no note of having forgotten any heirs, as release 0.2.0 left them
+/// and 0.3.0 saved them again.
 fn forget_without_a_note(world: &mut World) {
     for host in 0..3 {
         let all = world.replica(host).heirs().to_vec();
@@ -114,13 +115,14 @@ fn forget_without_a_note(world: &mut World) {
         let (saved, old) = (world.hosts[host].data.saved.as_mut().unwrap(), codec::encode(&all));
         let at = saved.windows(old.len()).position(|it| it == old).unwrap();
         saved.splice(at..at + old.len(), codec::encode(&named));
+        saved[0] = 4;
         world.start(host);
+        assert!(world.replica(host).heirs().contains(all.last().unwrap()), "it was not read");
     }
     world.until_ready(secs(6.0));
 }
 
 #[test]
-#[should_panic(expected = "can miss")]
 fn newcomers_wait_for_heirs_that_an_earlier_release_forgot_without_a_note() {
     Orphaned::new((0, 600.0), 110, forget_without_a_note).assert_that_the_heirs_end_the_wait();
 }
