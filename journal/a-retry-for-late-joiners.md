@@ -21,4 +21,16 @@ Each remembered message now has a number, which makes an old one 12 bytes and no
 
 **Tests.** `one_who_joins_a_shared_stream…` and `one_who_resumes_into_a_shared_stream…`, which were expected to fail, and `a_shared_stream_passes_a_retry_on_once…` on the real core. None sets up a topic with chapters, whose legs take the same way.
 
-**What is left.** A keeper gives a retry no new arrival within 5 s of the first try. One who subscribes between two such tries is taken to have come after the message, on a stream of its own too.
+## A prompt retry
+
+A keeper gives a retry no new arrival within 5 s of the first try. One who subscribes between two such tries was taken to have come after the message, on a stream of its own too.
+
+| option | verdict |
+|---|---|
+| the arrival says that it is a retry | On paper. Old logs use all eight values of its last three bits, and a second retry would need one more. |
+| the origin holds the retry for 5 s | On paper. The sender's later messages would overtake it. |
+| **the origin publishes it once more, 6 s after its acknowledgement** | Chosen. That is a late retry, which every stream already handles. |
+
+It costs one more request after a failed try that may be kept. A strained node sends none, and any node at most 32 a second.
+The miss remains if the origin restarts in those seconds, has over 4 MiB of such messages waiting, or fails three times more.
+`a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry` fails without it (K6).

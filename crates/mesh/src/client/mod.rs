@@ -11,6 +11,7 @@ mod history;
 mod probe;
 mod publish;
 mod quorum;
+mod repeats;
 mod traces;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use self::history::{History, Outlook, Paging, Recall};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
+use self::repeats::{Repeat, Repeats};
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::{LinkId, Sealed};
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
@@ -38,6 +40,8 @@ use crate::wire::proof::KeyCache;
 
 /// How long keepers are waited for where no user waits.
 const CONSULTATION: Duration = Duration::from_secs(1);
+/// After an outage, all its retries are due to be [repeated](repeats) at once.
+const REPEATS_PER_TICK: usize = 16;
 
 /// What it needs of the rest of the node.
 pub struct Context<'a> {
@@ -118,6 +122,7 @@ enum Purpose {
     Publish(Vec<Call>),
     /// The same, whose errand has heard that no keeper took it.
     Voiding(Vec<Call>, Box<Errand>),
+    Repeat(Repeat),
     History(Box<Paging>),
     /// Another part, with its ticket.
     Inquiry(u64),
@@ -129,6 +134,7 @@ pub struct Client {
     rng: fastrand::Rng,
     errands: Errands<Purpose>,
     bundler: Bundler,
+    repeats: Repeats,
     history: History,
     sessions: Bursts,
     /// The standing queue of our own users' commands.
@@ -138,10 +144,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(mut rng: fastrand::Rng) -> Self {
-        let (bundler, sessions, delay, actions) = Default::default();
+        let (bundler, repeats, sessions, delay, actions) = Default::default();
         let errands = Errands::new(rng.u32(..));
         let history = History::new(rng.clone().fork());
-        Self { rng, errands, bundler, history, sessions, delay, actions }
+        Self { rng, errands, bundler, repeats, history, sessions, delay, actions }
     }
 
     pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
@@ -263,9 +269,18 @@ impl Client {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant, transfer: &Transfer) {
-        self.errands.tick(now, transfer.hidden_queue());
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.net.now;
+        self.errands.tick(now, cx.transfer.hidden_queue());
         self.history.tick(now);
+        self.repeats.tick(now);
+        // They must not add to the overload that made their first tries fail.
+        for _ in 0..if self.is_strained(now) { 0 } else { REPEATS_PER_TICK } {
+            let Some(repeat) = self.repeats.take_due(now) else { break };
+            let work = Work::Store(repeat.record.clone().into());
+            let task = self.task(cx, work, Whom::Any, now + DEADLINE, None);
+            self.errands.start(cx, Purpose::Repeat(repeat), Task { gated: true, ..task });
+        }
     }
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
@@ -395,7 +410,8 @@ impl Client {
                 let (findings, is_whole) = (errand.quorum.into_findings(), result.is_ok());
                 self.actions.push_back(Action::Consulted { call, findings, is_whole });
             }
-            Purpose::Probe => {}
+            Purpose::Repeat(repeat) if result.is_err() => self.repeats.postpone(cx.net.now, repeat),
+            Purpose::Repeat(_) | Purpose::Probe => {}
         }
     }
 
@@ -427,6 +443,14 @@ impl Client {
         result: Result<(), Refusal>,
     ) {
         let Work::Store(bundle) = &errand.task.work else { unreachable!("a publish stores") };
+        let (now, began) = (cx.net.now, errand.task.deadline - DEADLINE);
+        for (&call, record) in calls.iter().zip(bundle.iter()) {
+            if result.is_ok() {
+                self.repeats.on_acknowledged(now, began, call, record);
+            } else if errand.traces.may_be_kept() {
+                self.repeats.on_failed(now, call, record.key());
+            }
+        }
         if result.is_err() && errand.traces.has_cost() {
             let may_be_kept = errand.traces.may_be_kept();
             self.actions.extend(calls.iter().map(|&call| Action::Tried { call, may_be_kept }));
@@ -447,8 +471,7 @@ impl Client {
             return;
         }
         if result.is_ok() {
-            let took = cx.net.now - (errand.task.deadline - DEADLINE);
-            count_publishes(cx.net.counters, calls.len() as u64, errand.hops, took);
+            count_publishes(cx.net.counters, calls.len() as u64, errand.hops, now - began);
             self.bundler.on_acknowledged(cx.net.now, bundle);
             let (bundle, homes) = (bundle.clone(), errand.quorum.copies(COPIES).collect());
             self.actions.push_back(Action::Stored { bundle, homes });

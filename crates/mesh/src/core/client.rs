@@ -62,7 +62,8 @@ impl Core {
     }
 
     pub(super) fn client_tick(&mut self) {
-        self.client.tick(self.now.instant, &self.transfer);
+        let (client, mut cx, _) = self.client();
+        client.tick(&mut cx);
     }
 
     pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {

@@ -71,7 +71,6 @@ fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_six_seconds_later(
 }
 
 #[test]
-#[should_panic(expected = "the stream misses the retry")]
 fn a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry() {
     assert_that_a_stream_between_two_tries_gets_the_retry(0);
 }
