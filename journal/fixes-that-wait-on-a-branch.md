@@ -1,22 +1,28 @@
-# Fixes that wait on a branch
+# Fixes that were taken back, and applied again one at a time
 
-**Problem.** About twenty fixes were ready together as commit 3fa6efac, and its full test run failed. There was no time for another. So the code went back to 244e1f9b's, and the fixes are on the branch `pending-fixes`, with their entries.
-
-| entry on that branch | what it gains |
-|---|---|
-| `notes-that-clear-more` | Five tests of `expired` in vain pass. The untraced case was a store that had lost its state file. |
-| `past-clocks` | Retries complete after wild clocks, and void tries stay void. |
-| `reads-that-gave-up-early`, `ten-thousand-seeds` | Seven of the eight seeds are mended, two of them in the checker. |
-| `a-window-of-starts` | 1,024 streams start in 46 s at slow simulated stores, where 17 did in four minutes. |
-| `budgets-for-quiet-streams` | The aged overload acknowledges 83%, not 54%, in one run each. It still outlasts its load. |
-| `heirs`, and those on rooms | No holes after handovers that 0.2.0 forgot, and nine fixes for rooms. |
-
-## Before it is merged
-
-- `a_node_whose_clock_is_days_off_notifies_of_messages_and_invitations` passed in one run of the suite and failed in the next, at "invite at +2d". It is not traced. A test in `unsent.test.ts` timed out once.
-- It changes the notes of expiry on the wire and on disk, under the same versions. An upgrade one at a time from 244e1f9b refused 30% of publishes, and dropped notification levels. The three releases' data opens.
-- An earlier tuning of the window slowed 10,000 fresh users from 9.7 to 22.9 s. The last was not measured.
-
-The commit that added this entry undid the earlier fixes. Revert it before merging, or the merge leaves them out.
+**Problem.** About twenty fixes were ready together as commit 3fa6efac, and its full test run failed. There was no time for another, so cb95225c took them all back.
+That commit and its branch were then lost. Most of the work survived in 5517dae9.
 
 **Wrong guess:** that seven lines of work could be merged in one late step, each with only its nearby tests.
+
+They had also changed formats under the same versions. So [the formats were pinned](released-formats-are-pinned.md) first this time.
+
+| fix of the core | what became of it |
+|---|---|
+| [heirs that 0.2.0 forgot](heirs.md) | Redone, so that it covers stores that have run 0.3.0 since. |
+| [a standby's partners](ten-thousand-seeds.md) | As it was, and [extended to a relay's twin](a-twins-deposit.md). |
+| [reads that gave up early](reads-that-gave-up-early.md) | As it was. The lost change to streams was written again. |
+| two changes to the trials' checker | As they were. |
+| [a prompt retry](a-retry-for-late-joiners.md) | As it was. |
+
+Two are still lost, and only their figures are left.
+
+| lost fix | what it gained |
+|---|---|
+| a window of starts | 1,024 streams started in 46 s at slow simulated stores, where 17 did in four minutes. An earlier tuning slowed 10,000 fresh users from 9.7 to 22.9 s, and the last was not measured. |
+| budgets for quiet streams | The aged overload acknowledged 83%, not 54%, in one run each. It still outlasted its load. |
+
+## On slow machines
+
+Imitated slow machines shared their cores with builds, and so showed little. With the fixes above, three runs acknowledged 85.8%, 54.3% and 98.5%, at 118, 108 and 117 packets a publish.
+One of 3d626c98 gave 99.5% at 115. In the simulator both acknowledged everything, in two seeds each at the usual costs of a packet and at 1.7 times those.

@@ -316,3 +316,28 @@ The rows that only their author had checked, just above, are as described.
 - With one sender three minutes fast, a newcomer was shown a deleted message for 306 s once its deletion had expired. Before rooms asked the network, a like run gave 22 s.
 
 **Wrong guess:** that a restarted home, which now claims to have held everything for less long, would let readers miss an island's messages. In 24 runs with all the rest restarted at the meeting, none did.
+
+## The review of the changes since 244e1f9b
+
+It covers 244e1f9b to d7573518, and ae9c34e8, and was made by a model that wrote none of them. It went by reading alone, and left out the new tests in `readers/patience.rs` and `own_clock.rs`.
+
+| test | what had happened | verdict |
+|---|---|---|
+| `…forgot_without_a_note` | Its stores now start from the format of 0.2.0, not from today's with the note cut out. | A justified set-up, with the same assertion. The old one stood for a store that an unreleased build had upgraded, which is not mended. |
+| `a_reader_is_told_once…` | One cursor's warning is demanded 10 s later. | Its timing changed, rightly: nothing was lost at the old time, and it now demands both messages then. |
+| `past_a_hundredth_of_the_cap…` | A note has one more field. | As strict: all three are compared exactly. |
+| `a_message_is_hidden_on_time…` | Five notes take 278 bytes, not 237. | Still exact: 8 more for each note, and 1 for their floor. |
+| `an_outline_stays_short…` | Its bound is the product's, which rose from 64 to 2,048 parts. | Weaker on joining: 2 cases have more parts than the bound, where about 400 had. A new test adds one. |
+| the other tests no longer expected to fail | lost only that mark | Stricter. |
+| the trials' excuse for growth | covers only catch-ups, within 3 s of a new place | Narrower in what it excuses, but still looser than having none. |
+| the trials' record of a loss | is no longer dropped because an earlier fault is over | It excuses more waits, rightly: the loss was real. |
+| the golden bytes | were written anew | **They no longer pin the wire of 244e1f9b.** |
+
+**Found in the product, and not mended.** No release has notes or levels, so the first three touch only unreleased builds.
+
+- `Expired`, `Outline` and `Question::Expired` changed their bytes under the same protocol number. A node of 244e1f9b links, but the two cannot read each other's notes, in a page or at the end of a catch-up.
+- `Expired` is also in the log's manifest, its notes and the saved floors. Those of 244e1f9b do not decode, and its manifest counts as damaged.
+- Levels of notification that 244e1f9b saved are not carried over.
+- The command line says "removed" of a room that its user has left.
+
+Among nodes of one build, no new way was found to lose a message, hide an expiry, double a retry or panic.
