@@ -114,6 +114,21 @@ class Retries(TestCase):
             proxied.send(room, "once")
             self.assertEqual((proxy.successes, [it.text for it in direct.messages(room).messages]), (2, ["once"]))
 
+    def test_a_first_try_that_comes_after_its_retry_undoes_no_later_edit(self) -> None:
+        token, held = store.add_user(), list[Request]()
+
+        def hold_first(request: Request) -> Answer:
+            held.append(request)
+            return request.forward(store) if len(held) > 1 else None
+
+        with Rooms(store.api, token) as direct, serve(hold_first) as url, Rooms(url, token) as proxied:
+            room = direct.create("Garden")
+            message = direct.send(room, "meet at 3").id
+            proxied.edit(room, message, "meet at 5")
+            proxied.edit(room, message, "meet at 7")
+            held[0].forward(store)
+            self.assertEqual([it.text for it in direct.messages(room).messages], ["meet at 7"])
+
     def test_a_create_whose_answer_is_lost_makes_no_second_room(self) -> None:
         with serve(LosesFirstSuccess(store)) as url, Rooms(url, store.add_user()) as rooms:
             self.assertRaises(Unconfirmed, rooms.create, "Garden")

@@ -1,5 +1,7 @@
 """The calls under `/v1/chat/`."""
 
+import itertools
+import secrets
 from typing import TypeVar
 
 import msgspec
@@ -24,7 +26,12 @@ class Calls:
         if len(body) > MAX_BODY:
             raise TooLarge("a call holds at most 1 MiB")
         key = None if fields.get("key") is None else str(fields["key"])
-        return retry(self.http, lambda: self.http.request(answer, f"chat/{call}", body), self.patience, effect, key)
+        call_id, numbers = secrets.token_hex(8), itertools.count(1)
+
+        def attempt() -> T:
+            return self.http.request(answer, f"chat/{call}", body, {"Ledgerpost-Try": f"{call_id}/{next(numbers)}"})
+
+        return retry(self.http, attempt, self.patience, effect, key)
 
     def pick(self, field: str, answer: type[T], call: str, effect: Effect, /, **fields: object) -> T:
         """Returns one field of the answer."""

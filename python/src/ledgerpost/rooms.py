@@ -115,7 +115,7 @@ class Rooms:
     def send(self, room: str, text: str, *, reply_to: str | None = None, key: str | None = None) -> RoomMessage:
         """Returns once three stores hold the message.
 
-        Sends with one `key` and text are one message, unless the account is renamed or removed between them.
+        Sends with one `key` and text are one message, unless the account is renamed between them.
         The client's own retries need none.
         """
         key = secrets.token_hex(16) if key is None else key

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{Method, Uri};
+use axum::http::{HeaderMap, Method, Uri};
 use axum::response::Response;
 use client::wire::{CONNECTION, HEARTBEAT, Tag};
 use client::{Code, Refusal};
@@ -28,9 +28,17 @@ const MAX_CALLS: usize = 64;
 
 type Fields = Map<String, Value>;
 
-pub async fn call(session: Session, uri: Uri, body: Body) -> Result<Json<Value>> {
+pub async fn call(
+    session: Session,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>> {
     let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
+    if let Some(attempt) = headers.get("ledgerpost-try") {
+        session.check_attempt(attempt.to_str().unwrap_or_default().parse()?)?;
+    }
     Ok(Json(session.caller().call(call).await?))
 }
 

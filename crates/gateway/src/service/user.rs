@@ -1,5 +1,7 @@
 //! One user of a running node, with all that they hold.
 
+mod retried;
+
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -35,6 +37,7 @@ pub struct User {
     pub(super) streams: Option<Arc<Share>>,
     /// The bytes of the longest page lately.
     pub(super) recent_page: AtomicUsize,
+    retried: Arc<retried::Retried>,
     is_revoked: AtomicBool,
     /// Those of open sessions.
     mailboxes: Mutex<Vec<Weak<Mailbox>>>,
@@ -70,6 +73,7 @@ impl User {
             backlogs: share(&pools.backlogs, pools.in_flight.quarter()),
             buffers: buffers(),
             streams: buffers(),
+            retried: Arc::default(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),
@@ -93,6 +97,7 @@ impl User {
             backlogs: self.backlogs.clone(),
             buffers: self.buffers.clone(),
             streams: self.streams.clone(),
+            retried: self.retried.clone(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),
