@@ -4,7 +4,7 @@
 
 **Cause.** A message names its author's purges, and its id covers those. The retry named one more, and so was a new message that came after the purge.
 
-**Fix.** Once an account has been purged or removed, its node lists what it had sent before. A `send` with a key is signed with each earlier set of purges, and if that gives one of those ids, it is that message.
+**Fix.** Once an account has been purged or removed, even if that was undone, its node lists what it had sent before. A `send` with a key is signed with each earlier set of purges, and if that gives one of those ids, it is that message.
 Leaving the purges out of the id would need a new kind of message, which 3d626c98 could not read.
 
 **Cost.** One listing of that account's messages after each start and each purge, their ids in memory, and a signature for each earlier purge. Others pay nothing.

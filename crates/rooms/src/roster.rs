@@ -11,7 +11,7 @@
 //! and then the moderators. Grants are judged from the top down, so no verdict depends on itself.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use base::MessageId;
 
@@ -137,6 +137,10 @@ impl Person {
         &self.beaten
     }
 
+    pub fn has_had_grant(&self) -> bool {
+        !self.grants.is_empty()
+    }
+
     /// Whether they have had a role above this one.
     pub fn was_above(&self, role: Role) -> bool {
         self.grants.iter().any(|it| it.rank.role > role)
@@ -209,6 +213,8 @@ pub(crate) struct Roster {
     pub lasting: Ids,
     /// The lists of the messages that removals let stay.
     sparing: Ids,
+    /// Those whom anybody else has tried to remove, whether or not that counts.
+    pub accused: BTreeSet<AccountId>,
     /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
     pub epoch: MessageId,
 }
@@ -223,7 +229,10 @@ impl Roster {
                     judge.resignations.entry(record.author).or_default().push((record.id, removal));
                 }
                 Act::Presence(_) | Act::Key(_) | Act::OldKeys { .. } => {}
-                _ => {
+                act => {
+                    if let Act::Remove(removal) = act {
+                        judge.accused.insert(removal.who);
+                    }
                     judge.under.entry((record.author, record.body.under)).or_default().push(record)
                 }
             }
@@ -275,6 +284,7 @@ struct Judge<'a> {
     valid: Ids,
     lasting: Ids,
     sparing: Ids,
+    accused: BTreeSet<AccountId>,
     departures: Ids,
 }
 
@@ -299,8 +309,8 @@ impl<'a> Judge<'a> {
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
         let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
-        let Self { people, deleted, valid, lasting, sparing, .. } = self;
-        Roster { people, about, deleted, valid, lasting, sparing, epoch }
+        let Self { people, deleted, valid, lasting, sparing, accused, .. } = self;
+        Roster { people, about, deleted, valid, lasting, sparing, accused, epoch }
     }
 
     /// The removals that end a grant: those from above, and its holder's own that all of those name.

@@ -106,10 +106,7 @@ impl<'a, E> Draft<'a, E> {
 
     /// Publishes those of these records again that the node has only read. They go before the others.
     pub fn confirm(&mut self, ids: &Ids) {
-        let room = self.room;
-        let can_seal =
-            room.address.kind != Kind::Private || room.roster.has_member(self.account.id());
-        let mut read: Vec<_> = room.only_read(ids).filter(|it| can_seal || it.is_plain()).collect();
+        let mut read: Vec<_> = self.room.only_read(ids).collect();
         read.sort_by_key(|it| matches!(it.body.act, Act::Remove(_)));
         self.records.splice(..0, read.into_iter().cloned());
     }
@@ -125,10 +122,10 @@ impl<'a, E> Draft<'a, E> {
     }
 
     /// Says that the account is in the room or has left, unless the log says so and will for long.
-    /// With `is_news`, that outranks what it has said through other nodes.
+    /// With `is_news` it always does, which outranks failed tries and what it has said through other nodes.
     pub fn presence(&mut self, is_in: bool, after: &Ids, is_news: bool) {
         let (id, node, name) = (self.account.id(), self.cx.network.node, &self.account.name);
-        let own = self.room.presences(id).find(|it| is_news || it.1.node == node);
+        let own = self.room.presences(id).find(|it| !is_news && it.1.node == node);
         let is_same =
             |it: &Presence| (it.node, &it.name, it.is_in, &it.after) == (node, name, is_in, after);
         if let Some((record, ..)) = own.filter(|it| is_same(it.1)) {

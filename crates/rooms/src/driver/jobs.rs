@@ -4,7 +4,7 @@
 //! a turn, and then cross as they would through different nodes. Messages leave side by side, in the order
 //! in which they were asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -85,7 +85,30 @@ impl Turn {
     }
 }
 
+/// A resignation voids the messages that it does not name, so each waits for its account's earlier jobs
+/// of the other side.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    Sending,
+    Resigning,
+}
+
+impl Side {
+    fn opposite(self) -> Self {
+        if self == Self::Sending { Self::Resigning } else { Self::Sending }
+    }
+}
+
 impl<E> Job<E> {
+    fn side(&self) -> Option<Side> {
+        match self.task {
+            Task::Act(Action::Send { .. }) | Task::Confirm(_, Done::Sent(_)) => Some(Side::Sending),
+            Task::Act(Action::Leave) => Some(Side::Resigning),
+            Task::Act(Action::SetRole(who, _)) if who == self.account => Some(Side::Resigning),
+            _ => None,
+        }
+    }
+
     pub fn link_key(&self) -> Option<Identity> {
         let Task::Join(key) = &self.task else { return None };
         key.map(|seed| Identity::from_seed(seed.0))
@@ -226,7 +249,14 @@ impl<E: Clone> Space<E> {
         let mut turn = Turn::default();
         jobs.iter().for_each(|job| turn.update(job));
         let (mut finished, mut is_send_held) = (Vec::new(), false);
+        let mut earlier = BTreeSet::new();
         for job in &mut jobs {
+            if let Some(side) = job.side() {
+                earlier.insert((job.account, side));
+                if earlier.contains(&(job.account, side.opposite())) {
+                    continue;
+                }
+            }
             if !(is_send_held && job.is_waiting_send()) {
                 let account = accounts.get(&job.account).ok_or(Error::NoAccount);
                 if let Err(error) = account.and_then(|it| self.advance(cx, job, it, &mut turn)) {
@@ -377,8 +407,14 @@ impl<E: Clone> Space<E> {
         if let Some(need) =
             messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
         {
+            // An import can add to a topic that the room has left. All those together cost as much as one more.
+            let left = self.topics.values().filter(|it| it.open_until.is_none()).count();
+            let now_and_then = match need {
+                Need::Within(age) => Need::Within(PATIENCE + age * left as u32),
+                _ => Need::Any,
+            };
             for topic in self.topics.values_mut() {
-                let need = if topic.open_until.is_some() { need } else { Need::Any };
+                let need = if topic.open_until.is_some() { need } else { now_and_then };
                 is_read &= topic.feed.require(cx, job.number, need).map_err(Error::Network)?;
             }
         }

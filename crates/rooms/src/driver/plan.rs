@@ -91,6 +91,15 @@ impl<'a, E> Draft<'a, E> {
 
     fn act(&mut self, action: &Action, listed: &Listed) -> Result<Option<Outcome>, Error<E>> {
         let me = self.account.id();
+        // Readers cannot tell a change from before its node's revocation from a later one.
+        let is_own_affair = match *action {
+            Action::CatchUp | Action::Refresh | Action::Leave => true,
+            Action::Purge(who) => who == me,
+            Action::Delete(id) => listed.get(&id) == Some(&me),
+            Action::Describe { open, .. } => open == Some(true),
+            _ => false,
+        };
+        self.check_heard(is_own_affair || self.room.is_open())?;
         match *action {
             Action::Send { ref content, ref key } => return self.send(content, key.as_deref()),
             Action::MakeLink => return Ok(Some(Outcome::Done(Done::Link(self.link()?.into())))),
@@ -372,8 +381,23 @@ impl<'a, E> Draft<'a, E> {
             .then(|| self.change(Act::Unban(beaten.iter().take(MAX_VOID).copied().collect())));
         let changes = self.lists(changes.chain(beaten.iter().copied()).chain(lifting), Act::List);
         let messages = self.lists(messages.keys().copied(), Act::List);
-        let salt = self.cx.rng.bytes();
+        let salt = self.removal_salt(who);
         self.change(Act::Remove(Removal { who, sanction, changes, messages, salt }));
+    }
+
+    /// While nothing about `who` has changed, a retry is the same record. So a failed try that is stored
+    /// late undoes nothing that has followed the retry.
+    fn removal_salt(&self, who: AccountId) -> [u8; 16] {
+        let about = self.room.records().filter(|it| match &it.body.act {
+            Act::Grant { to, .. } | Act::Remove(Removal { who: to, .. }) => *to == who,
+            _ => false,
+        });
+        let known: Ids = about.map(|it| it.id).collect();
+        crypto::hash(
+            "ledgerpost 3 removal salt",
+            &(self.account.key.seed(), self.room.id, who, known),
+        )
+        .0
     }
 
     fn changes_of(&self, who: AccountId) -> impl Iterator<Item = RecordId> + use<'a, E> {
@@ -470,10 +494,8 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn check_sender(&self) -> Result<(), Error<E>> {
-        if self.person(self.account.id()).role() < self.room.role_to_send() {
-            return Err(Error::Role);
-        }
-        self.check_heard(self.room.is_open())
+        let may_send = self.person(self.account.id()).role() >= self.room.role_to_send();
+        may_send.then_some(()).ok_or(Error::Role)
     }
 
     fn check_heard(&self, is_open: bool) -> Result<(), Error<E>> {

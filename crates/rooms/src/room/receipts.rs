@@ -4,6 +4,8 @@
 //! only once this node has had a publish of it acknowledged, or has read another node's receipt for one.
 //! A receipt follows an acknowledgement, and so proves it though the receipt itself may be lost.
 
+use std::collections::BTreeMap;
+
 use base::{NodeId, Stamp};
 
 use super::{Part, Room};
@@ -12,6 +14,8 @@ use crate::record::{Act, Change, Ids, Signed};
 
 /// Receipts may come before their records. Forgetting one costs only a publish.
 const MAX_EARLY: usize = 1 << 14;
+/// An author's void removals and their lists are passed on if they are no more. A modified node can make any number.
+const MAX_VOID: usize = 32;
 
 impl Room {
     /// A publish of these records, or of credentials of `node`, was acknowledged with this time.
@@ -51,6 +55,7 @@ impl Room {
 
     pub(super) fn find_unconfirmed(&self) -> Ids {
         let (roster, current) = (&self.roster, self.keyring.current.map(|it| it.id()));
+        let void = self.void_removals();
         let counts = |record: &&Signed<Change>| match &record.body.act {
             Act::Key(key) => Some(key.id) == current && roster.has_member(record.author),
             Act::OldKeys { under, .. } => {
@@ -58,9 +63,24 @@ impl Room {
             }
             // Each closer builds only on its own.
             Act::Closing { .. } => false,
-            _ => roster.rests_on(record.id),
+            _ => roster.rests_on(record.id) || void.contains(&record.id),
         };
         let read = self.records().filter(|it| !self.stored.contains_key(&it.id));
         read.filter(counts).map(|it| it.id).collect()
+    }
+
+    /// With their lists. Later changes rest on these too, since one that they do not name can come to count.
+    fn void_removals(&self) -> Ids {
+        let mut by_author = BTreeMap::<_, Vec<RecordId>>::new();
+        for Signed { id, author, body, .. } in self.records() {
+            if let Act::Remove(removal) = &body.act
+                && !self.roster.valid.contains(id)
+                && self.roster.person(*author).has_had_grant()
+            {
+                let lists = removal.changes.iter().chain(&removal.messages);
+                by_author.entry(author).or_default().extend(lists.chain([id]));
+            }
+        }
+        by_author.into_values().filter(|it| it.len() <= MAX_VOID).flatten().collect()
     }
 }

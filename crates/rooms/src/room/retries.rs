@@ -16,8 +16,8 @@ pub(super) struct EarlierPosts {
 impl Room {
     /// Whether its kept messages must be [listed](Self::list_own) before `account` can retry one.
     pub(crate) fn must_list_own(&self, account: AccountId) -> bool {
-        let purges = self.roster.person(account).purges();
-        self.earlier.get(&account).map_or(!purges.is_empty(), |it| it.purges != purges)
+        let is_stale = |it: &EarlierPosts| it.purges != self.roster.person(account).purges();
+        self.earlier.get(&account).map_or(self.roster.accused.contains(&account), is_stale)
     }
 
     pub(crate) fn list_own<'a>(

@@ -470,3 +470,18 @@ fn a_direct_message_to_one_who_has_left_brings_them_one_new_request() {
         assert!(sent.iter().all(|id| world.nodes[bob.node].kept[&(room, *id)].1));
     }
 }
+
+#[test]
+fn a_message_that_is_sent_just_before_a_leave_stays_and_one_just_after_is_refused() {
+    for gap in 0..12 {
+        let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(Kind::Private, &all);
+        let calls = [send("bye"), Action::Leave, send("too late")].map(|action| {
+            world.run(SECOND / 20 * gap);
+            world.start(bob, Request::In(room, action))
+        });
+        let refusals = calls.map(|call| world.finish(call).err());
+        assert_eq!(refusals, [None, None, Some(Error::NotMember)]);
+        world.all_see(&[ada], room, &["bye"]);
+    }
+}

@@ -194,3 +194,21 @@ fn a_newcomer_reads_what_was_sent_under_the_80_keys_of_a_moderator_who_is_out() 
         assert_eq!(world.texts(cy, room).len(), 80);
     }
 }
+
+#[test]
+fn a_page_brings_a_message_that_was_imported_long_after_the_room_had_moved() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    let topic = Modified::of(&world, ada, room).topics(&world)[1].id();
+    world.nodes[bob.node].is_cut_off = true;
+    world.nodes[cy.node].is_cut_off = true;
+    world.nodes[ada.node].lag = RETENTION;
+    world.say(ada, room, "apart");
+    let apart = world.topics.get_mut(&topic).unwrap().pop();
+    world.nodes[bob.node].is_cut_off = false;
+    world.act(ada, room, remove(cy));
+    world.run(120 * SECOND);
+    world.topics.get_mut(&topic).unwrap().extend(apart);
+    world.act(bob, room, Action::CatchUp);
+    assert_eq!(world.texts(bob, room), ["apart"]);
+}

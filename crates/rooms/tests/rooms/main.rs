@@ -4,6 +4,7 @@ mod accounts;
 mod bounds;
 mod joining;
 mod keys;
+mod model;
 mod moderation;
 mod modified;
 mod overruled;

@@ -220,3 +220,43 @@ fn a_deletion_outlives_a_retry_whether_or_not_its_sender_knows_of_it() {
         world.all_see(&[cy], room, &[]);
     }
 }
+
+#[test]
+fn a_revoked_node_changes_nothing_but_lets_its_users_take_their_messages_and_leave() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Public, &all);
+    world.act(ada, room, appoint(bob, Role::Owner));
+    let [own, others] = [bob, cy].map(|who| world.say(who, room, "hello"));
+    world.revoke(bob.node);
+    let rename = Action::Describe { name: Some("spam".into()), description: None, open: None };
+    let promote = appoint(cy, Role::Moderator);
+    for action in [rename, promote, ban(cy), Action::Purge(cy.id), Action::Delete(others)] {
+        assert_eq!(world.try_to(bob, room, action), Err(Error::Uninvited));
+    }
+    [Action::Delete(own), Action::Leave].into_iter().for_each(|it| _ = world.act(bob, room, it));
+}
+
+/// Changes have no time, and any member's node renews them. So readers cannot tell it from an earlier ban.
+#[test]
+#[should_panic(expected = "the ban counts")]
+fn a_moderator_on_a_revoked_and_modified_node_bans_nobody() {
+    let (mut world, all @ [ada, mal, cy]) = World::of(["Ada", "Mal", "Cy"]);
+    let room = world.room(Kind::Public, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.revoke(mal.node);
+    Modified::of(&world, mal, room).ban(&mut world, cy.id);
+    world.run(SECOND);
+    assert_ne!(world.standing(cy, room), Some(Standing::Banned), "the ban counts");
+}
+
+#[test]
+fn a_retry_is_the_same_message_though_a_purge_before_it_was_undone() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(mal, room, Action::Purge(bob.id));
+    let first = world.act(bob, room, keyed("once"));
+    world.act(ada, room, undo(mal));
+    world.restart(bob.node);
+    assert_eq!(world.act(bob, room, keyed("once")), first);
+}

@@ -111,3 +111,36 @@ fn an_undo_leaves_what_another_has_asked_for_too() {
     assert_eq!(world.role(bob, room), Some(Role::Member));
     assert!(!world.nodes[ada.node].driver.room(ada.id, room).unwrap().is_banned(di.id));
 }
+
+#[test]
+fn a_failed_ban_that_is_stored_late_undoes_nothing_that_followed_its_retry() {
+    for kind in [Kind::Public, Kind::Private] {
+        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(kind, &all);
+        world.run(SECOND);
+        world.nodes[ada.node].mishap = Some(Mishap { after: 0, witnesses: vec![cy.node] });
+        assert!(world.try_to(ada, room, ban(bob)).is_err());
+        world.nodes[cy.node].is_cut_off = true;
+        world.act(ada, room, ban(bob));
+        world.act(ada, room, Action::Unban(bob.id));
+        world.admit(ada, room, bob);
+        world.say(bob, room, "back");
+        world.nodes[cy.node].is_cut_off = false;
+        world.run(60 * SECOND);
+        world.all_see(&all, room, &["back"]);
+        assert_eq!(world.names(cy, room), ["Ada", "Bob", "Cy"]);
+    }
+}
+
+/// A resignation would have to list his messages, which his node may no longer be able to read.
+#[test]
+#[should_panic(expected = "he is listed again")]
+fn one_who_has_left_a_private_room_after_his_removal_stays_out_when_that_is_undone() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(mal, room, remove(bob));
+    world.act(bob, room, Action::Leave);
+    world.act(ada, room, undo(mal));
+    assert_eq!(world.names(ada, room), ["Ada"], "he is listed again");
+}

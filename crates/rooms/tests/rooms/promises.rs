@@ -351,10 +351,8 @@ fn target(action: &Action) -> Option<AccountId> {
 }
 
 fn run(kind: Kind) -> Counts {
-    let seeds = std::env::var("ROOMS_SEEDS").unwrap_or("0..25".into());
-    let (from, to) = seeds.split_once("..").expect("ROOMS_SEEDS is FROM..TO");
     let mut counts = Counts::default();
-    for seed in from.parse().unwrap()..to.parse().unwrap() {
+    for seed in seeds("0..25") {
         println!("seed {seed}");
         let mut trial = Trial::new(seed, kind);
         trial.storm();

@@ -3,6 +3,7 @@
 use rooms::record::Role;
 use rooms::*;
 
+use crate::modified::Modified;
 use crate::world::*;
 
 /// The request fails at a publish that only `witness` gets to read, after so many that succeed.
@@ -152,4 +153,50 @@ fn a_receipt_spares_others_a_publish_even_after_their_restart() {
     world.say(bob, room, "hello");
     world.run(60 * SECOND);
     assert_eq!(world.traffic().0, before + 1);
+}
+
+#[test]
+fn a_void_leave_that_one_node_has_read_ends_no_later_grant() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    fail(&mut world, bob, Request::In(room, Action::Leave), 0, cy);
+    world.act(ada, room, remove(bob));
+    world.run(40 * SECOND);
+    world.admit(ada, room, bob);
+    world.run(40 * SECOND);
+    assert_eq!(world.names(cy, room), ["Ada", "Bob", "Cy"]);
+}
+
+#[test]
+fn a_join_outranks_a_failed_leave_that_only_another_node_has_read() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let link = world.link(ada, room);
+    fail(&mut world, bob, Request::In(room, Action::Leave), 0, ada);
+    world.enter(bob, Request::Join(link));
+    assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+}
+
+#[test]
+fn a_removed_members_node_passes_on_a_sealed_change_and_gains_no_key_by_it() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &[ada, bob]);
+    fail(&mut world, ada, Request::In(room, Action::Invite(cy.id)), 0, bob);
+    world.act(ada, room, remove(bob));
+    world.run(40 * SECOND);
+    assert!(world.members(ada, room).iter().any(|it| it.account == cy.id));
+    world.say(ada, room, "secret");
+    assert_eq!(Modified::of(&world, bob, room).can_read(&world), [].into());
+}
+
+/// Anybody can sign such records, so others would pay for a flood if they passed them on.
+#[test]
+#[should_panic(expected = "nodes differ")]
+fn nodes_agree_on_a_members_failed_deletion_that_is_never_retried() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Public, &all);
+    let message = world.say(bob, room, "typo");
+    fail(&mut world, bob, Request::In(room, Action::Delete(message)), 0, cy);
+    world.run(60 * SECOND);
+    assert_eq!(world.texts(ada, room), world.texts(cy, room), "nodes differ");
 }

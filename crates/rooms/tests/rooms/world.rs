@@ -494,6 +494,13 @@ impl World {
     }
 }
 
+/// The `usual` ones, unless `ROOMS_SEEDS` names others.
+pub fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("ROOMS_SEEDS").unwrap_or(usual.into());
+    let (from, to) = seeds.split_once("..").expect("ROOMS_SEEDS is FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
 fn covers(scope: Scope, message: &Message) -> bool {
     match scope {
         Scope::All => true,
