@@ -107,8 +107,8 @@ fn one_who_leaves_keeps_their_messages_there_and_nothing_on_their_node() {
         world.act(bob, room, Action::Leave);
         world.all_see(&[ada], room, &["bye"]);
         assert_eq!(world.members(ada, room).len(), 1);
-        // The account, and the cursor of its inbox.
-        assert_eq!((world.nodes[bob.node].disk.len(), world.nodes[bob.node].kept.len()), (2, 0));
+        // The account, the cursor of its inbox, and the operator's blocks.
+        assert_eq!((world.nodes[bob.node].disk.len(), world.nodes[bob.node].kept.len()), (3, 0));
     }
 }
 
