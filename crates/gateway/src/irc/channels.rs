@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use ::client::Refusal;
 use ::client::wire::{Notice, Request, Tag};
-use base::Key;
+use base::{Key, Stamp};
+use futures_util::FutureExt;
 
 use super::caps::Cap;
 use super::client::Client;
@@ -38,6 +39,13 @@ struct Seat {
     /// Where the answer to `JOIN` goes, until the subscription is live.
     joining: Option<Batch>,
     flow: Flow,
+}
+
+/// The answer to a `MARKREAD`.
+pub struct Marked {
+    label: Label,
+    channel: Channel,
+    read: Result<Option<Stamp>, Refusal>,
 }
 
 /// What the client was last told of a channel.
@@ -86,21 +94,30 @@ impl Client {
         }
     }
 
-    pub(super) fn mark_read(&self, params: &[&str], out: &mut Output) {
+    pub(super) fn mark_read(&mut self, params: &[&str], label: Label, out: &mut Output) {
         let Some(name) = params.first() else {
-            return out.fail("MARKREAD", "NEED_MORE_PARAMS", &[MARK_USAGE]);
+            return out.respond(label, |out| out.fail("MARKREAD", "NEED_MORE_PARAMS", &[MARK_USAGE]));
         };
         match (Channel::parse(name), params.get(1).map(|it| parse_timestamp(it))) {
             (None, _) | (_, Some(None)) => {
-                out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE])
+                out.respond(label, |out| out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE]))
             }
             (Some(channel), time) => {
-                match self.session.mark_on_trail(channel.id(&self.session), time.flatten()) {
-                    Ok(read) => out.read_mark(channel.name(), read),
-                    Err(refusal) => out.refuse("MARKREAD", channel.name(), &refusal),
-                }
+                let topic = channel.id(&self.session);
+                let read = self.session.mark_on_trail(topic, time.flatten());
+                let saved = self.session.save_marks(topic);
+                let answer = move |saved: Result<_, _>| Marked { label, channel, read: saved.and(read) };
+                self.marking = Some(saved.map(answer).boxed());
             }
         }
+    }
+
+    pub(super) fn on_marked(&mut self, Marked { label, channel, read }: Marked, out: &mut Output) {
+        self.marking = None;
+        out.respond(label, |out| match read {
+            Ok(read) => out.read_mark(channel.name(), read),
+            Err(refusal) => out.refuse("MARKREAD", channel.name(), &refusal),
+        });
     }
 
     pub(super) fn part(&mut self, names: &str, reason: &[&str], out: &mut Output) {

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 
 use ::client::wire::Tag;
+use futures_util::future::BoxFuture;
 
-use super::channels::Channels;
+use super::channels::{Channels, Marked};
 use super::history::{Edge, Query};
 use super::input::Command;
 use super::output::Output;
@@ -29,6 +30,8 @@ pub struct Client {
     pub(super) queries: VecDeque<Query>,
     /// One for each channel, the latest first.
     pub(super) edges: Vec<Edge>,
+    /// A read mark on its way to the disk.
+    pub(super) marking: Option<BoxFuture<'static, Marked>>,
     last_tag: Tag,
 }
 
@@ -43,6 +46,7 @@ impl Client {
             publishes,
             queries,
             edges,
+            marking: None,
             last_tag,
         }
     }
@@ -50,6 +54,7 @@ impl Client {
     pub fn is_idle(&self) -> bool {
         self.publishes.is_empty()
             && self.queries.is_empty()
+            && self.marking.is_none()
             && !self.channels.is_joining()
             && !self.rooms.is_busy()
     }
@@ -89,7 +94,7 @@ impl Client {
             ("PART", [names, reason @ ..]) => {
                 out.respond(label, |out| self.part(names, reason, out))
             }
-            ("MARKREAD", params) => out.respond(label, |out| self.mark_read(params, out)),
+            ("MARKREAD", params) => self.mark_read(params, label, out),
             (verb, params) => out.respond(label, |out| info::answer(verb, params, self, out)),
         }
         Ok(())

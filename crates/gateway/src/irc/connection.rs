@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -70,6 +71,9 @@ impl Connection {
                     }
                 }
                 event = client.rooms.next() => client.rooms.on_event(event, &mut self.out),
+                Some(marked) = OptionFuture::from(client.marking.as_mut()) => {
+                    client.on_marked(marked, &mut self.out);
+                }
                 () = sleep_until(echo_due.unwrap_or(heard)), if echo_due.is_some() => {
                     client.answer_publishes(&mut self.out);
                 }

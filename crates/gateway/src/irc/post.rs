@@ -4,6 +4,7 @@ use base::{Message, NodeId, Stamp};
 
 use super::caps::{Cap, Caps};
 use super::{MAX_LINE, names};
+use crate::service::chat::lines::{LineId, Origin};
 
 /// One payload of short lines must not flood a channel.
 pub const MAX_LINES: usize = 50;
@@ -17,7 +18,8 @@ const FORMATTING: [char; 10] =
 
 pub struct Post {
     time: String,
-    msgid: String,
+    /// Of its first lines. Clients drop a line whose id they have seen, so no two are alike.
+    ids: Vec<String>,
     /// Whole lines without tags.
     lines: Vec<String>,
 }
@@ -28,15 +30,33 @@ impl Post {
         let source =
             names::source(&message.sender, message.verified.then_some(&message.origin), here);
         let (channel, key) = (["#", topic].concat(), message.key);
-        Self::of([&source, "PRIVMSG", &channel], &message.payload, key.sent_at, names::msgid(key))
+        let post = Self::of([&source, "PRIVMSG", &channel], &message.payload, key.sent_at);
+        Self { ids: vec![names::msgid(key)], ..post }
     }
 
-    pub(super) fn of(
-        [source, verb, target]: [&str; 3],
-        payload: &[u8],
-        at: Stamp,
-        msgid: String,
-    ) -> Self {
+    /// Each line has an id, so that it can be deleted. A reaction is cut to one.
+    pub(super) fn in_room(head: [&str; 3], text: &str, at: Stamp, of: Origin) -> Self {
+        let mut post = Self::of(head, text.as_bytes(), at);
+        if matches!(of, Origin::Reaction(_)) {
+            post.lines.truncate(1);
+        }
+        post.ids.extend((0..post.lines.len()).map(|index| LineId { of, index }.to_string()));
+        post
+    }
+
+    /// The most that a room's message with this text takes, whatever the names in its lines. Unless it
+    /// `is_plain`, a quote or a file stands before the text.
+    pub fn most_lines(text: &str, is_plain: bool) -> usize {
+        /// Of a source, a verb and a target.
+        const LONGEST_START: usize = 170;
+        const NOTE_LINES: usize = 3;
+        let longest = format!("(delayed) (edited) {text} [{:032}]", 0);
+        let (lines, rest) = wrap(&" ".repeat(LONGEST_START), &longest);
+        let notes = usize::from(!rest.is_empty()) + if is_plain { 0 } else { NOTE_LINES };
+        (lines.len() + notes).min(MAX_LINES + 1)
+    }
+
+    fn of([source, verb, target]: [&str; 3], payload: &[u8], at: Stamp) -> Self {
         let start = [":", source, " ", verb, " ", target, " :"].concat();
         let note = |note: String| [&start, "[", &note, "]\r\n"].concat();
         let lines = match str::from_utf8(payload) {
@@ -50,7 +70,7 @@ impl Post {
                 }
             },
         };
-        Self { time: names::time(at), msgid, lines }
+        Self { time: names::time(at), ids: Vec::new(), lines }
     }
 
     /// Roughly the bytes that it takes, or that it is written as.
@@ -61,12 +81,12 @@ impl Post {
 
     pub(super) fn write(&self, text: &mut String, caps: Caps) {
         for (index, line) in self.lines.iter().enumerate() {
-            // Clients drop a line whose id they have seen, so only the first has it.
-            match (caps.has(Cap::ServerTime), caps.has(Cap::MessageTags) && index == 0) {
-                (true, true) => text.extend(["@time=", &self.time, ";msgid=", &self.msgid, " "]),
-                (true, false) => text.extend(["@time=", &self.time, " "]),
-                (false, true) => text.extend(["@msgid=", &self.msgid, " "]),
-                (false, false) => {}
+            let id = self.ids.get(index).filter(|_| caps.has(Cap::MessageTags));
+            match (caps.has(Cap::ServerTime), id) {
+                (true, Some(id)) => text.extend(["@time=", &self.time, ";msgid=", id, " "]),
+                (true, None) => text.extend(["@time=", &self.time, " "]),
+                (false, Some(id)) => text.extend(["@msgid=", id, " "]),
+                (false, None) => {}
             }
             text.push_str(line);
         }
@@ -147,6 +167,24 @@ mod tests {
         assert_eq!(shown(&b"a\n".repeat(60))[MAX_LINES..], ["[20 more bytes]"]);
         let action = "\x01ACTION waves\x01";
         assert_eq!(shown(payload(action).unwrap().as_bytes()), [action]);
+    }
+
+    #[test]
+    fn no_message_of_a_room_takes_more_lines_than_its_deletion_names() {
+        let mut rng = fastrand::Rng::with_seed(4);
+        for _ in 0..3000 {
+            let is_plain = rng.bool();
+            let source = "s".repeat(rng.usize(40..=100));
+            let mut words = |most| -> String {
+                let gaps = rng.choice([3, 30, 300, 3000]).unwrap();
+                let pick = |it| *[' ', '\n'].get(it).unwrap_or(&'a');
+                (0..rng.usize(1..most)).map(|_| pick(rng.usize(..gaps))).collect()
+            };
+            let (text, quote) = (words(3000), words(430).replace('\n', " "));
+            let shown = [if is_plain { "" } else { &quote }, &text].concat();
+            let post = Post::of([&source, "PRIVMSG", &"t".repeat(44)], shown.as_bytes(), Stamp(0));
+            assert!(post.lines.len() <= Post::most_lines(&text, is_plain), "{shown:?}");
+        }
     }
 
     #[test]

@@ -157,6 +157,10 @@ impl Trail {
         read
     }
 
+    pub(super) fn has_marks(&self) -> bool {
+        self.members.values().any(|it| it.read.is_some())
+    }
+
     /// Where it is, for [`Self::on_shown`].
     pub fn position(&self) -> u64 {
         self.count

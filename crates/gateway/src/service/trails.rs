@@ -1,4 +1,5 @@
-//! The [trails](super::trail) of all channels, each with a file. No delivery waits for the disk.
+//! The [trails](super::trail) of all channels, each with a file. No delivery waits for the disk, though
+//! the answer to a read mark does.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Key, Stamp, TopicId, codec};
-use client::Refusal;
+use client::{Code, Refusal};
 use foldhash::{HashMap, HashSet};
 use mesh::Cursor;
 use parking_lot::{Mutex, MutexGuard};
@@ -26,8 +27,10 @@ const MAX_ENTRIES: usize = 1 << 17;
 const MAX_LEFT: usize = 800;
 
 pub struct Trails {
-    /// Held while files are written.
+    /// Held while a file is written.
     folder: Mutex<PathBuf>,
+    /// Read marks wait here, and not each on a thread.
+    turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
 }
 
@@ -35,6 +38,8 @@ pub struct Trails {
 struct State {
     all: HashMap<TopicId, Trail>,
     unsaved: HashSet<TopicId>,
+    /// Those in which a read mark has moved since their last save.
+    marked: HashSet<TopicId>,
 }
 
 impl Trails {
@@ -53,7 +58,7 @@ impl Trails {
                 _ => _ = std::fs::remove_file(&path),
             }
         }
-        Ok(Arc::new(Self { folder: Mutex::new(folder), state: Mutex::new(state) }))
+        Ok(Arc::new(Self { folder: Mutex::new(folder), turn: ().into(), state: Mutex::new(state) }))
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -67,22 +72,35 @@ impl Trails {
     }
 
     pub fn save(&self) {
-        let folder = self.folder.lock();
         let unsaved = {
             let mut state = self.state.lock();
             state.forget_absent(clock::wall_clock());
-            std::mem::take(&mut state.unsaved)
+            state.unsaved.clone()
         };
         let mut failure = None;
         for topic in unsaved {
-            let body =
-                self.state.lock().all.get(&topic).map(|it| codec::encode(&(FORMAT, topic, it)));
-            if let Err(error) = write(&folder, topic, body) {
-                self.state.lock().unsaved.insert(topic);
-                failure = Some(error);
-            }
+            failure = self.save_one(topic, |state| state.unsaved.contains(&topic)).err().or(failure);
         }
         failure.inspect(|error| tracing::warn!(%error, "cannot save the trails of IRC's channels"));
+    }
+
+    /// It asks `is_due` only once any write that is under way has ended.
+    fn save_one(&self, topic: TopicId, is_due: impl Fn(&State) -> bool) -> io::Result<()> {
+        let (folder, mut state) = (self.folder.lock(), self.state.lock());
+        if !is_due(&state) {
+            return Ok(());
+        }
+        state.unsaved.remove(&topic);
+        let was_marked = state.marked.remove(&topic);
+        let trail = state.all.get(&topic);
+        let has_marks = trail.is_some_and(Trail::has_marks);
+        let body = trail.map(|it| codec::encode(&(FORMAT, topic, it)));
+        drop(state);
+        write(&folder, topic, body, has_marks).inspect_err(|_| {
+            let mut state = self.state.lock();
+            state.unsaved.insert(topic);
+            state.marked.extend(was_marked.then_some(topic));
+        })
     }
 
     pub(super) fn join(&self, topic: TopicId, device: &str, cursor: &Cursor) {
@@ -190,8 +208,23 @@ impl Session {
     ) -> Result<Option<Stamp>, Refusal> {
         let read = read.filter(|_| self.user.check_topics(Kind::Publish).is_ok());
         let (read, mut mark) = (read.min(Some(clock::wall_clock() + mesh::MAX_AHEAD)), None);
-        self.trails()?.change(topic, |it| mark = it.mark(&self.subscriptions.device, read));
+        let (mut state, mut before) = (self.trails()?, None);
+        state.change(topic, |trail| {
+            [before, mark] = [None, read].map(|it| trail.mark(&self.subscriptions.device, it));
+        });
+        state.marked.extend((mark != before).then_some(topic));
         Ok(mark)
+    }
+
+    /// Ends once the channel's read marks are on the disk. One write serves all that wait.
+    pub fn save_marks(&self, topic: TopicId) -> impl Future<Output = Result<(), Refusal>> + use<> {
+        let trails = self.service.trails.clone();
+        async move {
+            let (_turn, trails) = (trails.turn.lock().await, trails.clone());
+            let save = move || trails.save_one(topic, |state| state.marked.contains(&topic));
+            let saved = tokio::task::spawn_blocking(save).await.unwrap_or_else(|it| Err(it.into()));
+            saved.map_err(|it| Refusal::new(Code::Unavailable, format!("cannot save it: {}", it.kind())))
+        }
     }
 
     pub fn trail_position(&self, topic: TopicId) -> u64 {
@@ -219,14 +252,17 @@ fn file_of(folder: &Path, topic: TopicId) -> PathBuf {
     folder.join(hex::encode(topic.0))
 }
 
-/// Nothing is synced: an older file is as true, and a torn one fails its hash.
-fn write(folder: &Path, topic: TopicId, body: Option<Vec<u8>>) -> io::Result<()> {
+/// Only one that `has_marks` is synced. Of any other an older file is as true, and a torn one fails its hash.
+fn write(folder: &Path, topic: TopicId, body: Option<Vec<u8>>, has_marks: bool) -> io::Result<()> {
     let (path, draft) = (file_of(folder, topic), folder.join("draft"));
     let Some(mut bytes) = body else {
         return if path.exists() { std::fs::remove_file(path) } else { Ok(()) };
     };
     bytes.extend(blake3::hash(&bytes).as_bytes());
     durable::create_folder(folder)?;
+    if has_marks {
+        return durable::write_private(&path, &bytes);
+    }
     std::fs::write(&draft, bytes)?;
     std::fs::rename(draft, path)
 }

@@ -548,3 +548,92 @@ async fn leaving_a_private_room_shows_as_a_part_and_not_as_a_kick() {
     irc.after(&channel).await;
     assert!(irc.heard.last().unwrap().contains(" PART "), "{:#?}", irc.heard);
 }
+
+/// The ids of the lines with `part` that no `REDACT` has named.
+fn standing_lines<'a>(irc: &'a Irc, part: &str) -> Vec<&'a str> {
+    let is_named = |id: &str| {
+        irc.heard.iter().any(|it| it.contains(" REDACT ") && it.trim().ends_with(&format!(":{id}")))
+    };
+    let lines = irc.heard.iter().filter(|it| it.contains(part));
+    lines.map(|it| tag(it, "msgid")).filter(|id| !is_named(id)).collect()
+}
+
+#[tokio::test]
+async fn a_deletion_takes_each_line_with_its_text_though_an_earlier_connection_was_shown_those() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let caps = "message-tags draft/message-redaction";
+    let mut irc = Irc::log_in(&ada, caps).await;
+    let channel = irc.after(" JOIN ").await;
+    let message = bob.say(&room, "secret 1\nsecret 2").await;
+    irc.after("secret 2").await;
+    for text in ["secret 3\nsecret 4\nsecret.".into(), "secret ".repeat(200) + "secret."] {
+        bob.call("edit", json!({ "room": room, "message": message, "text": text })).await;
+        irc.after("secret.").await;
+    }
+    ada.call("react", json!({ "room": room, "message": message, "emoji": "+1" })).await;
+    irc.after("reacted").await;
+    irc.history(&format!("LATEST {channel} * 9")).await;
+
+    let mut next = Irc::log_in(&ada, caps).await;
+    next.after(" JOIN ").await;
+    ada.call("purge", json!({ "room": room, "who": bob.id().await })).await;
+    next.after(" REDACT ").await;
+    next.all("").await;
+    irc.heard.extend(next.heard);
+    assert_eq!(standing_lines(&irc, "secret"), [""; 0]);
+}
+
+#[tokio::test]
+async fn the_line_of_a_reaction_or_an_edit_stands_at_the_end_and_not_for_its_message() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    eventually(["ada", "bob"], async || ada.names(&room).await).await;
+    let [message, ..] =
+        [ada.say(&room, "0").await, ada.say(&room, "1").await, ada.say(&room, "2").await];
+    let mut irc = Irc::log_in(&ada, "message-tags server-time standard-replies").await;
+    let channel = irc.after(" JOIN ").await;
+    ada.call("react", json!({ "room": room, "message": message, "emoji": "+1" })).await;
+    irc.after("reacted").await;
+    let reaction = irc.heard.pop().unwrap();
+    ada.call("edit", json!({ "room": room, "message": message, "text": "0" })).await;
+    irc.after("(edited)").await;
+    let edit = irc.heard.pop().unwrap();
+    ada.say(&room, "3").await;
+    irc.after(" :3").await;
+
+    let id = tag(&reaction, "msgid");
+    let answer = irc.all(&format!("REDACT {channel} {id}")).await.concat();
+    assert!(answer.contains(" REDACT_FORBIDDEN "), "{answer}");
+    irc.ask(&format!("PRIVMSG RoomServ :delete {channel} {id}"), "Refused").await;
+    for line in [reaction, edit] {
+        let [id, time] = ["msgid", "time"].map(|it| tag(&line, it));
+        for place in [format!("msgid={id}"), format!("timestamp={time}")] {
+            assert_eq!(irc.history(&format!("BEFORE {channel} {place} 9")).await, "(edited) 012");
+        }
+        assert_eq!(irc.history(&format!("AFTER {channel} msgid={id} 9")).await, "3");
+    }
+}
+
+#[tokio::test]
+async fn the_service_stores_a_text_whole_or_refuses_it() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let mut irc = Irc::log_in(&ada, "sasl").await;
+    for words in ["issue #5 is fixed", "#5", r"C:\new", "'it's Bob's'"] {
+        irc.all(&format!("PRIVMSG RoomServ :send {room} {words}")).await;
+    }
+    ada.sees(&room, &["#5", r"C:\new", "it's Bob's"]).await;
+}
+
+#[tokio::test]
+async fn a_channels_read_mark_outlasts_a_crash_once_it_is_confirmed() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let mark = "timestamp=2020-01-01T00:00:00.000Z";
+    Irc::log_in(&ada, "sasl").await.ask(&format!("JOIN #a\nMARKREAD #a {mark}"), mark).await;
+    cluster.kill(RELAYS[0]);
+    cluster.restart(RELAYS[0]).unwrap();
+    ada.me().await;
+    assert_eq!(Irc::log_in(&ada, "sasl").await.ask("MARKREAD #a", "MARKREAD #a :").await, mark);
+}

@@ -134,6 +134,11 @@ impl Task {
             let had = Some(self.edge).filter(|it| named.contains(it));
             found.messages.retain(|(it, counts)| !counts && Some(it.position) > had);
         }
+        // The client names that line, and has yet to see the messages of its time.
+        if by_time && way == "BEFORE" && self.borrowed.is_some_and(|it| named.contains(&it)) {
+            self.read(room, oldest(named, 1), true, &mut found).await?;
+            found.messages.iter_mut().for_each(|(_, counts)| *counts = false);
+        }
         for window in windows {
             self.read(room, window, by_time, &mut found).await?;
         }
@@ -146,9 +151,9 @@ impl Task {
         self.call(page(room, 1, &[("partial", json!(false))])).await.map(drop)
     }
 
-    async fn place(&self, room: RoomId, message: &str) -> Result<Range<u64>, Refusal> {
-        let call = Call::Locate { room: room.to_string(), message: message.into() };
-        self.ask(call).await.map(|position: u64| position..position + 1)
+    async fn place(&self, room: RoomId, line: &str) -> Result<Range<u64>, Refusal> {
+        let message = Origin::parse(line).map_or(line.into(), |it| it.record().to_string());
+        self.ask(Call::Locate { room: room.to_string(), message }).await
     }
 
     /// If the client goes on `by_time`, this reads past the limit to the end of a millisecond.

@@ -8,6 +8,7 @@
 //! | `talk`, `members`, `history` | the calls that each command makes |
 //! | `news` | tells the client what has happened |
 //! | `seat`, `people` | a room and an account in IRC's terms |
+//! | `words` | splits what is said to the service |
 
 mod history;
 mod members;
@@ -16,6 +17,7 @@ mod people;
 mod seat;
 mod talk;
 mod task;
+mod words;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

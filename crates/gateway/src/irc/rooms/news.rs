@@ -19,7 +19,8 @@ use crate::irc::Post;
 use crate::irc::caps::Cap;
 use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
-use crate::service::chat::answer::{Invitation, Me, Members, Message, Page, Room, Updates};
+use crate::service::chat::answer::{Deleted, Invitation, Me, Members, Message, Page, Room, Updates};
+use crate::service::chat::lines::{Aside, MAX_DELETED_LINES};
 use crate::service::chat::{Call, Caller, Login};
 use crate::service::clock;
 
@@ -109,13 +110,12 @@ impl Reader {
 impl News {
     /// Takes out the messages that stand after `sent`, and all that may be about them.
     pub fn split_after(&mut self, sent: &Message) -> Updates {
-        let Updates { messages, edited, reactions, deleted, cursor, rebuilt, .. } =
+        let Updates { messages, asides, deleted, cursor, rebuilt, .. } =
             &mut self.updates;
         let is_later = |it: &mut Message| it.room == sent.room && it.position > sent.position;
         Updates {
             messages: messages.extract_if(.., is_later).collect(),
-            edited: mem::take(edited),
-            reactions: mem::take(reactions),
+            asides: mem::take(asides),
             deleted: mem::take(deleted),
             cursor: *cursor,
             rebuilt: *rebuilt,
@@ -173,36 +173,36 @@ impl Rooms {
                 out.post(&seat.post(caller, message, out));
             }
         }
-        // IRC cannot change a line, so each of these is one of its own. Its id ends in that of the message,
-        // and calls take it for that. Its time is the room's last, so that history from there skips nothing.
-        let edits =
-            updates.edited.iter().map(|it| (it.room, it.id, it.account, &it.name, it.plain()));
-        let reactions = updates.reactions.iter().filter(|it| it.on).map(|it| {
-            let text = format!("/me reacted {} to {}", it.emoji, it.message);
-            (it.room, it.message.id, it.account, &it.name, text)
-        });
-        for (index, (room, id, account, name, text)) in edits.chain(reactions).enumerate() {
-            let Some(seat) = self.seats.get(&room) else { continue };
-            let source = Source::new(caller, account, name, &out.node);
-            let head = [&*source.0, "PRIVMSG", seat.target(account, out)];
-            let id = format!("{}_{index}-{id}", updates.cursor);
-            out.post(&Post::of(head, text.as_bytes(), Stamp(seat.latest), id));
+        // Each has the time of the room's last message, so that history from there skips nothing.
+        for Aside { room, of, account, name, text } in &updates.asides {
+            let Some(seat) = self.seats.get_mut(room) else { continue };
+            if seat.shown == 0 {
+                seat.borrowed.get_or_insert(seat.latest);
+            }
+            let source = Source::new(caller, *account, name, &out.node);
+            let head = [&*source.0, "PRIVMSG", seat.target(*account, out)];
+            out.post(&Post::in_room(head, text, Stamp(seat.latest), *of));
         }
     }
 
     fn tell_of_deletions(&mut self, updates: &Updates, out: &mut Output) {
         let mut counts = BTreeMap::<_, usize>::new();
-        for deleted in updates.deleted.iter().filter(|it| !self.deletions.remove(it.id)) {
-            let Some(seat) = self.seats.get(&deleted.room) else { continue };
-            let id = deleted.id.to_string();
-            match seat.room.peer {
-                _ if !out.caps.has(Cap::Redaction) => *counts.entry(&seat.name).or_default() += 1,
-                None => out.send("REDACT", &[&seat.name, &id]),
-                // A client finds the talk by who the line is from.
-                Some(peer) => {
-                    let source = Source::new(&self.reader.caller, peer, &seat.room.name, &out.node);
-                    out.say(&source.0, "REDACT", &[&out.nick.clone(), &id]);
-                }
+        for Deleted { room, id, later_lines } in &updates.deleted {
+            let first = (!self.deletions.remove(*id)).then(|| id.to_string());
+            let Some(seat) = self.seats.get(room) else { continue };
+            let can_redact = out.caps.has(Cap::Redaction);
+            if !can_redact || later_lines.len() == MAX_DELETED_LINES {
+                *counts.entry(&seat.name).or_default() += 1;
+            }
+            // A client finds a talk by who the line is from.
+            let peer = |it| Source::new(&self.reader.caller, it, &seat.room.name, &out.node).0;
+            let (source, target) = match seat.room.peer {
+                Some(it) => (peer(it), out.nick.clone()),
+                None => (out.server.clone(), seat.name.clone()),
+            };
+            let lines = first.into_iter().chain(later_lines.iter().map(ToString::to_string));
+            for line in lines.take_while(|_| can_redact) {
+                out.say(&source, "REDACT", &[&target, &line]);
             }
         }
         for (name, count) in counts {

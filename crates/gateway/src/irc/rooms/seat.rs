@@ -13,6 +13,7 @@ use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
 use crate::irc::{Post, numeric};
 use crate::service::chat::answer::{Message, Person, Room};
+use crate::service::chat::lines::Origin;
 use crate::service::chat::{Caller, handle};
 
 /// Each change of members costs each client a whole list, so larger rooms are listed only on request.
@@ -36,7 +37,9 @@ pub struct Seat {
     pub edge: u64,
     /// The position of its last live line. No later line may stand before that.
     pub shown: u64,
-    /// Since that line and its last query, the client has been told that the history has more.
+    /// If its first live line was an edit or a reaction, the position of the message whose time that took.
+    pub borrowed: Option<u64>,
+    /// Since its last live line and its last query, the client has been told that the history has more.
     pub is_advised: bool,
 }
 
@@ -83,7 +86,8 @@ pub fn modes(room: &Room) -> &'static str {
 impl Seat {
     pub fn new(room: Room, name: String) -> Self {
         let (people, count, is_large, latest, edge, shown, is_advised) = Default::default();
-        Self { room, name, people, count, is_large, latest, edge, shown, is_advised }
+        let borrowed = None;
+        Self { room, name, people, count, is_large, latest, edge, shown, borrowed, is_advised }
     }
 
     pub fn is_channel(&self) -> bool {
@@ -113,7 +117,7 @@ impl Seat {
         }
         let verb = if is_notice { "NOTICE" } else { "PRIVMSG" };
         let head = [&*source.0, verb, self.target(message.account, out)];
-        Post::of(head, text.as_bytes(), Stamp(message.position), message.id.to_string())
+        Post::in_room(head, &text, Stamp(message.position), Origin::Message(message.id))
     }
 
     pub fn join(&mut self, people: Option<People>, out: &mut Output) {

@@ -6,10 +6,11 @@ use rooms::RoomId;
 
 use super::seat::STORED_NOTICE;
 use super::task::{NO_ROOM, Outcome, Task, fail};
-use super::{PREFIX, SERVICE, tell};
+use super::{PREFIX, SERVICE, tell, words};
 use crate::irc::caps::Cap;
 use crate::irc::{numeric, post};
 use crate::service::chat::answer::Message;
+use crate::service::chat::lines::Origin;
 use crate::service::chat::{Call, lines};
 use crate::service::invalid;
 
@@ -23,7 +24,7 @@ struct Words {
 impl Task {
     /// Makes any call, in the words of the command line.
     pub async fn serve(&mut self, text: &str) -> Outcome {
-        let said = match shlex::split(text).map(Words::try_parse_from) {
+        let said = match words::split(text).map(Words::try_parse_from) {
             Some(Ok(Words { call })) => self.call(call.clone()).await.map(|it| lines(&call, it)),
             Some(Err(help)) => Ok(help.to_string().lines().map(Into::into).collect()),
             None => Err(invalid("a quotation mark is not closed")),
@@ -68,13 +69,18 @@ impl Task {
 
     pub async fn redact(&mut self, id: &str, reason: Option<&str>) -> Outcome {
         let room = self.id().map_err(|_| fail("INVALID_TARGET", &[&self.target, NO_ROOM]))?;
+        let origin = Origin::parse(id);
+        // Release 0.3.0 gave the lines of edits and of reactions alike ids with a `_`.
+        if matches!(origin, Some(Origin::Reaction(_))) || id.contains('_') {
+            return Err(fail("REDACT_FORBIDDEN", &[&self.target, id, "That line is no message"]));
+        }
         self.call(Call::Delete { room, message: id.into() }).await.map_err(|it| match it.code {
             Code::Forbidden => fail("REDACT_FORBIDDEN", &[&self.target, id, &it.message]),
             Code::NotFound => fail("UNKNOWN_MSGID", &[&self.target, id, &it.message]),
             _ => it.into(),
         })?;
         // Otherwise the updates tell of it.
-        let Ok(whole) = id.parse() else { return Ok(()) };
+        let Some(Origin::Message(whole)) = origin else { return Ok(()) };
         let (target, reason) = (self.target.clone(), reason.map(str::to_owned));
         self.then(move |rooms, out| {
             if out.caps.has(Cap::Redaction) {

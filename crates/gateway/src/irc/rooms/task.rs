@@ -36,6 +36,8 @@ pub struct Task {
     pub room: Option<Room>,
     /// See [`Seat::edge`].
     pub edge: u64,
+    /// See [`Seat::borrowed`].
+    pub borrowed: Option<u64>,
     /// Those to the rooms that have the target's name.
     invitations: BTreeMap<RoomId, RecordId>,
     /// The kind of batch that the answer is, if any.
@@ -96,6 +98,7 @@ impl Task {
             target: seat.map_or(target, |it| &it.name).into(),
             room: seat.map(|it| it.room.clone()),
             edge: seat.map_or(0, |it| it.edge),
+            borrowed: seat.and_then(|it| it.borrowed),
             invitations,
             batch: None,
             sent: None,

@@ -7,6 +7,7 @@ use rooms::record::Role;
 use rooms::{AccountId, Kind, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
+use super::lines::{Aside, LineId};
 use crate::json::calendar_time;
 use crate::service::users;
 
@@ -135,6 +136,9 @@ pub struct Updates {
     pub messages: Vec<Message>,
     pub edited: Vec<Message>,
     pub reactions: Vec<Reacted>,
+    /// In place of those two, after a [login](super::Login).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub asides: Vec<Aside>,
     pub deleted: Vec<Deleted>,
     /// Of the rooms whose counts may be different.
     pub unread: Vec<RoomUnread>,
@@ -175,6 +179,9 @@ pub struct RoomUnread {
 pub struct Deleted {
     pub room: RoomId,
     pub id: RecordId,
+    /// Only after a [login](super::Login).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_lines: Vec<LineId>,
 }
 
 #[derive(Serialize, Deserialize)]

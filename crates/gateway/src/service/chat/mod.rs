@@ -22,6 +22,7 @@ mod database;
 mod dispatch;
 mod engine;
 mod files;
+pub mod lines;
 mod locals;
 mod names;
 mod notifications;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::ops::Range;
 
 use client::{Code, Refusal};
 use rooms::file::Piece;
@@ -104,10 +105,18 @@ impl Engine {
         post.filter(Kept::is_placed).ok_or_else(|| missing(room))
     }
 
-    /// One that was deleted before it came has no position, and would have stood at its time.
-    pub fn find_position(&self, room: RoomId, name: &str) -> Result<u64, Failure> {
+    /// What came before a post lies below the start of this, and what came after it from the end on.
+    pub fn find_position(&self, room: RoomId, name: &str) -> Result<Range<u64>, Failure> {
         let post = self.timeline.post(room, self.find_message(room, name)?)?;
-        post.map(|it| it.position.unwrap_or(it.message.sent_at.0)).ok_or_else(|| missing(room))
+        let Kept { message, position, number, .. } = post.ok_or_else(|| missing(room))?;
+        if message.post.body.content.amendment().is_none() {
+            // One that was deleted before it came has no position, and would have stood at its time.
+            let position = position.unwrap_or(message.sent_at.0);
+            return Ok(position..position.saturating_add(1));
+        }
+        // An edit or a reaction was told at the end of the room. It may have had a new number since.
+        let end = self.timeline.end_at(room, number)? + 1;
+        Ok(end..end.min(message.sent_at.0))
     }
 
     /// One that the account's pages have.

@@ -12,6 +12,7 @@ use rooms::{AccountId, Kind, RecordId, Request, RoomId};
 use super::answer::{Deleted, Reacted, RoomUnread, Updates};
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
+use super::lines::Aside;
 use super::timeline::Kept;
 use super::view::{MAX_BYTES, size};
 
@@ -77,7 +78,7 @@ impl Engine {
                 updates.left_out.extend(is_unread.then_some(room));
                 continue;
             }
-            bytes += self.tell(asker, after, &kept, &mut told, &mut updates)?;
+            bytes += self.tell(asker, after, &kept, login.is_some(), &mut told, &mut updates)?;
             if bytes >= MAX_BYTES {
                 updates.cursor = number;
                 break;
@@ -139,14 +140,17 @@ impl Engine {
         asker: &Asker,
         after: u64,
         kept: &Kept,
+        in_lines: bool,
         told: &mut Told,
         updates: &mut Updates,
     ) -> Result<usize> {
         let (room, post) = (kept.room, &kept.message.post);
         let amendment = post.body.content.amendment();
         if !kept.is_shown && amendment.is_none() {
-            updates.deleted.push(Deleted { room, id: post.id });
-            return Ok(0);
+            let later_lines = if in_lines { self.later_lines(kept)? } else { Vec::new() };
+            let bytes = later_lines.iter().map(size).sum();
+            updates.deleted.push(Deleted { room, id: post.id, later_lines });
+            return Ok(bytes);
         }
         let is_held_back = amendment.is_none() && !kept.is_placed();
         if is_held_back || (kept.is_shown && !self.is_news(asker, kept)) {
@@ -162,6 +166,9 @@ impl Engine {
             (None, _) => 0,
             // It comes among the messages, as it is now.
             (Some(target), None) if target.number > after && self.is_news(asker, &target) => 0,
+            (Some(target), None) if in_lines => {
+                push(&mut updates.asides, Aside::edit(post.id, self.view(asker, &target)?))
+            }
             (Some(target), None) => push(&mut updates.edited, self.view(asker, &target)?),
             (Some(_), Some(emoji)) => {
                 let reacted = Reacted {
@@ -173,7 +180,10 @@ impl Engine {
                     on: self.timeline.standing(room, message, post.author, Some(emoji))?.is_some(),
                     reactions: self.reactions(asker, room, message)?,
                 };
-                push(&mut updates.reactions, reacted)
+                if !in_lines {
+                    return Ok(push(&mut updates.reactions, reacted));
+                }
+                Aside::reaction(post.id, reacted).map_or(0, |it| push(&mut updates.asides, it))
             }
         })
     }

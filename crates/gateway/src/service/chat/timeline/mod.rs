@@ -62,6 +62,7 @@ const SCHEMA: &str = "
         WHERE target IS NULL AND (position IS NOT NULL OR shown = 0);
     CREATE INDEX IF NOT EXISTS versions ON posts (room, target, author, emoji, version, id)
         WHERE shown = 1 AND target IS NOT NULL;
+    CREATE INDEX IF NOT EXISTS amendments ON posts (room, target, emoji, author) WHERE target IS NOT NULL;
     CREATE INDEX IF NOT EXISTS standing ON posts (room, target, emoji, author) WHERE stands = 1;
     CREATE VIRTUAL TABLE IF NOT EXISTS words
         USING fts5(terms, content = '', contentless_delete = 1, tokenize = 'ascii');

@@ -172,6 +172,25 @@ impl Timeline {
         self.database.one(&sql, values, |row| kept(room, row))
     }
 
+    /// Gives `take` its author's edits of a message and then the reactions, shown or not, while it returns true.
+    pub fn walk_amendments(&self, of: &Kept, mut take: impl FnMut(Kept) -> bool) -> Result<()> {
+        let sql = format!(
+            "SELECT {COLUMNS} FROM posts INDEXED BY amendments
+            WHERE room = ? AND target = ? AND (emoji IS NOT NULL OR author = ?) ORDER BY emoji"
+        );
+        let key = (self.room(of.room).key, of.message.post.id.0.0, of.message.post.author.0.0);
+        self.database.scan(&sql, key, |row| kept(of.room, row).map(&mut take))
+    }
+
+    /// The position of the last shown message that has no later number than this.
+    pub fn end_at(&self, room: RoomId, number: u64) -> Result<u64> {
+        let sql = "SELECT position, author FROM posts INDEXED BY in_order
+            WHERE room = ? AND position > 0 AND shown = 1 AND target IS NULL AND ifnull(number, 0) <= ?
+            ORDER BY position DESC LIMIT 1";
+        let last = self.database.one(sql, (self.room(room).key, integer(number)), place)?;
+        Ok(last.map_or(0, |it| it.0))
+    }
+
     /// The text that a message has now, and whether that is an edit's.
     pub fn text(&self, kept: &Kept) -> Result<(Option<String>, bool)> {
         let post = &kept.message.post;
