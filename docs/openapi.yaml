@@ -987,7 +987,7 @@ paths:
   /v1/chat/import:
     post:
       operationId: chatImport
-      summary: Take an exported account in place of one that is in no room.
+      summary: Take an exported account in place of one that is in no room, or merge a copy of your own.
       requestBody:
         required: true
         content:
@@ -999,7 +999,15 @@ paths:
               properties:
                 account: { type: string }
       responses:
-        "200": { $ref: "#/components/responses/Done" }
+        "200":
+          description: It is done.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  warning: { type: string, description: "For an export of 0.3.0 or before, which the backup overrules." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/sign_up_link:

@@ -7,14 +7,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::address::{from_text, to_text};
-use crate::backup::{Subject, Version};
+use crate::backup::{MAX_SUBJECTS, Subject, Version};
 use crate::crypto::{self, Rng};
 use crate::record::{Body, Ids, Invitation, Signed, is_name};
 use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
 
 const EXPORT: &str = "account1.";
-/// Past this many, one that is two retentions old goes, or else the oldest from the node that has sent most.
+/// Past this many, the [least needed](Account::shed_invitation) goes.
 const MAX_INVITATIONS: usize = 200;
+
+/// Of rooms, levels or ignored people. Each node keeps to [`MAX_ROOMS`], but those of two can cross.
+const MAX_IMPORTED: usize = 2 * MAX_ROOMS;
 
 /// No position or time is higher, so JavaScript holds each exactly.
 pub const MAX_POSITION: u64 = 1 << 53;
@@ -75,6 +78,9 @@ pub struct Account {
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
     pub is_catching_up: bool,
+    /// Nor for so long that a room may have forgotten a leave through another node.
+    #[serde(skip)]
+    pub(crate) is_out_of_touch: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +113,18 @@ impl Joined {
 impl Account {
     pub(crate) fn new(key: Identity, name: String) -> Self {
         let (rooms, ignored, inbox, marks, versions, levels) = Default::default();
-        Self { key, name, rooms, ignored, inbox, marks, versions, levels, is_catching_up: false }
+        Self {
+            key,
+            name,
+            rooms,
+            ignored,
+            inbox,
+            marks,
+            versions,
+            levels,
+            is_catching_up: false,
+            is_out_of_touch: false,
+        }
     }
 
     pub fn id(&self) -> AccountId {
@@ -139,16 +156,33 @@ impl Account {
 
     /// Whoever has this text is this person. Rooms' keys are not in it: their logs have a copy of each.
     pub fn export(&self, network: &Network) -> String {
-        to_text(
-            EXPORT,
-            &(network.charter.network(), Self { versions: BTreeMap::new(), ..self.clone() }),
-        )
+        let mut copy = self.clone();
+        copy.versions.entry(Subject::Name).or_default();
+        copy.forget_copies();
+        to_text(EXPORT, &(network.charter.network(), copy))
+    }
+
+    /// Whether it is from an export of 0.3.0 or before, all of which any entry of the backup outranks.
+    pub fn is_undated(&self) -> bool {
+        self.versions.is_empty()
+    }
+
+    /// Whether it could still be imported, if it gained all that `other` has.
+    pub(crate) fn has_room_for(&self, other: &Self) -> bool {
+        fn union<T: Ord>(one: impl Iterator<Item = T>, other: impl Iterator<Item = T>) -> usize {
+            one.chain(other).collect::<BTreeSet<_>>().len()
+        }
+        union(self.rooms.keys(), other.rooms.keys())
+            .max(union(self.levels.keys(), other.levels.keys()))
+            .max(union(self.ignored.iter(), other.ignored.iter()))
+            <= MAX_IMPORTED
     }
 
     pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
         let is_sound = |(_, it): &(NetworkId, Self)| {
             is_name(&it.name)
-                && it.rooms.len().max(it.ignored.len()).max(it.levels.len()) <= MAX_ROOMS
+                && it.has_room_for(it)
+                && it.versions.len() <= MAX_SUBJECTS + 2
                 && it.inbox.len() <= MAX_INVITATIONS
                 && it.rooms.iter().all(|(id, joined)| joined.is_sound(*id))
                 && it.marks.iter().all(|(id, mark)| {
@@ -156,7 +190,10 @@ impl Account {
                 })
         };
         match from_text(EXPORT, text).filter(is_sound) {
-            Some((id, account)) if id == network.charter.network() => Ok(account),
+            Some((id, mut account)) if id == network.charter.network() => {
+                account.forget_copies();
+                Ok(account)
+            }
             Some(_) => Err("that account belongs to another network"),
             None => Err("that is not a whole exported account; copy it again"),
         }
@@ -198,16 +235,28 @@ impl Account {
         };
         self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
         if self.inbox.len() > MAX_INVITATIONS {
-            let sent = |origin| self.inbox.values().filter(|it| it.origin == origin).count();
-            let is_stale = |it: &Invited| it.sent_at + 2 * network.retention <= sent_at;
-            let worst = self
-                .inbox
-                .iter()
-                .max_by_key(|(_, it)| (is_stale(it), sent(it.origin), !it.sent_at.0));
-            let worst = *worst.expect("it is not empty").0;
-            self.inbox.remove(&worst);
+            self.shed_invitation(sent_at - 2 * network.retention);
         }
         true
+    }
+
+    /// Drops one that is `stale`, ignored or answered, if there is one. Of those that are alike in that, it is the
+    /// oldest of the person who has sent most, on the node that has.
+    fn shed_invitation(&mut self, stale: Stamp) {
+        let mut sent = BTreeMap::<_, usize>::new();
+        let senders = |it: &Invited| [(it.origin, None), (it.origin, Some(it.from))];
+        self.inbox.values().flat_map(senders).for_each(|it| *sent.entry(it).or_default() += 1);
+        let worst = self.inbox.iter().max_by_key(|(_, it)| {
+            let is_spent = (it.sent_at <= stale, self.ignored.contains(&it.from), it.is_answered);
+            (is_spent, senders(it).map(|sender| sent[&sender]), !it.sent_at.0)
+        });
+        worst.map(|(id, _)| *id).into_iter().for_each(|id| _ = self.inbox.remove(&id));
+    }
+
+    /// The room of an invitation, though that may have been answered.
+    pub(crate) fn invited_to(&self, invitation: RecordId) -> Option<Address> {
+        let Invited { bytes, origin, .. } = self.inbox.get(&invitation)?;
+        Some(Signed::<Invitation>::trust(bytes.clone(), &(self.id(), *origin))?.body.address)
     }
 }
 

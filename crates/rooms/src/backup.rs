@@ -1,5 +1,6 @@
 //! An account's name, rooms, levels and ignored people as entries of a secret topic, its *backup*. A node
-//! whose disk is old, or which imports an old export, finds there what has changed since.
+//! whose disk is old, or which imports an old export, finds there what has changed since. All nodes that have
+//! the account follow it.
 //!
 //! Each entry is about one subject, and the highest version holds.
 
@@ -11,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::{self, Rng, Secret};
 use crate::record::{decode, is_name};
-use crate::{Account, AccountId, Joined, Level, MAX_ROOMS, Network, RoomId};
+use crate::{Account, AccountId, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId};
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
-const MAX_SUBJECTS: usize = 6 * MAX_ROOMS;
+pub(crate) const MAX_SUBJECTS: usize = 6 * MAX_ROOMS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Subject {
@@ -44,7 +45,7 @@ pub(crate) struct Entry {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Version {
     number: u64,
-    /// The time of its latest copy in the backup.
+    /// The time of the latest copy that this node has had acknowledged.
     copied: Stamp,
 }
 
@@ -120,12 +121,21 @@ impl Account {
         true
     }
 
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.subjects().map(|it| Entry { version: self.version(it).number, fact: self.fact(it) })
+    }
+
+    /// For another node, which must make its own. A version that nothing could outrank goes too.
+    pub(crate) fn forget_copies(&mut self) {
+        self.versions.retain(|_, it| it.number < MAX_POSITION);
+        self.versions.values_mut().for_each(|it| it.copied = Stamp(0));
+    }
+
     /// The entries that have had no copy since `due`, as many as fit in one publish.
     pub(crate) fn fading(&self, due: Stamp) -> Vec<Entry> {
-        let fading = self.subjects().filter(|it| self.version(*it).copied < due);
         let mut room = MAX_PAYLOAD / 2;
-        fading
-            .map(|it| Entry { version: self.version(it).number, fact: self.fact(it) })
+        self.entries()
+            .filter(|it| self.version(it.fact.subject()).copied < due)
             .take_while(|entry| {
                 let fits = room > 0;
                 room = room.saturating_sub(codec::encoded_len(entry));
@@ -146,7 +156,7 @@ impl Account {
             .unwrap_or_default()
             .iter()
             .filter_map(|it| decode::<Entry>(it))
-            .filter(|it| it.fact.is_sound())
+            .filter(|it| it.version <= MAX_POSITION && it.fact.is_sound())
             .collect()
     }
 

@@ -96,17 +96,18 @@ impl Client {
 
     pub(super) fn mark_read(&mut self, params: &[&str], label: Label, out: &mut Output) {
         let Some(name) = params.first() else {
-            return out.respond(label, |out| out.fail("MARKREAD", "NEED_MORE_PARAMS", &[MARK_USAGE]));
+            return out
+                .respond(label, |out| out.fail("MARKREAD", "NEED_MORE_PARAMS", &[MARK_USAGE]));
         };
         match (Channel::parse(name), params.get(1).map(|it| parse_timestamp(it))) {
-            (None, _) | (_, Some(None)) => {
-                out.respond(label, |out| out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE]))
-            }
+            (None, _) | (_, Some(None)) => out
+                .respond(label, |out| out.fail("MARKREAD", "INVALID_PARAMS", &[name, MARK_USAGE])),
             (Some(channel), time) => {
                 let topic = channel.id(&self.session);
                 let read = self.session.mark_on_trail(topic, time.flatten());
                 let saved = self.session.save_marks(topic);
-                let answer = move |saved: Result<_, _>| Marked { label, channel, read: saved.and(read) };
+                let answer =
+                    move |saved: Result<_, _>| Marked { label, channel, read: saved.and(read) };
                 self.marking = Some(saved.map(answer).boxed());
             }
         }

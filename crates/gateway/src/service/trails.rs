@@ -79,7 +79,8 @@ impl Trails {
         };
         let mut failure = None;
         for topic in unsaved {
-            failure = self.save_one(topic, |state| state.unsaved.contains(&topic)).err().or(failure);
+            failure =
+                self.save_one(topic, |state| state.unsaved.contains(&topic)).err().or(failure);
         }
         failure.inspect(|error| tracing::warn!(%error, "cannot save the trails of IRC's channels"));
     }
@@ -223,7 +224,9 @@ impl Session {
             let (_turn, trails) = (trails.turn.lock().await, trails.clone());
             let save = move || trails.save_one(topic, |state| state.marked.contains(&topic));
             let saved = tokio::task::spawn_blocking(save).await.unwrap_or_else(|it| Err(it.into()));
-            saved.map_err(|it| Refusal::new(Code::Unavailable, format!("cannot save it: {}", it.kind())))
+            saved.map_err(|it| {
+                Refusal::new(Code::Unavailable, format!("cannot save it: {}", it.kind()))
+            })
         }
     }
 

@@ -110,7 +110,7 @@ async fn a_revoked_operators_messages_go_and_a_blocked_message_goes_on_one_node(
 #[tokio::test]
 async fn bad_calls_and_calls_past_a_quota_are_refused() {
     let (cluster, _dir) = network(&[]).await;
-    let (ada, _, room) = pair(&cluster, "private").await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
     for (name, fields, expected) in [
         ("nonsense", json!({}), Code::Invalid),
         ("send", json!({ "room": room, "text": "x", "txet": "x" }), Code::Invalid),
@@ -126,7 +126,7 @@ async fn bad_calls_and_calls_past_a_quota_are_refused() {
             json!({ "room": room, "who": ada.id().await, "role": "link" }),
             Code::Forbidden,
         ),
-        ("import", ada.call("export", json!({})).await, Code::Invalid),
+        ("import", bob.call("export", json!({})).await, Code::Invalid),
         ("sign_up_link", json!({}), Code::Forbidden),
         ("recover", json!({ "user": "ada" }), Code::Forbidden),
         ("sign_up", json!({ "code": "guess", "name": "Mal" }), Code::Forbidden),
@@ -208,4 +208,33 @@ async fn the_websocket_answers_calls_while_updates_wait_and_ends_with_its_token(
     assert_eq!(each(&next().await["messages"], "text"), ["hello"]);
     bob.call("revoke_device", json!({ "name": "phone" })).await;
     assert_eq!(next().await["error"], "unauthorized");
+}
+
+#[tokio::test]
+async fn an_account_moves_back_with_what_its_other_node_could_not_publish() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let away = Person::new(&bob.node, "ada").await;
+    away.call("import", ada.call("export", json!({})).await).await;
+    away.say(&room, "moved").await;
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    eventually(true, async || away.me().await["rooms"][0]["held_up"].is_string()).await;
+    away.call("rename", json!({ "name": "Countess" })).await;
+    assert_eq!(ada.call("import", away.call("export", json!({})).await).await, json!({}));
+    assert_eq!(ada.me().await["name"], "Countess");
+}
+
+#[tokio::test]
+async fn the_answer_to_an_invitation_can_be_repeated_and_not_reversed() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, _) = pair(&cluster, "private").await;
+    for (answer, opposite) in [("accept", "decline"), ("decline", "accept")] {
+        let room = ada.call("create", json!({ "name": answer })).await["room"].take();
+        ada.call("invite", json!({ "room": room, "who": bob.id().await })).await;
+        eventually([answer], async || each(&bob.me().await["invitations"], "room_name")).await;
+        let which = json!({ "invitation": bob.me().await["invitations"][0]["id"] });
+        let first = bob.call(answer, which.clone()).await;
+        assert_eq!(bob.call(answer, which.clone()).await, first);
+        assert_eq!(bob.refusal(opposite, which).await, Some(Code::NotFound));
+    }
 }

@@ -14,7 +14,8 @@ use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
-    Account, AccountId, Error, Invited, Level, MAX_ROOMS, Mark, Network, RecordId, Room, RoomId,
+    Account, AccountId, Address, Error, Invited, Level, MAX_ROOMS, Mark, Network, RecordId, Room,
+    RoomId,
 };
 
 impl Account {
@@ -65,6 +66,38 @@ impl<E: Clone> Driver<E> {
         Ok(id)
     }
 
+    /// Takes in what is newer in an export of an account that the node has.
+    pub fn merge_account(&mut self, other: Account) -> Result<(), Error<E>> {
+        let id = other.id();
+        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        if !account.has_room_for(&other) {
+            return Err(Error::TooMany);
+        }
+        for (id, it) in &mut account.inbox {
+            it.is_answered |= other.inbox.get(id).is_some_and(|it| it.is_answered);
+        }
+        self.apply(id, other.entries().map(|it| (it, Stamp(0))));
+        for (room, mark) in other.marks {
+            if self.accounts[&id].mark(room) < mark.position {
+                self.mark_read(id, room, mark);
+            }
+        }
+        self.announce_change(id);
+        Ok(())
+    }
+
+    /// Refuses a room past the limit. Those that it is still joining count too.
+    pub(super) fn check_room_count(&self, account: &Account, room: RoomId) -> Result<(), Error<E>> {
+        let is_joining = |(id, space): &(&RoomId, &Space<E>)| {
+            space.jobs.iter().any(|job| job.account == account.id())
+                && **id != room
+                && !account.rooms.contains_key(id)
+        };
+        let count = || account.rooms.len() + self.spaces.iter().filter(is_joining).count();
+        let fits = account.rooms.contains_key(&room) || count() < MAX_ROOMS;
+        fits.then_some(()).ok_or(Error::TooMany)
+    }
+
     /// Forgets its key. It leaves no room, since it may live on at another node.
     pub fn drop_account(&mut self, id: AccountId) {
         let Some(account) = self.accounts.remove(&id) else { return };
@@ -88,7 +121,9 @@ impl<E: Clone> Driver<E> {
         let ignored = &self.account(id).ok_or(Error::NoAccount)?.ignored;
         match is_on {
             true if whom == id => return Err(Error::Target),
-            true if ignored.len() >= MAX_ROOMS => return Err(Error::TooMany),
+            true if ignored.len() >= MAX_ROOMS && !ignored.contains(&whom) => {
+                return Err(Error::TooMany);
+            }
             _ => self.change(id, Fact::Ignores(whom, is_on)),
         }
         Ok(())
@@ -151,10 +186,30 @@ impl<E: Clone> Driver<E> {
         })
     }
 
+    /// Those that are listed, and those whose answer may be repeated.
+    pub fn answerable(&self, id: AccountId) -> impl Iterator<Item = RecordId> {
+        let inbox = self.account(id).into_iter().flat_map(|it| &it.inbox);
+        let past = inbox.filter(move |it| it.1.is_answered || self.accepted(id, *it.0).is_some());
+        past.map(|it| *it.0).chain(self.invitations(id).map(|it| it.0.id))
+    }
+
+    /// The room of an invitation that is listed, or has had its effect.
+    pub(super) fn acceptable(&self, id: AccountId, invitation: RecordId) -> Option<Address> {
+        let listed = || self.invitations(id).find(|(it, _)| it.id == invitation);
+        self.accepted(id, invitation).or_else(|| Some(listed()?.0.body.address))
+    }
+
+    fn accepted(&self, id: AccountId, invitation: RecordId) -> Option<Address> {
+        let address = self.account(id)?.invited_to(invitation)?;
+        matches!(self.standing(id, address.id())?, Standing::In(_) | Standing::Unknown)
+            .then_some(address)
+    }
+
     /// Its sender is not told.
     pub fn decline(&mut self, id: AccountId, invitation: RecordId) -> Result<(), Error<E>> {
+        let is_accepted = self.accepted(id, invitation).is_some();
         let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
-        account.inbox.get(&invitation).ok_or(Error::NoInvitation)?;
+        account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
         let open = account.invitations(&self.cx.network).find(|(it, _)| it.id == invitation);
         if let Some((Signed { author, body, .. }, _)) = open {
             account.answer(&self.cx.network, |it| {

@@ -1,4 +1,4 @@
-//! Reads each account's backup once after a start, and keeps it up to date.
+//! Follows each account's backup, and keeps it up to date.
 //!
 //! Joining and leaving write to it themselves, before they are answered.
 
@@ -16,7 +16,7 @@ use crate::{Account, AccountId};
 pub(super) struct Backup<E> {
     pub feed: Feed<E>,
     /// How long its keepers hold a message, once they have said.
-    pub retention: Option<Duration>,
+    retention: Option<Duration>,
     publishing: Option<(Ticket, Vec<Entry>)>,
     next_upkeep: Instant,
 }
@@ -27,14 +27,22 @@ impl<E: Clone> Backup<E> {
         Self { feed, retention: None, publishing: None, next_upkeep: Instant(0) }
     }
 
-    pub fn drive(&mut self, cx: &mut Cx<E>, account: &Account) {
-        if account.is_catching_up {
-            return self.feed.drive(cx, false);
+    pub fn set_retention(&mut self, retention: Duration) {
+        if self.retention.replace(retention).is_none_or(|old| retention < old) {
+            self.next_upkeep = Instant(0);
         }
-        if self.publishing.is_some() || cx.now.instant < self.next_upkeep {
+    }
+
+    pub fn drive(&mut self, cx: &mut Cx<E>, account: &mut Account) {
+        let retention = self.retention.unwrap_or(cx.network.retention);
+        self.feed.drive(cx, true);
+        self.feed.watch_retention(cx, retention);
+        account.is_out_of_touch =
+            self.feed.has_been_read() && !self.feed.was_read_within(cx, retention - retention / 3);
+        if account.is_catching_up || self.publishing.is_some() || cx.now.instant < self.next_upkeep
+        {
             return;
         }
-        let retention = self.retention.unwrap_or(cx.network.retention);
         self.next_upkeep = cx.now.instant + upkeep_interval(cx, retention);
         if account.fading(cx.now.wall - retention / 2).is_empty() {
             return;
@@ -56,17 +64,17 @@ impl<E: Clone> Driver<E> {
         self.apply(id, [(entry, Stamp(0))]);
     }
 
-    /// Takes in entries, each with the time of its copy in the backup.
+    /// Takes in entries, each with the time of this node's copy in the backup, or zero.
     pub(super) fn apply(
         &mut self,
         id: AccountId,
         entries: impl IntoIterator<Item = (Entry, Stamp)>,
     ) {
-        let (mut has_any, mut has_news) = (false, false);
+        let (mut has_copies, mut has_news) = (false, false);
         for (entry, copied) in entries {
             let Some(account) = self.accounts.get_mut(&id) else { return };
             let fact = entry.fact.clone();
-            has_any = true;
+            has_copies |= copied > Stamp(0);
             if !account.apply(entry, copied) {
                 continue;
             }
@@ -83,7 +91,7 @@ impl<E: Clone> Driver<E> {
                 Fact::Ignores(..) | Fact::Level(..) => {}
             }
         }
-        if has_any {
+        if has_copies || has_news {
             self.save_account(id);
             self.backups.entry(id).and_modify(|it| it.next_upkeep = Instant(0));
         }
@@ -96,11 +104,7 @@ impl<E: Clone> Driver<E> {
         messages: impl Iterator<Item = &'a base::Message>,
     ) {
         let Some(account) = self.accounts.get_mut(&id) else { return };
-        let mut entries = Vec::new();
-        for message in messages {
-            let opened = account.open_entries(&message.payload).into_iter();
-            entries.extend(opened.map(|entry| (entry, message.key.sent_at)));
-        }
+        let entries = Vec::from_iter(messages.flat_map(|it| account.open_entries(&it.payload)));
         if self.backups[&id].feed.has_been_read() && std::mem::take(&mut account.is_catching_up) {
             self.cx.push(Output::AccountChanged(id));
             self.announce(id);
@@ -108,7 +112,8 @@ impl<E: Clone> Driver<E> {
             let waits = |space: &super::Space<E>| space.jobs.iter().any(|job| job.account == id);
             self.touched.extend(self.spaces.iter().filter(|it| waits(it.1)).map(|it| *it.0));
         }
-        self.apply(id, entries);
+        // What it has only read may lie on one store, so it makes a copy of its own.
+        self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
     }
 
     pub(super) fn on_backed_up(

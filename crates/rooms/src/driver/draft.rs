@@ -153,7 +153,13 @@ impl<'a, E> Draft<'a, E> {
     /// What a member publishes unasked: for itself, and if it `pays`, for the room.
     pub fn upkeep(&mut self, pays: bool) {
         let (room, account) = (self.room, self.account);
-        self.presence(true, &account.rooms[&room.id].after, false);
+        // Its presence must not outlast a leave through another node, which the backup has yet to bring.
+        let (mut all, here) = (room.presences(account.id()).map(|it| it.1), self.cx.network.node);
+        let has_left = all.next().is_some_and(|it| !it.is_in && it.node != here)
+            && all.any(|it| it.node == here);
+        if !has_left && !account.is_out_of_touch {
+            self.presence(true, &account.rooms[&room.id].after, false);
+        }
         if pays {
             self.prepare();
             // A move can wait for a sender, or every node would make one.

@@ -9,6 +9,9 @@ use super::{Cx, Slot};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u32 = 3;
+/// A topic whose keepers have yet to shorten their retention as others have is read at most this often.
+const RECHECK: Duration = Duration::from_secs(10);
+const LONGEST_UNREAD: Duration = Duration::from_secs(3600);
 
 /// How recent a whole read must be.
 #[derive(Clone, Copy, Debug)]
@@ -81,11 +84,22 @@ impl<E: Clone> Feed<E> {
 
     /// Whether a whole read began within `age`. If not, it starts one, unless one has just failed.
     pub fn freshen(&mut self, cx: &mut Cx<E>, age: Duration) -> bool {
-        let is_fresh = self.meets(cx, 0, Need::Within(age));
+        let is_fresh = self.was_read_within(cx, age);
         if !is_fresh && cx.now.instant >= self.retry_at {
             self.begin(cx);
         }
         is_fresh
+    }
+
+    /// Only a page tells the topic's `retention`, and its keepers may shorten that. So it is read now and then,
+    /// and soon once the network's is shorter.
+    pub fn watch_retention(&mut self, cx: &mut Cx<E>, retention: Duration) {
+        let by_network = (cx.network.retention / 3).clamp(RECHECK, LONGEST_UNREAD);
+        self.freshen(cx, (retention / 3).clamp(FIRST_PAUSE, by_network));
+    }
+
+    pub fn was_read_within(&self, cx: &Cx<E>, age: Duration) -> bool {
+        self.meets(cx, 0, Need::Within(age))
     }
 
     /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that

@@ -25,7 +25,7 @@ pub use api::{Action, Blocked, Done, Output, Page, Request, Saved, Standing, Tic
 
 use crate::crypto::{Rng, Secret};
 use crate::room::{Carrier, Part};
-use crate::{Account, AccountId, Address, Error, Kind, Link, MAX_ROOMS, Message, Network};
+use crate::{Account, AccountId, Address, Error, Kind, Link, Message, Network};
 use crate::{Room, RoomId, Scope};
 use api::Source;
 use backups::Backup;
@@ -280,8 +280,7 @@ impl<E: Clone> Driver<E> {
             }
             Request::Join(Link { address, key }) => (address, Task::Join(key)),
             Request::Accept(invitation) => {
-                let found = self.invitations(id).find(|(it, _)| it.id == invitation);
-                (found.ok_or(Error::NoInvitation)?.0.body.address, Task::Join(None))
+                (self.acceptable(id, invitation).ok_or(Error::NoInvitation)?, Task::Join(None))
             }
             Request::Direct(other) => {
                 (Address::direct(&account.key, other).ok_or(Error::Target)?, Task::Direct(other))
@@ -296,10 +295,7 @@ impl<E: Clone> Driver<E> {
                 return self.refresh(call, id, logs);
             }
         };
-        let room = address.id();
-        if account.rooms.len() >= MAX_ROOMS && !account.rooms.contains_key(&room) {
-            return Err(Error::TooMany);
-        }
+        self.check_room_count(account, address.id())?;
         let (space, cx) = self.space(address);
         space.enqueue(cx, Some(call), id, task)
     }
@@ -320,13 +316,13 @@ impl<E: Clone> Driver<E> {
     }
 
     pub fn on_page(&mut self, ticket: Ticket, page: Result<Page, E>) {
-        if let Ok(Page { retention: retention @ Some(_), .. }) = page {
+        if let Ok(Page { retention: Some(retention), .. }) = page {
             match ticket.source {
                 Source::Log(id) => {
-                    _ = self.spaces.entry(id).and_modify(|it| it.room.retention = retention)
+                    _ = self.spaces.entry(id).and_modify(|it| it.set_retention(retention))
                 }
                 Source::Backup(id) => {
-                    _ = self.backups.entry(id).and_modify(|it| it.retention = retention)
+                    _ = self.backups.entry(id).and_modify(|it| it.set_retention(retention))
                 }
                 Source::Inbox(_) | Source::Messages(..) => {}
             }
@@ -372,8 +368,8 @@ impl<E: Clone> Driver<E> {
         if now.instant >= self.next_tick {
             self.next_tick = now.instant + TICK;
             self.inboxes.values_mut().for_each(|inbox| inbox.drive(&mut self.cx, true));
-            for (id, backup) in &mut self.backups {
-                backup.drive(&mut self.cx, &self.accounts[id]);
+            for (id, account) in &mut self.accounts {
+                self.backups.entry(*id).and_modify(|it| it.drive(&mut self.cx, account));
             }
             self.touched.extend(self.spaces.keys());
         }
@@ -397,7 +393,8 @@ impl<E: Clone> Driver<E> {
     }
 
     fn receive(&mut self, source: Source, messages: &[base::Message]) {
-        self.moved.insert(source);
+        // A backup is short, and is read whole at each start.
+        self.moved.extend((!matches!(source, Source::Backup(_))).then_some(source));
         let messages = messages.iter().filter(|it| it.verified);
         if let Source::Inbox(id) = source {
             let Some(account) = self.accounts.get_mut(&id) else { return };

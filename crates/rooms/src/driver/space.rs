@@ -83,6 +83,12 @@ impl<E: Clone> Space<E> {
         self.room.recheck_keys();
     }
 
+    pub fn set_retention(&mut self, retention: Duration) {
+        if self.room.retention.replace(retention).is_none_or(|old| retention < old) {
+            self.hasten_upkeep();
+        }
+    }
+
     pub fn hasten_upkeep(&mut self) {
         self.next_upkeep = Instant(0);
     }
@@ -131,6 +137,7 @@ impl<E: Clone> Space<E> {
         self.log.drive(cx, !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined));
         // The log goes first, so that nothing which it has deleted is ever shown.
         if self.log.has_been_read() && !self.accounts.is_empty() {
+            self.log.watch_retention(cx, self.room.retention(&cx.network));
             self.drive_topics(cx);
             if !self.has_read && self.topics.values().all(|it| it.feed.has_been_read()) {
                 self.has_read = true;

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bounds;
+mod copies;
 mod joining;
 mod keys;
 mod model;

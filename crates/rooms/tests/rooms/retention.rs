@@ -79,11 +79,15 @@ fn a_clock_that_jumps_a_year_ahead_forgets_nothing() {
 #[test]
 fn an_idle_room_of_ten_nodes_takes_few_publishes_a_retention() {
     let (mut world, all) = World::of(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"]);
-    world.room(Kind::Private, &all);
-    let before = world.traffic();
+    let room = world.room(Kind::Private, &all);
+    let log = world.account(all[0]).rooms[&room].address.log(world.network()).id();
+    let before = (world.topics[&log].len(), world.traffic().0);
     world.run(4 * RETENTION);
+    let renewals = &world.topics[&log][before.0..];
+    let others = world.traffic().0 - before.1 - renewals.len();
+    assert!(others <= 4 * 2 * all.len(), "each account's backup takes two a retention");
     let (publishes, bytes) =
-        ((world.traffic().0 - before.0) / 4, (world.traffic().1 - before.1) / 4);
+        (renewals.len() / 4, renewals.iter().map(|it| it.message.payload.len()).sum::<usize>() / 4);
     println!("{publishes} publishes and {bytes} bytes");
     assert!(publishes <= 40 && bytes <= 25_000);
 }

@@ -80,6 +80,8 @@ pub struct World {
     pub topics: BTreeMap<TopicId, Vec<Stored>>,
     /// Calls then take seconds, and some fail.
     pub is_stormy: bool,
+    /// What pages say.
+    pub told_retention: Duration,
     pub answers: BTreeMap<u64, (Answer, Instant)>,
     mint: Mint,
     events: BTreeMap<(Instant, u64), (usize, u32, Event)>,
@@ -90,7 +92,18 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let (now, nodes, topics, is_stormy, answers, events, count) = Default::default();
         let (rng, mint) = (fastrand::Rng::with_seed(seed), Mint::new("rooms", 1, 1));
-        Self { rng, now, nodes, topics, is_stormy, answers, mint, events, count }
+        Self {
+            rng,
+            now,
+            nodes,
+            topics,
+            is_stormy,
+            told_retention: RETENTION,
+            answers,
+            mint,
+            events,
+            count,
+        }
     }
 
     /// A world with one person on each of `N` nodes.
@@ -374,7 +387,7 @@ impl World {
                     newer: end.to_string(),
                     more: end < all.len(),
                     expired: held(end).count() < end - from,
-                    retention: Some(RETENTION),
+                    retention: Some(self.told_retention),
                 };
                 let (page, delay) = (self.luck(index).map(|()| page), self.delay());
                 self.plan(index, delay, Event::Page(ticket, page));

@@ -14,6 +14,7 @@ use crate::irc::names;
 use crate::service::Lease;
 use crate::service::chat::Call;
 use crate::service::chat::answer::{Message, Page, Unread};
+use crate::service::chat::lines::Origin;
 
 const MILLISECOND: u64 = 1000;
 /// A message is held as read, as written, and while it is tagged.

@@ -19,7 +19,9 @@ use crate::irc::Post;
 use crate::irc::caps::Cap;
 use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
-use crate::service::chat::answer::{Deleted, Invitation, Me, Members, Message, Page, Room, Updates};
+use crate::service::chat::answer::{
+    Deleted, Invitation, Me, Members, Message, Page, Room, Updates,
+};
 use crate::service::chat::lines::{Aside, MAX_DELETED_LINES};
 use crate::service::chat::{Call, Caller, Login};
 use crate::service::clock;
@@ -110,8 +112,7 @@ impl Reader {
 impl News {
     /// Takes out the messages that stand after `sent`, and all that may be about them.
     pub fn split_after(&mut self, sent: &Message) -> Updates {
-        let Updates { messages, asides, deleted, cursor, rebuilt, .. } =
-            &mut self.updates;
+        let Updates { messages, asides, deleted, cursor, rebuilt, .. } = &mut self.updates;
         let is_later = |it: &mut Message| it.room == sent.room && it.position > sent.position;
         Updates {
             messages: messages.extract_if(.., is_later).collect(),

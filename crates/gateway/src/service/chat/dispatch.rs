@@ -16,6 +16,8 @@ use crate::service::users::Device;
 use crate::service::{User, clock, invalid};
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+const UNDATED: &str = "Imported. An earlier release made this export, without dates. Wherever the \
+    network's backup differs, that holds: check your name, levels and whom you ignore.";
 
 /// Who makes a call.
 pub struct Asker {
@@ -392,7 +394,7 @@ impl Engine {
             Call::Unignore { who } => {
                 self.driver.ignore(me, self.find_account(asker, &who)?, false)?
             }
-            Call::Import { account } => self.import(asker, &account)?,
+            Call::Import { account } => return answer(self.import(asker, &account)?),
             Call::Notify { room, level } => {
                 self.set_level(asker, self.find_room(asker, &room)?, level)?
             }
@@ -409,20 +411,25 @@ impl Engine {
         answer(json!({}))
     }
 
-    fn import(&mut self, asker: &Asker, text: &str) -> Result<(), Failure> {
+    fn import(&mut self, asker: &Asker, text: &str) -> Result<Value, Failure> {
         let account = Account::import(text, self.driver.network()).map_err(invalid)?;
-        if !self.account(asker).rooms.is_empty() {
+        let (id, marked) = (account.id(), Vec::from_iter(account.marks.keys().copied()));
+        let answer = if account.is_undated() { json!({ "warning": UNDATED }) } else { json!({}) };
+        if id == asker.account {
+            self.driver.merge_account(account)?;
+        } else if self.account(asker).rooms.is_empty() {
+            self.check_caught_up(asker)?;
+            self.driver.add_account(account)?;
+            self.retire(asker.account)?;
+            self.registry.remove_owner(asker.account)?;
+            self.adopt(id, &asker.user)?;
+        } else {
             return Err(invalid(
-                "your present account is in rooms; leave them, or import as another user",
+                "you have another account, which is in rooms; import as a new user",
             )
             .into());
         }
-        self.check_caught_up(asker)?;
-        let marked: Vec<_> = account.marks.keys().copied().collect();
-        let id = self.driver.add_account(account)?;
         marked.into_iter().try_for_each(|room| self.adopt_mark(id, room))?;
-        self.retire(asker.account)?;
-        self.registry.remove_owner(asker.account)?;
-        Ok(self.adopt(id, &asker.user)?)
+        Ok(answer)
     }
 }

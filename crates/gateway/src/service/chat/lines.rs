@@ -108,8 +108,10 @@ impl Engine {
             }
             texts.len() * most + reactions.len() <= MAX_DELETED_LINES
         })?;
-        let texts = texts.into_iter().flat_map(|of| (0..most).map(move |index| LineId { of, index }));
-        let reactions = reactions.into_iter().map(|it| LineId { of: Origin::Reaction(it), index: 0 });
+        let texts =
+            texts.into_iter().flat_map(|of| (0..most).map(move |index| LineId { of, index }));
+        let reactions =
+            reactions.into_iter().map(|it| LineId { of: Origin::Reaction(it), index: 0 });
         Ok(texts.skip(1).chain(reactions).take(MAX_DELETED_LINES).collect())
     }
 }

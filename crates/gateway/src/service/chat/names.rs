@@ -168,7 +168,7 @@ impl Engine {
     }
 
     pub fn find_invitation(&self, asker: &Asker, name: &str) -> Result<RecordId, Failure> {
-        let known = self.driver.invitations(asker.account).map(|it| it.0.id);
+        let known = self.driver.answerable(asker.account);
         find("invitation", name, known).map_err(|it| after_read(Request::RefreshInbox, it))
     }
 }

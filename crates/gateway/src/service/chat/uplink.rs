@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use base::{Draft, Key, Stamp, Topic, TopicId};
 use client::Refusal;
@@ -22,6 +23,9 @@ const MAX_READS: usize = 64;
 const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The number of the call for the membership. Tickets start above it.
 const MEMBERSHIP: u64 = 0;
+/// That of the read which tells the retention, and how often it is made. No user pays for it.
+const PROBE: u64 = u64::MAX;
+const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct Uplink {
     service: Arc<Service>,
@@ -38,6 +42,8 @@ pub struct Uplink {
     interrupted: BTreeMap<(RoomId, u64), base::Refusal>,
     /// The rooms for which that has changed.
     pub changed: Vec<RoomId>,
+    retention: Duration,
+    probed: Instant,
 }
 
 enum Work {
@@ -84,7 +90,29 @@ impl Uplink {
     pub fn new(service: Arc<Service>) -> Self {
         let (line, (calls, publishes, waiting, reading, interrupted, changed)) =
             (service.switch.connect(MAX_BACKLOG), Default::default());
-        Self { service, line, calls, publishes, waiting, reading, interrupted, changed }
+        let (retention, probed) = (mesh::RETENTION, Instant::now());
+        Self {
+            service,
+            line,
+            calls,
+            publishes,
+            waiting,
+            reading,
+            interrupted,
+            changed,
+            retention,
+            probed,
+        }
+    }
+
+    /// Streams do not tell when stores shorten the retention, so this reads an empty topic for all of them.
+    fn probe(&mut self, network: &Network) {
+        if !self.calls.is_empty() && self.probed.elapsed() >= PROBE_INTERVAL {
+            self.probed = Instant::now();
+            let topic = network.topic(&("retention", network.node));
+            let (start, limit, max_bytes) = (Start::After(cursor(None, &topic)), 1, MAX_PAGE_BYTES);
+            self.submit(PROBE, Command::History { topic, start, limit, max_bytes, partial: false });
+        }
     }
 
     pub fn ask_for_membership(&self) {
@@ -190,7 +218,13 @@ impl Uplink {
         reply: Reply,
     ) {
         if let Reply::Membership(membership) = reply {
-            return driver.set_network(network(&self.service, *membership));
+            let network =
+                Network { retention: self.retention, ..network(&self.service, *membership) };
+            self.probe(&network);
+            return driver.set_network(network);
+        }
+        if let (PROBE, Reply::Page(Ok(page))) = (number, &reply) {
+            self.retention = page.retention().unwrap_or(self.retention);
         }
         let Some(&mut (ticket, place, ref mut work)) = self.calls.get_mut(&number) else { return };
         match (reply, work) {

@@ -50,6 +50,7 @@ fn try_lines(call: &Call, mut answer: Value) -> serde_json::Result<Vec<String>> 
         Call::PushKey {} => "key",
         Call::Link { .. } => "link",
         Call::Export {} => "account",
+        Call::Import { .. } if answer["warning"].is_string() => "warning",
         Call::AddDevice { .. } | Call::SignUp { .. } => "token",
         Call::SignUpLink { .. } => "code",
         _ => return Ok(vec!["Done.".into()]),
