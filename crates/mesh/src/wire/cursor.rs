@@ -147,14 +147,6 @@ impl Cursor {
         self.unread_since.max(covered.unwrap_or_default())
     }
 
-    /// The last cursor of a stream that has since been live for so long, with no message.
-    pub fn after_silence(mut self, silence: Duration) -> Self {
-        if self.unread_since > Stamp(0) {
-            self.unread_since = self.unread_since + silence;
-        }
-        self
-    }
-
     /// Where the lap that gave this cursor had got to.
     pub(crate) fn front(&self) -> (Key, &Marks) {
         self.lap.as_ref().map_or((self.through, &self.marks), |lap| (lap.through, &lap.marks))

@@ -10,7 +10,7 @@ impl Cursor {
         self.bookmark.as_ref().map_or(self.through, |it| it.through)
     }
 
-    /// The same place, less [what differs](Self::after_silence) between the readers of one stream.
+    /// The same place, less what may differ between the readers of one stream.
     /// That can only make it seem expired.
     pub fn common(mut self) -> Self {
         if self.at_end && self.bookmark.is_none() {

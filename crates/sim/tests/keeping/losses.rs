@@ -75,3 +75,16 @@ fn pages_are_whole_again_once_the_files_are_back() {
     world.run_for(30 * SECOND);
     assert_eq!(page_length(&mut world), Some(1));
 }
+
+#[test]
+#[should_panic(expected = "a whole page has a hole")]
+fn stores_that_are_refilled_from_such_a_keeper_inherit_its_doubt() {
+    let (mut world, logs) = after_losses(3, 3);
+    for &(home, _) in &logs[..2] {
+        world.kill(home);
+        world.swap_disk(home, sim::Disk::default());
+        world.start(home);
+    }
+    world.run_for(30 * SECOND);
+    assert_ne!(page_length(&mut world), Some(0), "a whole page has a hole");
+}

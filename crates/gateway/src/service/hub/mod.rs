@@ -157,10 +157,7 @@ impl Hub {
             mailbox.refuse(listener.number, refused(reason));
             return number;
         }
-        let live = feed.tail.end().into_iter().map(|(cursor, quiet)| {
-            let quiet = if feed.interruption.is_none() { quiet } else { Duration::ZERO };
-            Reply::Subscribed(Ok(cursor.clone().after_silence(quiet).into()))
-        });
+        let live = feed.tail.end().into_iter().map(|it| Reply::Subscribed(Ok(it.clone().into())));
         let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
         live.chain(held_up).for_each(|reply| mailbox.pass_on(listener.number, reply));
         enrol(&mut feed.listeners, listener, mailbox, feed.count);

@@ -206,7 +206,7 @@ impl Feed {
         mailbox: &Arc<Mailbox>,
     ) -> Found {
         let is_live = self.source != Source::Stopped;
-        let replay = (self.source != Source::Reading).then(|| self.tail.replay(at, is_live));
+        let replay = (self.source != Source::Reading).then(|| self.tail.replay(at));
         let joins = is_live && replay.as_ref().is_some_and(|it| it.is_last);
         let among = if joins { &mut self.listeners } else { &mut self.waiting };
         enrol(among, call, mailbox, self.count);

@@ -117,9 +117,9 @@ impl Tail {
         }
     }
 
-    /// Where the stream is, and for how long it has been there.
-    pub fn end(&self) -> Option<(&Cursor, Duration)> {
-        self.steps.back().map(|it| (&it.cursor, it.came.elapsed()))
+    /// Where the stream is.
+    pub fn end(&self) -> Option<&Cursor> {
+        self.steps.back().map(|it| &it.cursor)
     }
 
     /// The last step that the reader of the [common](Cursor::common) cursor `after` has taken.
@@ -138,8 +138,8 @@ impl Tail {
         (is_there || later.all(|it| it.message.key > key)).then_some(at)
     }
 
-    /// About a bite of what follows the step `at`. A stream that `is_live` has missed nothing since its last.
-    pub fn replay(&self, at: usize, is_live: bool) -> Replay {
+    /// About a bite of what follows the step `at`.
+    pub fn replay(&self, at: usize) -> Replay {
         let quiet = (at..).zip(self.steps.range(at..)).skip(1);
         let quiet = quiet.take_while(|it| it.1.delivery().is_none());
         let announced = quiet.filter(|it| !matches!(it.1.cause, Cause::Passed));
@@ -149,11 +149,9 @@ impl Tail {
             last += 1;
             weight += self.steps[last].weight;
         }
-        let Step { cursor, came, .. } = &self.steps[first];
-        let quiet = if is_live && first == last { came.elapsed() } else { Duration::ZERO };
         let steps = self.steps.range(first + 1..last + 1);
         Replay {
-            from: cursor.clone().after_silence(quiet),
+            from: self.steps[first].cursor.clone(),
             deliveries: steps.filter_map(Step::delivery).cloned().collect(),
             to: self.steps[last].cursor.clone(),
             is_last: last + 1 == self.steps.len(),
