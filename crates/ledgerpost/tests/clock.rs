@@ -67,6 +67,27 @@ impl Network {
         response.error_for_status().unwrap().json().await.unwrap()
     }
 
+    /// Retries what is refused for now.
+    async fn chat_on(&self, node: usize, call: &str, mut fields: Value) -> Value {
+        fields["type"] = call.into();
+        for _ in 0..300 {
+            match self.cluster.nodes()[node].endpoint().chat(&fields).await {
+                Err(error) if error.is_temporary() => {}
+                answer => return answer.unwrap(),
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        panic!("{call} was refused for a minute");
+    }
+
+    /// A public room of the first store's admin, which the relay's has joined.
+    async fn shared_room(&self) -> Value {
+        let room = self.chat_on(0, "create", json!({ "name": "Garden", "kind": "public" })).await;
+        self.chat_on(RELAY, "join", self.chat_on(0, "link", room.clone()).await).await;
+        self.chat_on(RELAY, "messages", room.clone()).await;
+        room["room"].clone()
+    }
+
     /// Tries again for as long as the answer is `passing`, or there is none.
     async fn publish(&self, key: &str, passing: impl Fn(&Value) -> bool) -> (u16, Value) {
         for _ in 0..60 {
@@ -235,6 +256,60 @@ async fn a_cursor_of_a_lost_timeline_gets_a_message_that_is_dated_minutes_before
 }
 
 #[tokio::test]
+async fn a_fast_clocks_cursor_of_a_lost_timeline_skips_nothing_once_its_time_has_passed() {
+    let mut network = Network::open();
+    network.set_clocks(RELAY..4, "+3m");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let room = network.shared_room().await;
+    let news = json!({ "after": network.chat("me", json!({})).await["cursor"] });
+    drop(network.processes.pop());
+    for file in ["rooms.db", "rooms.db-wal"] {
+        _ = std::fs::remove_file(network.cluster.nodes()[RELAY].data.join(file));
+    }
+    network.set_clocks(RELAY..4, "+0");
+    network.start(RELAY..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    network.chat_on(RELAY, "messages", json!({ "room": room })).await;
+    for offset in ["+0", "+4m"] {
+        network.set_clocks(0..4, offset);
+        network.chat_on(RELAY, "send", json!({ "room": room, "text": offset })).await;
+    }
+    let updates = network.chat_on(RELAY, "updates", news).await;
+    assert!(updates["rebuilt"] == true && updates["messages"][0]["text"] == "+0", "{updates}");
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_days_off_notifies_of_messages_and_invitations() {
+    let mut network = Network::open();
+    let loopback = r#"api.notifications.allowed_networks=["127.0.0.1/32"]"#;
+    network.cluster.configure(RELAY, &[loopback.parse().unwrap()]).unwrap();
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (sender, mut bodies) = tokio::sync::mpsc::unbounded_channel();
+    let hook = axum::Router::new().fallback(async move |body: String| sender.send(body).unwrap());
+    tokio::spawn(axum::serve(listener, hook).into_future());
+    let room = network.shared_room().await;
+    network.chat("notify", json!({ "room": room, "level": "all" })).await;
+    network.chat("add_webhook", json!({ "url": url })).await;
+    let who = network.chat("me", json!({})).await["account"].take();
+    for offset in ["+2d", "-2d"] {
+        network.set_clocks(RELAY..4, offset);
+        let other = network.chat_on(0, "create", json!({ "name": offset })).await;
+        for (call, fields) in [
+            ("send", json!({ "room": room, "text": offset })),
+            ("invite", json!({ "room": other["room"], "who": who })),
+        ] {
+            network.chat_on(0, call, fields).await;
+            let body = tokio::time::timeout(Duration::from_secs(40), bodies.recv()).await;
+            assert!(body.is_ok_and(|it| it.unwrap().contains(offset)), "{call} at {offset}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_rooms_message_keeps_its_time_when_it_is_retried_after_the_clock_was_set_back() {
     let mut network = Network::open();
     network.start(0..4);
@@ -247,4 +322,30 @@ async fn a_rooms_message_keeps_its_time_when_it_is_retried_after_the_clock_was_s
         network.set_clocks(RELAY..4, offset);
         assert_eq!(network.chat("send", send.clone()).await, first);
     }
+}
+
+#[tokio::test]
+async fn a_slow_clocks_edit_is_news_and_its_message_stays_unread() {
+    let mut network = Network::open();
+    network.set_clocks(RELAY..4, "-1h");
+    network.start(0..4);
+    network.cluster.wait_until_ready(0..4).await.unwrap();
+    let room = network.shared_room().await;
+    let id =
+        network.chat_on(RELAY, "send", json!({ "room": room, "text": "a" })).await["id"].take();
+    let page = json!({ "room": room, "around": id });
+    network.chat_on(0, "messages", page.clone()).await;
+    let news = json!({ "after": network.chat_on(0, "me", json!({})).await["cursor"] });
+    network.chat_on(RELAY, "edit", json!({ "room": room, "message": id, "text": "b" })).await;
+    tokio::time::sleep(rooms::FRESH).await;
+    assert_eq!(network.chat_on(0, "messages", page.clone()).await["messages"][0]["text"], "b");
+    assert_eq!(network.chat_on(0, "updates", news).await["edited"][0]["text"], "b");
+
+    drop(network.processes.remove(0));
+    for file in ["rooms.db", "rooms.db-wal"] {
+        _ = std::fs::remove_file(network.cluster.nodes()[0].data.join(file));
+    }
+    network.start(0..1);
+    network.chat_on(0, "messages", page).await;
+    assert_eq!(network.chat_on(0, "me", json!({})).await["rooms"][0]["unread"], 1);
 }

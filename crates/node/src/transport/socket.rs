@@ -24,6 +24,8 @@ const READS_PER_TURN: usize = 32;
 pub const KERNEL_BUFFER: usize = 4 << 20;
 /// `EIO` and `EINVAL`, with which a device refuses to segment.
 const NO_SEGMENTATION: [i32; 2] = [5, 22];
+/// The kernel stamps a packet at most so long before the socket has it.
+const STAMPING: Duration = Duration::from_secs(1);
 
 pub struct Socket {
     udp: UdpSocket,
@@ -39,6 +41,8 @@ pub struct Socket {
     clock: Clock,
     /// Whether the kernel may hold packets that we have not read.
     readable: bool,
+    /// When it last held none.
+    emptied: Instant,
 }
 
 /// The socket's place among what wakes the node.
@@ -66,6 +70,7 @@ impl Socket {
             slots: vec![0; SLOT * SLOTS].into(),
             impairer: impairment.map(Impairer::new),
             watch: None,
+            emptied: clock.instant(),
             clock,
             readable: true,
         })
@@ -108,6 +113,9 @@ impl Socket {
         };
         // A short read has emptied the socket, and the next packet raises a new event.
         self.readable = count >= SLOTS.min(quinn_udp::BATCH_SIZE);
+        // The kernel's stamps go by the wall clock, so a longer wait is a step of that.
+        let possible = (self.clock.instant() - self.emptied) + STAMPING;
+        self.emptied = if self.readable { self.emptied } else { now };
         let mut longest = Duration::ZERO;
         for (meta, slot) in metas[..count].iter().zip(&slots) {
             let from = canonical(meta.addr);
@@ -117,7 +125,8 @@ impl Socket {
                 Some(Datagram { from, local_ip: meta.dst_ip, bytes: rest.split_to(length) })
             });
             let arrived = meta.timestamp.map(|since_epoch| SystemTime::UNIX_EPOCH + since_epoch);
-            let waited = arrived.and_then(|arrived| arrived.elapsed().ok()).unwrap_or_default();
+            let waited = arrived.and_then(|arrived| arrived.elapsed().ok());
+            let waited = waited.filter(|it| *it <= possible).unwrap_or_default();
             if let Some(impairer) = self.impairer.as_mut().and_then(|it| it.if_needed(now)) {
                 impairer.receive(self.clock.instant() - waited, packets);
             } else {
@@ -256,6 +265,18 @@ mod tests {
         let before = socket.segments;
         send(&mut socket, ([127, 0, 0, 1], 0).into(), &[1]);
         assert_eq!((socket.state.max_gso_segments(), socket.segments), (1, before));
+    }
+
+    #[test]
+    fn a_packet_that_is_stamped_before_the_socket_was_last_empty_has_not_waited() {
+        let (mut sender, [mut slow, mut stepped]) = (bind(), [bind(), bind()]);
+        // The kernel takes a moment to begin stamping.
+        std::thread::sleep(STAMPING);
+        [&slow, &stepped].iter().for_each(|it| send(&mut sender, it.address(), &[100]));
+        std::thread::sleep(2 * STAMPING);
+        stepped.emptied = stepped.clock.instant();
+        assert_eq!(stepped.receive(Instant(0), &mut Vec::new()), Duration::ZERO);
+        assert!(slow.receive(Instant(0), &mut Vec::new()) > STAMPING);
     }
 
     #[test]
