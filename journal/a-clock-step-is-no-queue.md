@@ -10,6 +10,6 @@
 
 **Test.** `a_packet_that_is_stamped_before_the_socket_was_last_empty…`. The same four tests then passed 48 runs of 48. I did not trace the missed invitation step by step.
 
-**Cost.** One reading of the clock for each batch of packets.
+**Cost.** One reading of the clock for each batch of packets. [Slow machines](what-the-fixes-cost.md) show none.
 
 **Wrong guess:** that the fault lay in notifications, or in the inbox's stream.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::de::Error as _;
+use serde::de::Visitor;
 use serde::{Deserialize, Deserializer};
 
 pub use humantime_serde::serialize;
@@ -37,7 +37,21 @@ pub fn parse(mut text: &str) -> Result<Duration, Error> {
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
-    parse(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+    deserializer.deserialize_str(Text)
+}
+
+struct Text;
+
+impl Visitor<'_> for Text {
+    type Value = Duration;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(r#"a duration such as "90s""#)
+    }
+
+    fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<Duration, E> {
+        parse(text).map_err(E::custom)
+    }
 }
 
 /// The same for an `Option`.
@@ -47,7 +61,7 @@ pub mod optional {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
         Option::<String>::deserialize(from)?
-            .map(|it| parse(&it).map_err(D::Error::custom))
+            .map(|it| parse(&it).map_err(serde::de::Error::custom))
             .transpose()
     }
 }

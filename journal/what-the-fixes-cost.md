@@ -1,0 +1,12 @@
+# What the fixes since 0.3.0 cost together
+
+Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight cores of an idle EPYC host. The two builds took turns, three runs each.
+
+| build | acknowledged and delivered | publish p99, ms | packets a publish | CPU, s |
+|---|---|---|---|---|
+| 3d626c98 | all | 165, 168, 174 | 114 to 115 | 312 to 334 |
+| with the fixes of read errors, holes and the socket, and most that were reverted | all | 166, 190, **201** | 114 | 318 to 336 |
+
+One run missed the target of 200 ms. Three runs cannot tell that from chance.
+
+**Wrong guess:** that the working machine would do. While builds filled the same cores, a run of the socket's fix acknowledged 69%, and 712 deliveries had not come when it ended. That is the known [overload](an-overload-that-feeds-itself.md), as far as we can tell: 3d626c98 was not run under that load.
