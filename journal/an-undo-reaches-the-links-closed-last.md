@@ -13,6 +13,9 @@
 
 **Fix.** With no link open, `undo` applies to those that were closed last. A room that is not private refuses the call with `400`.
 
-**Cost.** 32 B a link. Release 3d626c98 recorded no order, so where it has closed several links the call is refused with `400`, until a newer node has closed one.
+**The first fix was wrong.** It named the earlier closings themselves. An `undo` of their author voided that order, and the call then put out an older link's members, as a tester, a model, showed (`undo_of_links_hits_older_link`).
+Closings now name marks of the links, and an `undo` names them again. If it has voided the last links themselves, the call is refused. See `overruled::undoing_a_moderator_does_not_change_which_links_were_closed_last`.
+
+**Cost.** 32 B a link, and 16 B a link in each `undo`. Release 3d626c98 recorded no order, so where it has closed several links the call is refused with `400`, until a newer node has closed one.
 
 **Tests.** In `joining.rs`: `an_undo_of_closed_links_puts_out_whom_the_last_admitted_however_often_it_is_asked`, and the two after it.

@@ -151,14 +151,14 @@ impl Person {
         self.sanctions().any(|(_, it)| it.changes.contains(&id))
     }
 
-    /// What each of their removals names as their changes.
-    pub fn named(&self) -> impl Iterator<Item = &Ids> {
-        self.removals.values().map(|it| &it.changes)
+    /// What others' removals of them name as their changes.
+    pub fn named(&self) -> impl Iterator<Item = &RecordId> {
+        self.sanctions().flat_map(|(_, it)| &it.changes)
     }
 
-    /// The grant that made this key a link, open or closed.
-    pub fn link_grant(&self) -> Option<RecordId> {
-        self.grants.first().filter(|it| it.rank.role == Role::Link)?.id
+    /// Open or closed.
+    pub fn is_link(&self) -> bool {
+        self.grants.first().is_some_and(|it| it.rank.role == Role::Link)
     }
 
     /// What a new grant must name.

@@ -75,9 +75,7 @@ impl<'a, E> Draft<'a, E> {
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
             Task::Act(Action::Leave) if !is_in => {
                 // Their removal may yet be undone.
-                if self.room.address.kind != Kind::Private {
-                    self.presence(false, &Ids::new(), true);
-                }
+                self.presence(false, &Ids::new(), true);
                 Outcome::Left(self.back_up(None))
             }
             _ if !is_in => return Err(Error::NotMember),
@@ -365,6 +363,9 @@ impl<'a, E> Draft<'a, E> {
         let mut changes: Vec<_> =
             self.changes_of(who).filter(|id| !undo && is_earlier(id)).collect();
         changes.extend(self.keys_of(who));
+        if undo && sanction != Sanction::Purge {
+            changes.extend(self.marks_in_force());
+        }
         self.sanction(who, sanction, changes.into_iter(), stay);
     }
 

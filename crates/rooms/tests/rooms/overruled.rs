@@ -132,15 +132,35 @@ fn a_failed_ban_that_is_stored_late_undoes_nothing_that_followed_its_retry() {
     }
 }
 
-/// A resignation would have to list his messages, which his node may no longer be able to read.
 #[test]
-#[should_panic(expected = "he is listed again")]
-fn one_who_has_left_a_private_room_after_his_removal_stays_out_when_that_is_undone() {
+fn one_who_has_left_a_private_room_after_his_removal_is_only_invited_when_that_is_undone() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);
     world.act(ada, room, appoint(mal, Role::Moderator));
     world.act(mal, room, remove(bob));
     world.act(bob, room, Action::Leave);
     world.act(ada, room, undo(mal));
-    assert_eq!(world.names(ada, room), ["Ada"], "he is listed again");
+    assert_eq!(world.names(ada, room), ["Ada"]);
+    assert_eq!(world.members(ada, room).len(), 2);
+}
+
+#[test]
+fn undoing_a_moderator_does_not_change_which_links_were_closed_last() {
+    for his in ["first closing", "last closing", "last links"] {
+        let (mut world, [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+        let room = world.room(Kind::Private, &[ada, bob]);
+        world.act(ada, room, appoint(bob, Role::Moderator));
+        let [first, last] = if his == "first closing" { [bob, ada] } else { [ada, bob] };
+        let old = world.link(ada, room);
+        world.enter(cy, Request::Join(old));
+        world.act(first, room, Action::CloseLinks { undo: false });
+        let maker = if his == "last links" { bob } else { ada };
+        let [leaked, _] = [(); 2].map(|()| world.link(maker, room));
+        world.enter(mal, Request::Join(leaked));
+        world.act(last, room, Action::CloseLinks { undo: false });
+        world.act(ada, room, undo(bob));
+        let refusal = world.try_to(ada, room, Action::CloseLinks { undo: true }).err();
+        assert_eq!(refusal, (maker == bob).then_some(Error::LinksUnordered), "{his}");
+        assert_eq!(world.names(ada, room), ["Ada", "Cy"], "{his}");
+    }
 }

@@ -1,7 +1,7 @@
 //! What it takes to make a link, to join by one, and to close them.
 //!
-//! A call closes all open links together. The first of its removals names their grants, and the removals of
-//! the links that were closed before. That tells which were closed last, with no clock.
+//! A call closes all open links together. The first of its removals names two kinds of *mark*: one for
+//! that set, and one for each link that was closed before. They tell which were closed last, with no clock.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -9,7 +9,7 @@ use std::mem;
 use base::Identity;
 
 use super::Listed;
-use crate::crypto::Secret;
+use crate::crypto::{self, Secret};
 use crate::driver::draft::{Draft, FirstRound};
 use crate::record::{Act, Ids, Role, Sanction};
 use crate::{AccountId, Error, Kind, Link, RecordId};
@@ -96,11 +96,11 @@ impl<E> Draft<'_, E> {
     /// Each with its notice, unless it is closed already.
     fn close(&mut self, links: BTreeMap<AccountId, Option<RecordId>>, undo: bool) {
         let earlier = self.closed_last().into_iter().filter(|it| !links.contains_key(it));
-        let mut order: Ids = earlier.flat_map(|it| self.person(it).all_removals()).collect();
-        order.extend(links.keys().filter_map(|it| self.person(*it).link_grant()));
+        let mut marks: Ids = earlier.map(followed_mark).collect();
+        marks.insert(set_mark(&Vec::from_iter(links.keys().copied())));
         for (link, notice) in links {
             let changes = self.changes_of(link).filter(|_| !undo).chain(notice);
-            let changes = changes.chain(mem::take(&mut order));
+            let changes = changes.chain(mem::take(&mut marks));
             self.sanction(link, Sanction::Remove, changes, &Listed::new());
         }
     }
@@ -108,29 +108,33 @@ impl<E> Draft<'_, E> {
     /// Earlier links are left alone, or a retry would put out all who ever came by one.
     fn undo_closed_links(&mut self) -> Result<(), Error<E>> {
         let links = self.closed_last();
-        let grants: Ids = links.iter().filter_map(|it| self.person(*it).link_grant()).collect();
-        let mut lists = links.iter().flat_map(|it| self.person(*it).named());
-        if links.len() == 1 || lists.any(|it| it.is_superset(&grants)) {
+        if links.len() == 1 || self.marks().contains(&set_mark(&links)) {
             self.close(links.iter().map(|link| (*link, None)).collect(), true);
-        } else if links.iter().any(|it| self.changes_of(*it).next().is_some()) {
+        } else if self.closed_links().any(|it| self.changes_of(it).next().is_some()) {
             return Err(Error::LinksUnordered);
         }
         Ok(())
     }
 
-    /// The closed links whose removals no other link's follows.
+    /// The marks that an `undo` must name again, since it may void the removals that have them.
+    pub fn marks_in_force(&self) -> Ids {
+        let all = self.room.roster.people.keys().copied().map(followed_mark);
+        &all.chain([set_mark(&self.closed_last())]).collect::<Ids>() & &self.marks()
+    }
+
+    /// With all else that moderators' removals name.
+    fn marks(&self) -> Ids {
+        self.room.roster.people.values().flat_map(|it| it.named()).copied().collect()
+    }
+
     fn closed_last(&self) -> Vec<AccountId> {
-        let (room, mut followed) = (self.room, Ids::new());
-        for (who, person) in &room.roster.people {
-            let named = person.named().flatten().filter_map(|id| room.record(*id));
-            followed.extend(named.filter(|it| it.author != *who).map(|it| it.id));
-        }
-        let last = room.roster.people.iter().filter(|(_, it)| {
-            it.link_grant().is_some()
-                && it.role().is_none()
-                && it.all_removals().is_disjoint(&followed)
-        });
-        last.map(|(link, _)| *link).collect()
+        let marks = self.marks();
+        self.closed_links().filter(|it| !marks.contains(&followed_mark(*it))).collect()
+    }
+
+    fn closed_links(&self) -> impl Iterator<Item = AccountId> {
+        let people = self.room.roster.people.iter();
+        people.filter(|(_, it)| it.is_link() && it.role().is_none()).map(|(link, _)| *link)
     }
 
     /// An earlier try of this account to close a link may yet be stored, even if another has closed it since.
@@ -155,4 +159,12 @@ impl<E> Draft<'_, E> {
             }
         }
     }
+}
+
+fn followed_mark(link: AccountId) -> RecordId {
+    RecordId(crypto::hash("ledgerpost 3 link closed earlier", &link))
+}
+
+fn set_mark(links: &[AccountId]) -> RecordId {
+    RecordId(crypto::hash("ledgerpost 3 links closed together", &links))
 }
