@@ -42,9 +42,16 @@ pub struct Account {
     /// By the hashes of their tokens.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub devices: BTreeMap<String, Device>,
+    /// The hash of the use of a link that made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sign_up: Option<String>,
 }
 
 impl Account {
+    pub fn new(profile: Profile, token_hash: String) -> Self {
+        Self { profile, token_hash, has_own_keys: true, devices: BTreeMap::new(), sign_up: None }
+    }
+
     /// What its idempotency keys and its use are filed under, apart from an earlier user's of this name.
     pub fn key(&self) -> &str {
         if self.has_own_keys { &self.token_hash } else { &self.profile.name }
@@ -114,12 +121,18 @@ impl UserFile {
             suspended: false,
         };
         if !file.path.try_exists()? {
+            // To revoke a user who is added again says nothing of their token in a backup.
+            file.era = Token::generate().0;
             return Ok(file);
         }
         let snapshot = file.load()?;
         file.judge(&snapshot, &file.path.metadata()?, data);
+        file.list_or_warn(&Vec::from_iter(file.accounts().filter_map(|it| it.sign_up.clone())));
         let count = file.accounts.len();
         file.accounts.retain(|_, account| !file.revoked_tokens.is_revoked(&account.token_hash));
+        for account in file.accounts.values_mut() {
+            account.devices.retain(|hash, _| !file.revoked_tokens.is_revoked(hash));
+        }
         let revived = count - file.accounts.len();
         if revived > 0 {
             tracing::warn!(revived, "{FILE} has tokens that were revoked since; they stay revoked");
@@ -389,12 +402,7 @@ mod tests {
 
     fn account(name: &str) -> Account {
         let profile = Profile { name: name.into(), ..Profile::default() };
-        Account {
-            profile,
-            token_hash: format!("{:064x}", fastrand::u64(..)),
-            has_own_keys: true,
-            devices: BTreeMap::new(),
-        }
+        Account::new(profile, format!("{:064x}", fastrand::u64(..)))
     }
 
     fn names(file: &UserFile) -> Vec<String> {

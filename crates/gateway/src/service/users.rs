@@ -1,11 +1,12 @@
 //! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
 
 mod devices;
+mod sign_ups;
 #[cfg(test)]
 mod tests;
 mod usage_files;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use devices::Device;
+pub use sign_ups::SignUp;
 use usage_files::UsageFiles;
 
 use super::admin_marks::{self, AdminMarks};
@@ -154,11 +156,26 @@ impl Users {
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
     pub(super) fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
         let mut state = self.state.lock();
-        let admin_hash = adopt_admin_token(config, home, state.node, &mut state.file)?;
+        let is_deleted = state.config.token.is_none()
+            && home.join(&state.config.token_file).try_exists().is_ok_and(|exists| !exists);
+        let adopted = adopt_admin_token(config, home, state.node, &mut state.file);
+        if is_deleted && adopted.is_err() {
+            tracing::warn!("the deleted admin token is revoked; reload again to make another");
+            self.revoke_admin(&mut state);
+        }
+        let admin_hash = adopted?;
         state.config.adopt(config);
         self.commons.set_default_quota(config.user_quota.amounts());
         self.set_admin(&mut state, admin_hash);
         Ok(())
+    }
+
+    /// Leaves no admin token that works, until another is set.
+    fn revoke_admin(&self, state: &mut State) {
+        self.by_token_hash.read()[&state.admin_hash].revoke();
+        self.metrics_token.end();
+        state.file.list_or_warn(std::slice::from_ref(&state.admin_hash));
+        self.note_revocations(&state.file);
     }
 
     fn set_admin(&self, state: &mut State, admin_hash: String) {
@@ -244,8 +261,7 @@ impl Users {
             state.file.list_or_warn(&token_hashes);
         }
         if token_hashes.iter().any(|it| admin_marks::is_same(it, &state.admin_hash)) {
-            self.by_token_hash.read()[&state.admin_hash].revoke();
-            self.metrics_token.end();
+            self.revoke_admin(state);
             match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
                 Ok(admin_hash) => self.set_admin(state, admin_hash),
                 Err(error) => tracing::error!("{error:#}"),
@@ -255,9 +271,13 @@ impl Users {
             let Some(user) = self.by_hash(token_hash).filter(|it| !it.is_admin) else { continue };
             tracing::warn!(user.name, "a restored token was revoked since, and stays revoked");
             user.revoke();
-            if user.device.is_some() {
+            let removed = if user.device.is_some() {
                 self.by_token_hash.write().remove(token_hash);
-            } else if let Err(refusal) = self.remove(&mut state.file, &user.name) {
+                devices::forget_ended(&mut state.file, &user.name)
+            } else {
+                self.remove(&mut state.file, &user.name)
+            };
+            if let Err(refusal) = removed {
                 tracing::warn!("{}", refusal.message);
             }
         }
@@ -305,11 +325,20 @@ impl Users {
     }
 
     /// Waits for the disk. Returns the profile with its rate filled in.
-    pub fn create(&self, mut profile: Profile) -> Result<(Profile, Token), Refusal> {
+    pub fn create(&self, profile: Profile) -> Result<(Profile, Token), Refusal> {
+        let token = Token::generate();
+        Ok((self.add(&mut self.state.lock(), Account::new(profile, hash(&token.0)))?, token))
+    }
+
+    fn add(
+        &self,
+        State { config, file, .. }: &mut State,
+        mut account: Account,
+    ) -> Result<Profile, Refusal> {
+        let profile = &mut account.profile;
         if !is_name(&profile.name) {
             return Err(invalid(NAME_RULE));
         }
-        let State { config, file, .. } = &mut *self.state.lock();
         if file.get(&profile.name).is_some()
             || config.admin_name.eq_ignore_ascii_case(&profile.name)
         {
@@ -320,19 +349,14 @@ impl Users {
         }
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
-        let token = Token::generate();
-        let account = Account {
-            profile: profile.clone(),
-            token_hash: hash(&token.0),
-            has_own_keys: true,
-            devices: BTreeMap::new(),
-        };
+        let profile = profile.clone();
         file.put(account.clone()).map_err(unsaved)?;
         let usage =
             Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
         let user = User::new(&account, usage, config, &self.pools);
-        self.by_token_hash.write().insert(hash(&token.0), user);
-        Ok((profile, token))
+        self.by_token_hash.write().insert(account.token_hash.clone(), user);
+        self.admit_devices(file, &account);
+        Ok(profile)
     }
 
     /// Waits for the disk.
@@ -430,12 +454,7 @@ impl Config {
 /// The admin stays the same user when the token is replaced.
 fn admin(name: &str, token_hash: &str) -> Account {
     let profile = Profile { name: name.into(), ..Profile::default() };
-    Account {
-        profile,
-        token_hash: token_hash.into(),
-        has_own_keys: false,
-        devices: BTreeMap::new(),
-    }
+    Account { has_own_keys: false, ..Account::new(profile, token_hash.into()) }
 }
 
 /// Returns the admin token's hash. One that was replaced has come back from a backup, and stays revoked.

@@ -66,6 +66,36 @@ async fn a_data_folder_that_was_emptied_once_does_not_vouch_for_an_older_backup(
 }
 
 #[tokio::test]
+async fn a_user_who_was_added_again_and_revoked_does_not_return_with_the_lost_file() {
+    let mut node = Node::start();
+    let (eve, backup) = (node.user("eve", 1000).await, Backup::of(&node, &["users.json"]));
+    node.stop();
+    fs::remove_file(&backup.0[0].0).unwrap();
+    node.restart();
+    node.user("eve", 1000).await;
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    backup.copy_back(&mut node);
+    assert_eq!(read(&node, &eve).await, 503);
+}
+
+#[tokio::test]
+async fn a_deleted_admin_token_ends_though_no_other_can_be_written() {
+    let node = Node::with(|config, home| {
+        fs::create_dir(home.join("secrets")).unwrap();
+        (config.token, config.token_file) = (None, "secrets/token".into());
+    });
+    let folder = node.home.path().join("secrets");
+    let current = || fs::read_to_string(folder.join("token")).unwrap().trim().to_owned();
+    let old = current();
+    fs::remove_dir_all(&folder).unwrap();
+    node.reload().unwrap_err();
+    assert_eq!(read(&node, &old).await, 401);
+    fs::create_dir(&folder).unwrap();
+    node.reload().unwrap();
+    assert_eq!(read(&node, &current()).await, 200);
+}
+
+#[tokio::test]
 async fn restoring_twice_is_no_confirmation() {
     let (mut node, eve, backup) = revoked_since(&["users.json"]).await;
     empty_data(&mut node);

@@ -191,3 +191,37 @@ async fn a_stream_gives_nothing_that_was_published_after_its_token_expired() {
     };
     tokio::join!(expire("10s"), expire("12s"));
 }
+
+#[tokio::test]
+async fn sign_up_links_end_with_the_admin_token_that_made_them() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let thief = Person::admin(&cluster.nodes()[RELAYS[0]]);
+    let form = async |admin: &Person| json!({ "code": admin.call("sign_up_link", json!({})).await["code"], "name": "Ada" });
+    let stolen = form(&thief).await;
+    cluster.kill(RELAYS[0]);
+    let admin = Person { token: "another".into(), ..thief };
+    let config = std::fs::read_to_string(&admin.node.config).unwrap();
+    std::fs::write(&admin.node.config, config.replace(&thief.token, &admin.token)).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    admin.call("sign_up", form(&admin).await).await;
+    assert_eq!(admin.refusal("sign_up", stolen).await, Some(Code::Forbidden));
+}
+
+#[tokio::test]
+async fn a_link_gives_as_many_tokens_as_it_has_uses_though_sign_ups_fail_or_race() {
+    let (cluster, _dir) = network(&[]).await;
+    let admin = Person::admin(&Person::new(&cluster.nodes()[RELAYS[0]], "bob").await.node);
+    let link = admin.call("sign_up_link", json!({ "uses": 3 })).await;
+    let form = json!({ "code": link["code"], "name": "Ada" });
+    let [file, aside] = ["users.json", "aside"].map(|it| admin.node.config.with_file_name(it));
+    std::fs::rename(&file, &aside).unwrap();
+    std::fs::create_dir(&file).unwrap();
+    assert_eq!(code(admin.try_once("sign_up", form.clone()).await), Some(Code::Unavailable));
+    std::fs::remove_dir(&file).unwrap();
+    std::fs::rename(&aside, &file).unwrap();
+    let mut tries = tokio::task::JoinSet::new();
+    for (admin, form) in std::iter::repeat_n((admin, form), 8) {
+        tries.spawn(async move { admin.refusal("sign_up", form).await });
+    }
+    assert_eq!(tries.join_all().await.iter().filter(|it| it.is_none()).count(), 3);
+}

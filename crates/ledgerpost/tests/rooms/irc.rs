@@ -637,3 +637,20 @@ async fn a_channels_read_mark_outlasts_a_crash_once_it_is_confirmed() {
     ada.me().await;
     assert_eq!(Irc::log_in(&ada, "sasl").await.ask("MARKREAD #a", "MARKREAD #a :").await, mark);
 }
+
+#[tokio::test]
+async fn a_token_for_some_rooms_neither_reads_nor_moves_a_topics_read_mark() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let bot = ada.device(json!({ "name": "bot", "rooms": [room] })).await;
+    let caps = "standard-replies draft/read-marker";
+    let (mut own, mut bot) = (Irc::log_in(&ada, caps).await, Irc::log_in(&bot, caps).await);
+    let [old, new] = [2020, 2021].map(|year| format!("timestamp={year}-01-01T00:00:00.000Z"));
+    own.ask("JOIN #general", " 366 ada #general").await;
+    assert_eq!(own.ask(&format!("MARKREAD #general {old}"), "MARKREAD #general").await, old);
+    for time in ["", &new] {
+        let said = bot.all(&format!("MARKREAD #general {time}")).await.concat();
+        assert!(said.contains("FAIL MARKREAD FORBIDDEN") && !said.contains(&old), "{said}");
+    }
+    assert_eq!(own.ask("MARKREAD #general", "MARKREAD #general").await, old);
+}

@@ -191,7 +191,7 @@ impl Engine {
         call: &Call,
     ) -> Result<ControlFlow<Value, Asker>, Failure> {
         user.iter().try_for_each(|user| user.check())?;
-        if let Some(value) = self.administer(user.as_ref().is_some_and(|it| it.is_admin), call)? {
+        if let Some(value) = self.administer(user.as_deref(), call)? {
             return Ok(Break(value));
         }
         let user = user.expect("only a sign-up has none");
@@ -215,23 +215,29 @@ impl Engine {
     }
 
     /// Answers the calls that need no account.
-    fn administer(&mut self, is_admin: bool, call: &Call) -> Result<Option<Value>, Failure> {
+    fn administer(&mut self, user: Option<&User>, call: &Call) -> Result<Option<Value>, Failure> {
+        let is_admin = user.is_some_and(|it| it.is_admin);
         let now = clock::wall_clock();
         match call {
             Call::SignUp { name, .. } if !rooms::record::is_name(name) => {
                 return Err(Error::Name.into());
             }
-            Call::SignUp { code, .. } => self.use_sign_up(code)?,
+            Call::SignUp { code, .. } => return self.next_sign_up(code).map(Some),
             Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
                 return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
             }
             Call::SignUpLink { uses, expires_in } => {
                 let (code, expires) = (Token::generate(), now + expires_in.unwrap_or(SIGN_UP_LIFE));
-                self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires)?;
+                let series = self.service.users.link_series();
+                // Were the token replaced just now, that would be its successor's.
+                user.map_or(Ok(()), User::check)?;
+                self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires, &series)?;
                 return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
             }
             Call::CloseSignUps {} => {
-                self.service.users.revoke_secrets(&self.registry.open_sign_ups()?)?;
+                let mut hashes = self.registry.open_sign_ups()?;
+                hashes.push(self.service.users.link_series());
+                self.service.users.revoke_secrets(&hashes)?;
                 self.registry.close_sign_ups()?
             }
             Call::Recover { user } => {
@@ -243,15 +249,17 @@ impl Engine {
         Ok(Some(json!({})))
     }
 
-    /// Each use is revoked as a token is, so that no restore gives it back.
-    fn use_sign_up(&self, code: &str) -> Result<(), Failure> {
+    /// Finds a use of `code` that is not spent, and spends none.
+    fn next_sign_up(&self, code: &str) -> Result<Value, Failure> {
         let users = &self.service.users;
-        while let Some(it) = self.registry.use_sign_up(code, clock::wall_clock())?
+        let series = users.link_series();
+        while let Some(it) = self.registry.next_sign_up(code, clock::wall_clock(), &series)?
             && !users.is_revoked(&it.code_hash)
         {
             if !users.is_revoked(&it.use_hash) {
-                return Ok(users.revoke_secrets(&[it.use_hash])?);
+                return Ok(json!(it));
             }
+            self.registry.skip_sign_up(code)?;
         }
         Err(no_sign_up().into())
     }

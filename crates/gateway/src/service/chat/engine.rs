@@ -107,6 +107,7 @@ impl Engine {
         let (now, mut seed) = (clock::now(), [0; 32]);
         aws_lc_rs::rand::fill(&mut seed).expect("the system supplies randomness");
         let registry = Registry::open(&service.chat.registry)?;
+        registry.claim_sign_ups(&service.users.first_link_series())?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
         let timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
         let saved = [registry.0.saved()?, timeline.database.saved().with_context(remedy)?].concat();

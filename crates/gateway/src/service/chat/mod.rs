@@ -59,8 +59,7 @@ pub use updates::Login;
 pub use words::lines;
 
 use super::session::REQUEST_COST;
-use super::users::Device;
-use super::{DEADLINE, Lease, Profile, Service, Session, User, Users, clock, invalid, too_late};
+use super::{DEADLINE, Lease, Service, Session, User, Users, clock, invalid, too_late};
 use crate::{Config, Host, Notifications, Token};
 use answer::Updates;
 use notifications::Target;
@@ -70,8 +69,6 @@ use window::Window;
 const LONG_POLL: Duration = Duration::from_secs(8);
 /// A sign-up needs no token, so only this many are worked on at once.
 const MAX_SIGN_UPS: usize = 4;
-/// The name of the token that a sign-up gives.
-const FIRST_DEVICE: &str = "first";
 
 pub struct Chat {
     registry: PathBuf,
@@ -147,15 +144,20 @@ impl Service {
         }
         self.users.await_trust().await?;
         let user = names::user_name(&name, &Token::generate().0);
-        self.run_errand(None, Call::SignUp { code, name: name.clone() }).await?;
-        // The user's own token is dropped, so that they can revoke each one that they have.
-        let token = self.with_users(move |users| {
-            let (profile, _) = users.create(Profile { name: user, ..Profile::default() })?;
-            users.add_device(&profile.name, Device::unlimited(FIRST_DEVICE))
-        });
-        let token = token.await?;
+        let token = loop {
+            let find = Call::SignUp { code: code.clone(), name: name.clone() };
+            let unspent =
+                serde_json::from_value(self.run_errand(None, find).await?).map_err(invalid)?;
+            let user = user.clone();
+            if let Some(token) = self.with_users(move |users| users.sign_up(user, unspent)).await? {
+                break token;
+            }
+        };
         let user = self.authenticate(&token.0)?;
-        self.run_errand(Some(user.clone()), Call::Rename { name }).await?;
+        // The use is spent, so they get their token even if their account keeps the user's name.
+        if let Err(refusal) = self.run_errand(Some(user.clone()), Call::Rename { name }).await {
+            tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
+        }
         self.await_revocations().await;
         Ok(json!({ "user": user.name, "token": token }))
     }

@@ -9,6 +9,7 @@ use base::Stamp;
 use rooms::AccountId;
 
 use super::database::{Database, integer};
+use crate::service::users::SignUp;
 
 pub const FILE: &str = "accounts.db";
 const SCHEMA: &str = "
@@ -16,6 +17,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
     CREATE TABLE IF NOT EXISTS sign_ups (hash BLOB PRIMARY KEY, uses INTEGER NOT NULL, expires INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS sign_up_series (hash BLOB PRIMARY KEY, series TEXT NOT NULL);
 ";
 /// So many former accounts are kept for each user's name.
 const MAX_RETIRED: u32 = 16;
@@ -28,12 +30,6 @@ pub struct Owner {
     /// A later user of the same name has another.
     pub key: String,
     pub name: String,
-}
-
-/// One use of a code, by the names under which the code and that use are revoked.
-pub struct SignUp {
-    pub code_hash: String,
-    pub use_hash: String,
 }
 
 impl Registry {
@@ -78,21 +74,35 @@ impl Registry {
         self.0.all(sql, [user], |row| Ok(row.get(0)?))
     }
 
-    pub fn add_sign_up(&self, code: &str, uses: u32, expires: Stamp) -> Result<()> {
-        self.0
-            .write("INSERT INTO sign_ups VALUES (?, ?, ?)", (hash(code), uses, integer(expires.0)))
-            .map(drop)
+    pub fn add_sign_up(&self, code: &str, uses: u32, expires: Stamp, series: &str) -> Result<()> {
+        self.0.write(
+            "INSERT INTO sign_ups VALUES (?, ?, ?)",
+            (hash(code), uses, integer(expires.0)),
+        )?;
+        self.0.write("INSERT INTO sign_up_series VALUES (?, ?)", (hash(code), series)).map(drop)
     }
 
-    /// Takes one of the uses that this file has left for `code`, which may be too many after a restore.
-    pub fn use_sign_up(&self, code: &str, now: Stamp) -> Result<Option<SignUp>> {
-        let (hash, now) = (hash(code), integer(now.0));
-        let sql = "SELECT uses FROM sign_ups WHERE hash = ? AND uses > 0 AND expires > ?";
-        let left = self.0.all(sql, (hash, now), |row| Ok(row.get::<_, u32>(0)?))?.pop();
-        let Some(left) = left else { return Ok(None) };
-        self.0.write("UPDATE sign_ups SET uses = uses - 1 WHERE hash = ?", [hash])?;
-        let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
-        Ok(Some(SignUp { code_hash: hex::encode(hash), use_hash }))
+    /// Earlier releases gave their codes no series, so those join this one.
+    pub fn claim_sign_ups(&self, series: &str) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO sign_up_series SELECT hash, ? FROM sign_ups";
+        self.0.write(sql, [series]).map(drop)
+    }
+
+    /// The next use that this file has left for `code`, if that is of this `series`. It may be spent.
+    pub fn next_sign_up(&self, code: &str, now: Stamp, series: &str) -> Result<Option<SignUp>> {
+        let sql = "SELECT uses FROM sign_ups JOIN sign_up_series USING (hash)
+            WHERE hash = ? AND uses > 0 AND expires > ? AND series = ?";
+        let hash = hash(code);
+        self.0.one(sql, (hash, integer(now.0), series), |row| {
+            let left: u32 = row.get(0)?;
+            let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
+            Ok(SignUp { code_hash: hex::encode(hash), use_hash })
+        })
+    }
+
+    /// Goes past a use that is spent.
+    pub fn skip_sign_up(&self, code: &str) -> Result<()> {
+        self.0.write("UPDATE sign_ups SET uses = uses - 1 WHERE hash = ?", [hash(code)]).map(drop)
     }
 
     /// The hashes of the codes that have uses left.

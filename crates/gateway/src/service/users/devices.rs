@@ -95,7 +95,7 @@ impl Users {
         let listed = file.list_revoked(&hashes);
         self.note_revocations(file);
         listed.map_err(unsaved)?;
-        file.put(with_live_devices(file, user)?).map_err(unsaved)
+        forget_ended(file, user)
     }
 
     /// Revokes secrets that would get a token, as if they were tokens. Waits for the disk.
@@ -169,6 +169,11 @@ impl Users {
             self.expiring.lock().extend(device.expires.map(|at| (at, hash.clone())));
         }
     }
+}
+
+/// Takes a user's revoked and expired devices out of the file, which may outlive the list of hashes.
+pub(super) fn forget_ended(file: &mut UserFile, user: &str) -> Result<(), Refusal> {
+    file.put(with_live_devices(file, user)?).map_err(unsaved)
 }
 
 fn with_live_devices(file: &UserFile, user: &str) -> Result<Account, Refusal> {

@@ -75,3 +75,22 @@ fn a_crash_among_thousands_of_users_forgets_no_minute_of_their_use_by_place() {
     };
     assert_eq!(total(home.path(), placed), 2 * USERS, "use by place is forgotten");
 }
+
+#[test]
+fn a_restored_device_that_was_revoked_is_taken_out_of_the_file() {
+    let home = tempfile::tempdir().unwrap();
+    let (users, path) = (open(home.path()), home.path().join(FILE));
+    users.create(Profile { name: "ada".into(), ..Profile::default() }).unwrap();
+    let phone = hash(&users.add_device("ada", Device::unlimited("phone")).unwrap().0);
+    let is_carried_to_a_new_node = || {
+        let new = tempfile::tempdir().unwrap();
+        fs::copy(&path, new.path().join(FILE)).unwrap();
+        open(new.path()).by_hash(&phone).is_some()
+    };
+    let backup = fs::read(&path).unwrap();
+    users.adopt_revocations(vec![phone.clone()], true);
+    assert!(!is_carried_to_a_new_node());
+    fs::write(&path, backup).unwrap();
+    open(home.path());
+    assert!(!is_carried_to_a_new_node());
+}

@@ -95,6 +95,10 @@ impl Engine {
         for (id, subscription) in SUBSCRIPTIONS.load(registry)? {
             let account = subscription.account;
             let user = self.service.users.by_hash(&subscription.token_hash);
+            // `users.json` may be missing or old at this start alone.
+            if user.is_none() && !self.service.users.is_revoked(&subscription.token_hash) {
+                continue;
+            }
             match user.filter(|it| self.accounts.get(&it.key) == Some(&account)) {
                 Some(user) => {
                     let progress = progress.remove(&id).unwrap_or_else(|| self.present(account));
