@@ -13,3 +13,5 @@ One user could also fill the topic for nothing, so a new device costs 512 bytes 
 
 **Cost.** A user who is past their quota can add no device. A topic that the network loses is filled again within an eighth of the retention, or at a start, where it was six hours.
 A start still reads the whole topic once.
+
+**Wrong at first.** A round took its list after its read, so it could publish into an outage that had begun since. A test that counts publishes then failed in one run of three.

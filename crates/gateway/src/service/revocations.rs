@@ -115,10 +115,21 @@ impl Service {
         self: &Arc<Self>,
         progress: &mut Progress,
     ) -> Result<Duration, Refusal> {
+        let (began, sweeps) = (Instant::now(), progress.until_sweep().is_zero());
+        // Any that is listed after this begins another round.
+        let (service, skipped) = (self.clone(), if sweeps { 0 } else { progress.acknowledged });
+        let list = tokio::task::spawn_blocking(move || service.users.revoked_after(skipped));
+        let (listed, digest) = list.await.map_err(|_| super::too_late())?;
         let read = self.read_revocations(progress).await;
         // Publishing has an allowance of its own.
         if read.as_ref().err().is_none_or(|it| it.code == Code::OverQuota) {
-            self.publish_due(progress).await?;
+            if self.publish_due(progress, skipped, &listed).await? {
+                // Without it, the next start only publishes all again.
+                let receipt = self.revocations.receipt.clone();
+                _ = tokio::task::spawn_blocking(move || fs::write(receipt, digest)).await;
+            }
+            progress.swept_at = if sweeps { Some(began) } else { progress.swept_at };
+            self.revocations.published.send_replace(progress.acknowledged);
         }
         read.map(|()| progress.until_sweep().max(LEAST_PAUSE))
     }
@@ -155,12 +166,13 @@ impl Service {
         }
     }
 
-    async fn publish_due(self: &Arc<Self>, progress: &mut Progress) -> Result<(), Refusal> {
-        let (began, sweeps) = (Instant::now(), progress.until_sweep().is_zero());
-        let (service, skipped) = (self.clone(), if sweeps { 0 } else { progress.acknowledged });
-        let list = tokio::task::spawn_blocking(move || service.users.revoked_after(skipped));
-        let (listed, digest) = list.await.map_err(|_| super::too_late())?;
-
+    /// `listed` are the hashes after the first `skipped`. Returns whether any was due.
+    async fn publish_due(
+        &self,
+        progress: &mut Progress,
+        skipped: usize,
+        listed: &[String],
+    ) -> Result<bool, Refusal> {
         // With as long again until the next sweep, each is renewed within a quarter of the retention.
         let (now, period) = (clock::wall_clock(), progress.retention / 8);
         let fresh = now - period..=now + period;
@@ -169,7 +181,7 @@ impl Service {
                 || !progress.found.get(hash).is_some_and(|it| fresh.contains(it))
         };
         let parse = |(place, hex)| Some((place, blake3::Hash::from_hex(hex).ok()?.into()));
-        let due: Vec<_> = (skipped..).zip(&listed).filter_map(parse).filter(is_due).collect();
+        let due: Vec<_> = (skipped..).zip(listed).filter_map(parse).filter(is_due).collect();
         for batch in due.chunks(MAX_PAYLOAD / size_of::<Hash>()) {
             self.publish_revocations(&Vec::from_iter(batch.iter().flat_map(|it| it.1))).await?;
             for (place, hash) in batch {
@@ -178,14 +190,7 @@ impl Service {
             }
         }
         progress.acknowledged = skipped + listed.len();
-        progress.swept_at = if sweeps { Some(began) } else { progress.swept_at };
-        if !due.is_empty() {
-            // Without it, the next start only publishes all again.
-            let receipt = self.revocations.receipt.clone();
-            _ = tokio::task::spawn_blocking(move || fs::write(receipt, digest)).await;
-        }
-        self.revocations.published.send_replace(progress.acknowledged);
-        Ok(())
+        Ok(!due.is_empty())
     }
 
     async fn publish_revocations(&self, payload: &[u8]) -> Result<(), Refusal> {

@@ -647,10 +647,10 @@ async fn a_token_for_some_rooms_neither_reads_nor_moves_a_topics_read_mark() {
     let (mut own, mut bot) = (Irc::log_in(&ada, caps).await, Irc::log_in(&bot, caps).await);
     let [old, new] = [2020, 2021].map(|year| format!("timestamp={year}-01-01T00:00:00.000Z"));
     own.ask("JOIN #general", " 366 ada #general").await;
-    assert_eq!(own.ask(&format!("MARKREAD #general {old}"), "MARKREAD #general").await, old);
+    assert_eq!(own.ask(&format!("MARKREAD #general {old}"), "MARKREAD #general :").await, old);
     for time in ["", &new] {
         let said = bot.all(&format!("MARKREAD #general {time}")).await.concat();
         assert!(said.contains("FAIL MARKREAD FORBIDDEN") && !said.contains(&old), "{said}");
     }
-    assert_eq!(own.ask("MARKREAD #general", "MARKREAD #general").await, old);
+    assert_eq!(own.ask("MARKREAD #general", "MARKREAD #general :").await, old);
 }
