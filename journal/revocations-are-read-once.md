@@ -15,3 +15,5 @@ One user could also fill the topic for nothing, so a new device costs 512 bytes 
 A start still reads the whole topic once.
 
 **Wrong at first.** A round took its list after its read, so it could publish into an outage that had begun since. A test that counts publishes then failed in one run of three.
+
+**At scale,** on a debug build with five stores: after 50,000 revoked devices the relay had received 23 MB in all. No page of a bystander was refused, and it was ready within a second of a start in doubt.
