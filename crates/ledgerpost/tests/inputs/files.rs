@@ -1,4 +1,7 @@
-//! Configs and invitations.
+//! Configs, invitations, and the small files that a node writes for itself.
+
+use std::process::Command;
+use std::time::Duration;
 
 use fastrand::Rng;
 use membership::mint::Mint;
@@ -56,17 +59,17 @@ async fn no_config_that_is_taken_makes_a_node_panic() {
         let work = async |it: &Person| {
             loop {
                 if let Ok(client) = client::Client::connect(it.endpoint()).await {
-                    let client = client.retry_for(std::time::Duration::ZERO);
+                    let client = client.retry_for(Duration::ZERO);
                     _ = client.publish("t", "hello").await;
                     _ = client.history("t", client::Start::Latest, 5).await;
                 }
                 _ = it.node.endpoint().status().await;
                 _ = it.try_once("create", serde_json::json!({ "name": "r" })).await;
-                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
         let all = futures_util::future::join_all(people.iter().map(work));
-        _ = tokio::time::timeout(std::time::Duration::from_secs(5), all).await;
+        _ = tokio::time::timeout(Duration::from_secs(5), all).await;
         assert!(!taken.is_empty());
         assert_unshaken(&cluster, (seed, taken));
     }
@@ -87,5 +90,62 @@ fn an_edited_invitation_is_refused_or_admits_only_with_good_credentials() {
         for credential in [it.admit(&key.id()), it.admit_nth(&key.id(), index), theirs] {
             assert!(credential.ok().is_none_or(|its| its.verify(&it.charter, &key.id()).is_ok()));
         }
+    }
+}
+
+/// Beside the config or in the data folder. None holds an address, which the node would dial.
+const FILES: &str = "users.json admin.token node.key credential.json charter.json network node \
+    usage.json usage-by-place.json revoked-tokens revocations-published users-written topic-times";
+
+#[tokio::test]
+async fn a_node_with_an_edited_file_refuses_to_start_or_serves_without_a_panic() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
+    let phone =
+        ada.device(serde_json::json!({ "name": "phone", "expires_in": "10000years" })).await;
+    ada.device(serde_json::json!({ "name": "lost" })).await;
+    ada.call("revoke_device", serde_json::json!({ "name": "lost" })).await;
+    let work = async || {
+        _ = phone.try_once("devices", serde_json::json!({})).await;
+        _ = ada.node.endpoint().users().await;
+        if let Ok(client) = client::Client::connect(phone.endpoint()).await {
+            _ = client.publish("t", "hello").await;
+        }
+    };
+    work().await;
+    // Only a clean stop writes them all.
+    Command::new("kill").arg(ada.node.pid.to_string()).status().unwrap();
+    let pause = || tokio::time::sleep(Duration::from_millis(20));
+    while cluster.failures().is_empty() {
+        pause().await;
+    }
+    let paths = FILES
+        .split(' ')
+        .flat_map(|it| [ada.node.config.with_file_name(it), ada.node.data.join(it)]);
+    let files = Vec::from_iter(paths.filter_map(|it| Some((std::fs::read(&it).ok()?, it))));
+    for seed in twists::seeds(10) {
+        let rng = &mut Rng::with_seed(seed);
+        files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+        let (bytes, path) = &files[rng.usize(..files.len())];
+        let edited = match str::from_utf8(bytes) {
+            Ok(text) => twists::text(rng, text).into(),
+            Err(_) => twists::bytes(rng, bytes),
+        };
+        std::fs::write(path, &edited).unwrap();
+        cluster.restart(RELAYS[0]).unwrap();
+        let run = async {
+            while ada.try_once("me", serde_json::json!({})).await.is_err_and(|it| it.is_temporary())
+            {
+                if !cluster.failures().is_empty() {
+                    return;
+                }
+                _ = ada.node.endpoint().confirm_users().await;
+                pause().await;
+            }
+            work().await
+        };
+        _ = tokio::time::timeout(Duration::from_secs(3), run).await;
+        cluster.kill(RELAYS[0]);
+        assert_unshaken(&cluster, (seed, path, String::from_utf8_lossy(&edited)));
     }
 }
