@@ -57,6 +57,8 @@ pub enum Error<E> {
     Stale,
     #[error("the node has yet to read this room from the network")]
     Unread,
+    #[error("this node's copy of that is damaged; tell its operator")]
+    Damaged,
     #[error("that could not be confirmed, and may have taken effect; retry")]
     Unconfirmed,
     /// If it was a publish that failed, it may have taken effect.

@@ -2,6 +2,7 @@
 //! panic. `SEEDS=1000` runs more than the usual few, and `FIRST=5000` others.
 
 mod core;
+mod damage;
 mod files;
 mod requests;
 #[allow(dead_code, reason = "it is shared")]

@@ -59,6 +59,9 @@ impl<E: Clone> Driver<E> {
         if self.accounts.contains_key(&id) {
             return Err(Error::AccountExists);
         }
+        if self.cx.spared.contains(&Slot::Account(id)) {
+            return Err(Error::Damaged);
+        }
         self.seat(account);
         self.announce(id);
         self.announce_change(id);
@@ -102,7 +105,7 @@ impl<E: Clone> Driver<E> {
     pub fn drop_account(&mut self, id: AccountId) {
         let Some(account) = self.accounts.remove(&id) else { return };
         for joined in account.rooms.values() {
-            self.space(joined.address).0.accounts.remove(&id);
+            self.space(joined.address).map(|(space, _)| space.accounts.remove(&id));
         }
         self.inboxes.remove(&id).into_iter().for_each(|mut inbox| inbox.reset(&mut self.cx));
         self.backups.remove(&id).into_iter().for_each(|mut it| it.feed.reset(&mut self.cx));
@@ -166,6 +169,9 @@ impl<E: Clone> Driver<E> {
         }
         self.cx.save(Slot::Marks(id), Some(base::codec::encode(&account.marks)));
         self.marked.insert(id);
+        if self.cx.spared.contains(&Slot::Marks(id)) {
+            self.save_account(id);
+        }
         true
     }
 
@@ -222,6 +228,9 @@ impl<E: Clone> Driver<E> {
 
     /// `None` if the room is not on the account's list.
     pub fn standing(&self, id: AccountId, room: RoomId) -> Option<Standing> {
+        if self.damaged.contains(&room) {
+            return self.account(id)?.rooms.get(&room).map(|_| Standing::Unknown);
+        }
         let (account, Space { room, log, .. }) = (self.account(id)?, self.spaces.get(&room)?);
         let standing = account.standing(room)?;
         let is_expelled =
@@ -241,6 +250,7 @@ impl<E: Clone> Driver<E> {
         self.account(id).ok_or(Error::NoAccount)?;
         match self.standing(id, room) {
             Some(Standing::In(_)) => Ok(&self.spaces[&room].room),
+            Some(Standing::Unknown) if self.damaged.contains(&room) => Err(Error::Damaged),
             Some(Standing::Unknown) => Err(Error::Unread),
             _ => Err(Error::NotMember),
         }
@@ -248,10 +258,14 @@ impl<E: Clone> Driver<E> {
 
     pub(super) fn seat(&mut self, account: Account) {
         let id = account.id();
-        account.rooms.values().for_each(|joined| self.space(joined.address).0.seat(id));
+        account.rooms.values().for_each(|joined| self.seat_in(joined.address, id));
         self.inboxes.insert(id, Feed::new(Source::Inbox(id), id.inbox(&self.cx.network)));
         self.backups.insert(id, Backup::new(&self.cx, &account));
         self.accounts.insert(id, account);
+    }
+
+    pub(super) fn seat_in(&mut self, room: Address, id: AccountId) {
+        self.space(room).into_iter().for_each(|(space, _)| space.seat(id));
     }
 
     pub(super) fn finish(&mut self, room: RoomId, Finished { call, account, result }: Finished<E>) {

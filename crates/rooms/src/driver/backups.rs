@@ -81,7 +81,7 @@ impl<E: Clone> Driver<E> {
             has_news = true;
             match fact {
                 Fact::Name(_) => self.announce(id),
-                Fact::Room(_, Some(joined)) => self.space(joined.address).0.seat(id),
+                Fact::Room(_, Some(joined)) => self.seat_in(joined.address, id),
                 Fact::Room(room, None) => {
                     self.spaces
                         .get_mut(&room)

@@ -50,6 +50,8 @@ pub struct Driver<E> {
     inboxes: BTreeMap<AccountId, Feed<E>>,
     backups: BTreeMap<AccountId, Backup<E>>,
     spaces: BTreeMap<RoomId, Space<E>>,
+    /// The rooms that have a damaged row. They get no space, so none of their rows is touched.
+    damaged: BTreeSet<RoomId>,
     refreshes: Vec<Refresh>,
     blocked: Blocked,
     /// The rooms that have had an input since the last poll.
@@ -69,6 +71,10 @@ struct Cx<E> {
     rng: Rng,
     outputs: Vec<Output<E>>,
     numbers: u64,
+    /// The rows that could not be loaded, which are never written.
+    spared: BTreeSet<Slot>,
+    /// Some rooms that have rows were not loaded.
+    lacks_rooms: bool,
 }
 
 /// The key of a [`Saved`] row. Rows are loaded in this order.
@@ -98,6 +104,11 @@ impl<E> Cx<E> {
     }
 
     fn save(&mut self, slot: Slot, value: Option<Vec<u8>>) {
+        if self.spared.contains(&slot) {
+            return;
+        }
+        // Their messages miss this run's reviews.
+        let value = value.filter(|_| !(slot == Slot::Blocked && self.lacks_rooms));
         let is_of_account =
             matches!(slot, Slot::Account(_) | Slot::Cursor(Source::Inbox(_) | Source::Backup(_)));
         self.push(Output::Save(Saved { key: codec::encode(&slot), value, is_of_account }));
@@ -110,14 +121,19 @@ impl<E> Cx<E> {
 }
 
 impl<E: Clone> Driver<E> {
-    /// `seed` must be random, and new at each start. `None` if a saved row is damaged.
+    /// `seed` must be random, and new at each start. The `damaged` rooms are not served.
+    ///
+    /// Also returns the keys of the rows that cannot be decoded. It does without each, and if it must, without
+    /// its room or account.
     pub fn open(
         network: Network,
         now: Now,
         seed: [u8; 32],
         saved: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
-    ) -> Option<Self> {
-        let cx = Cx { network, now, rng: Rng::new(seed), outputs: Vec::new(), numbers: 0 };
+        damaged: BTreeSet<RoomId>,
+    ) -> (Self, Vec<Vec<u8>>) {
+        let (outputs, numbers, spared, lacks_rooms) = Default::default();
+        let cx = Cx { network, now, rng: Rng::new(seed), outputs, numbers, spared, lacks_rooms };
         let (accounts, inboxes, backups, spaces, blocked, touched, moved, next_tick) =
             Default::default();
         let (refreshes, marked, next_save) = Default::default();
@@ -127,6 +143,7 @@ impl<E: Clone> Driver<E> {
             inboxes,
             backups,
             spaces,
+            damaged,
             refreshes,
             blocked,
             touched,
@@ -135,33 +152,65 @@ impl<E: Clone> Driver<E> {
             marked,
             next_save,
         };
-        let rows = saved.into_iter().map(|(key, value)| Some((codec::decode(&key).ok()?, value)));
-        let rows = rows.collect::<Option<BTreeMap<Slot, _>>>()?;
+        let (mut rows, mut bad_keys) = (BTreeMap::<Slot, _>::new(), Vec::new());
+        for (key, value) in saved {
+            match codec::decode(&key) {
+                Ok(slot) => _ = rows.insert(slot, value),
+                Err(_) => bad_keys.push(key),
+            }
+        }
+        let is_stray = |slot: &Slot| matches!(slot, Slot::Room(id, _) if !rows.contains_key(&Slot::Room(*id, Part::Head)));
+        if !bad_keys.is_empty() || rows.keys().any(is_stray) {
+            // It may have been a record of any room.
+            rows.retain(|slot, _| !matches!(slot, Slot::Cursor(Source::Log(_))));
+        }
         let knows_grounds = rows.contains_key(&Slot::Blocked);
         // Which topics a private room has follows from its records.
         let (late, early): (Vec<_>, _) = rows
             .into_iter()
             .partition(|(slot, _)| matches!(slot, Slot::Cursor(Source::Messages(..))));
-        early.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
+        early.into_iter().for_each(|(slot, value)| driver.load_or_spare(slot, value));
+        driver.cx.lacks_rooms = !driver.damaged.is_empty();
+        if !bad_keys.is_empty() || driver.cx.spared.iter().any(|it| matches!(it, Slot::Account(_)))
+        {
+            // They would be closed, though a damaged account may have them on its list.
+            driver.spaces.retain(|_, space| !space.is_deserted());
+            driver.cx.lacks_rooms = true;
+        }
         driver.spaces.values_mut().for_each(|it| it.restore(&mut driver.cx, &driver.accounts));
-        late.into_iter().try_for_each(|(slot, value)| driver.load(slot, value))?;
-        if !knows_grounds {
+        late.into_iter().for_each(|(slot, value)| driver.load_or_spare(slot, value));
+        if !knows_grounds || driver.cx.spared.contains(&Slot::Blocked) {
             driver
                 .cx
                 .outputs
                 .extend(driver.spaces.keys().map(|it| Output::Review(*it, Scope::All)));
             driver.cx.save(Slot::Blocked, Some(codec::encode(&driver.blocked)));
         }
-        Some(driver)
+        bad_keys.extend(driver.cx.spared.iter().map(codec::encode));
+        (driver, bad_keys)
+    }
+
+    fn load_or_spare(&mut self, slot: Slot, value: Vec<u8>) {
+        if self.load(slot, value).is_none() {
+            self.cx.spared.insert(slot);
+            if let Slot::Room(id, _) = slot {
+                self.spaces.remove(&id);
+                self.damaged.insert(id);
+            }
+        }
     }
 
     fn load(&mut self, slot: Slot, value: Vec<u8>) -> Option<()> {
         match slot {
+            Slot::Room(id, _) if self.damaged.contains(&id) => {}
             Slot::Room(id, Part::Head) => {
-                self.spaces.insert(id, Space::new(&mut self.cx, Room::load_head(&value)?));
+                let room = Room::load_head(&value).filter(|it| it.id == id)?;
+                self.spaces.insert(id, Space::new(&mut self.cx, room));
             }
             Slot::Room(id, part) => self.spaces.get_mut(&id)?.room.load(part, &value)?,
-            Slot::Account(_) => self.seat(crate::record::decode(&value)?),
+            Slot::Account(id) => {
+                self.seat(crate::record::decode(&value).filter(|it: &Account| it.id() == id)?)
+            }
             Slot::Marks(id) => {
                 let marks: crate::account::Marks = crate::record::decode(&value)?;
                 let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
@@ -175,11 +224,16 @@ impl<E: Clone> Driver<E> {
             }
             Slot::Blocked => self.blocked = crate::record::decode(&value)?,
             Slot::Cursor(source) => {
-                let cursor = String::from_utf8(value).ok();
+                let cursor = Some(String::from_utf8(value).ok()?);
                 self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
             }
         }
         Some(())
+    }
+
+    /// The rooms that it does not serve, since they have a row that cannot be decoded.
+    pub fn damaged(&self) -> &BTreeSet<RoomId> {
+        &self.damaged
     }
 
     pub fn network(&self) -> &Network {
@@ -296,7 +350,7 @@ impl<E: Clone> Driver<E> {
             }
         };
         self.check_room_count(account, address.id())?;
-        let (space, cx) = self.space(address);
+        let (space, cx) = self.space(address).ok_or(Error::Damaged)?;
         space.enqueue(cx, Some(call), id, task)
     }
 
@@ -411,11 +465,14 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    /// Makes it if it is missing.
-    fn space(&mut self, address: Address) -> (&mut Space<E>, &mut Cx<E>) {
+    /// Makes it if it is missing. `None` if the room is damaged.
+    fn space(&mut self, address: Address) -> Option<(&mut Space<E>, &mut Cx<E>)> {
         let (id, cx) = (address.id(), &mut self.cx);
+        if self.damaged.contains(&id) {
+            return None;
+        }
         self.touched.insert(id);
-        (self.spaces.entry(id).or_insert_with(|| Space::new(cx, Room::new(address))), cx)
+        Some((self.spaces.entry(id).or_insert_with(|| Space::new(cx, Room::new(address))), cx))
     }
 
     fn feed(&mut self, source: Source) -> Option<(&mut Feed<E>, &mut Cx<E>)> {

@@ -64,7 +64,7 @@ impl Room {
             Part::Head => return None,
             Part::Record(id) => {
                 let (bytes, carrier) = self.load_row(id, value)?;
-                self.hold(Signed::trust(bytes, &self.id)?, carrier);
+                self.hold(Signed::trust(bytes, &self.id).filter(|it| it.id == id)?, carrier);
             }
             Part::Credential(node, id) => {
                 let credential = self.load_row(id, value)?;

@@ -170,9 +170,14 @@ fn a_start_goes_by_the_blocks_and_revocations_of_its_day() {
     // The node stops before it has drawn anything from the revocation.
     world.revoke(mal.node);
     let Node { driver, disk, .. } = &mut world.nodes[ada.node];
-    *driver =
-        rooms::Driver::open(driver.network().clone(), Default::default(), [1; 32], disk.clone())
-            .unwrap();
+    *driver = rooms::Driver::open(
+        driver.network().clone(),
+        Default::default(),
+        [1; 32],
+        disk.clone(),
+        [].into(),
+    )
+    .0;
     driver.set_blocked(Default::default());
     world.restart(ada.node);
     world.all_see(&[ada], room, &["blocked"]);

@@ -128,7 +128,7 @@ impl World {
                 .map_or(Directory::with([]), |it| it.driver.network().directory.clone()),
             retention: 720 * RETENTION,
         };
-        let driver = Driver::open(network, Now::default(), self.seed(), []).unwrap();
+        let driver = Driver::open(network, Now::default(), self.seed(), [], [].into()).0;
         let (disk, lasting, kept, streams, life, is_cut_off, lag, reads) = Default::default();
         self.nodes.push(Node {
             driver,
@@ -161,8 +161,10 @@ impl World {
         self.poll(index);
         let (seed, now) = (self.seed(), self.clock(index));
         let node = &mut self.nodes[index];
-        node.driver =
-            Driver::open(node.driver.network().clone(), now, seed, node.disk.clone()).unwrap();
+        let (driver, bad_keys) =
+            Driver::open(node.driver.network().clone(), now, seed, node.disk.clone(), [].into());
+        assert!(bad_keys.is_empty());
+        node.driver = driver;
         node.streams.clear();
         node.life += 1;
     }

@@ -5,10 +5,11 @@ mod image;
 mod tests;
 mod wal;
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
+use std::collections::BTreeSet;
 use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
@@ -19,8 +20,16 @@ use image::Image;
 
 const FORMAT: u32 = 2;
 
-/// With an [`Image`], the connection is to a copy in memory. The text begins a transaction.
-pub struct Database(Connection, Option<RefCell<Image>>, String);
+pub struct Database {
+    pub path: PathBuf,
+    /// With an `image`, it is to a copy in memory.
+    connection: Connection,
+    image: Option<RefCell<Image>>,
+    /// What begins a transaction.
+    begin: String,
+    /// Of what each row is that could not be decoded.
+    damage: RefCell<BTreeSet<String>>,
+}
 
 impl Database {
     /// Creates it if it is missing, so that only its owner can read it.
@@ -31,8 +40,8 @@ impl Database {
                 durable::sync_name(path)?;
             }
             wal::remove_if_foreign(&path.canonicalize()?)?;
-            let mut database = Self::prepare(Connection::open(path)?, schema, FORMAT, None)?;
-            database.2 = wal::begin_run(&database.0)?;
+            let mut database = Self::prepare(path, Connection::open(path)?, schema, FORMAT, None)?;
+            database.begin = wal::begin_run(&database.connection)?;
             anyhow::Ok(database)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
@@ -42,11 +51,14 @@ impl Database {
     /// parameters and the rows alone, since the next start may run it again.
     pub fn open_image(path: &Path, schema: &str) -> Result<Self> {
         Image::load(path)
-            .and_then(|(image, memory)| Self::prepare(memory, schema, image::FORMAT, Some(image)))
+            .and_then(|(image, memory)| {
+                Self::prepare(path, memory, schema, image::FORMAT, Some(image))
+            })
             .with_context(|| format!("cannot open {}", path.display()))
     }
 
     fn prepare(
+        path: &Path,
         connection: Connection,
         schema: &str,
         latest: u32,
@@ -64,16 +76,34 @@ impl Database {
         if format < latest {
             connection.pragma_update(None, "user_version", latest)?;
         }
-        Ok(Self(connection, image.map(RefCell::new), "BEGIN".into()))
+        let (image, damage) = (image.map(RefCell::new), RefCell::default());
+        Ok(Self { path: path.into(), connection, image, begin: "BEGIN".into(), damage })
+    }
+
+    /// Names the file in any error.
+    fn naming<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        work().with_context(|| format!("cannot use {}", self.path.display()))
+    }
+
+    pub fn damage(&self) -> Ref<'_, BTreeSet<String>> {
+        self.damage.borrow()
+    }
+
+    pub fn note_damage(&self, of: String) {
+        self.damage.borrow_mut().insert(of);
     }
 
     /// Returns how many rows it changed. It is on the disk after the next [`commit`](Self::commit).
     pub fn write(&self, sql: &str, params: impl Params) -> Result<usize> {
-        if self.0.is_autocommit() {
-            self.0.execute_batch(&self.2)?;
+        self.naming(|| self.execute(sql, params))
+    }
+
+    fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        if self.connection.is_autocommit() {
+            self.connection.execute_batch(&self.begin)?;
         }
-        let mut statement = self.0.prepare_cached(sql)?;
-        let Some(image) = &self.1 else { return Ok(statement.execute(params)?) };
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let Some(image) = &self.image else { return Ok(statement.execute(params)?) };
         let before = self.changes()?;
         let rows = statement.execute(params)?;
         if self.changes()? != before {
@@ -84,19 +114,24 @@ impl Database {
 
     /// Counts of the changes to rows, and to tables.
     fn changes(&self) -> Result<(u64, Option<i64>)> {
-        Ok((self.0.total_changes(), self.one("PRAGMA schema_version", [], |row| Ok(row.get(0)?))?))
+        Ok((
+            self.connection.total_changes(),
+            self.one("PRAGMA schema_version", [], |row| Ok(row.get(0)?))?,
+        ))
     }
 
     /// Returns the new row's id.
     pub fn insert(&self, sql: &str, params: impl Params) -> Result<i64> {
-        self.write(sql, params).map(|_| self.0.last_insert_rowid())
+        self.write(sql, params).map(|_| self.connection.last_insert_rowid())
     }
 
     pub fn commit(&self) -> Result<()> {
-        if !self.0.is_autocommit() {
-            self.0.execute_batch("COMMIT")?;
-        }
-        self.1.iter().try_for_each(|image| image.borrow_mut().commit(&self.0))
+        self.naming(|| {
+            if !self.connection.is_autocommit() {
+                self.connection.execute_batch("COMMIT")?;
+            }
+            self.image.iter().try_for_each(|image| image.borrow_mut().commit(&self.connection))
+        })
     }
 
     /// Syncs all that has been committed, in a file whose commits do not.
@@ -104,7 +139,7 @@ impl Database {
         // SQLite syncs only at a commit that has written something.
         let write = format!("PRAGMA user_version = {FORMAT}");
         let sql = format!("PRAGMA synchronous = FULL; {write}; PRAGMA synchronous = NORMAL");
-        Ok(self.0.execute_batch(&sql)?)
+        self.naming(|| Ok(self.connection.execute_batch(&sql)?))
     }
 
     /// Gives each row to `visit`, for as long as that returns true.
@@ -114,12 +149,14 @@ impl Database {
         params: impl Params,
         mut visit: impl FnMut(&Row) -> Result<bool>,
     ) -> Result<()> {
-        let mut statement = self.0.prepare_cached(sql)?;
-        let mut rows = statement.query(params)?;
-        while let Some(row) = rows.next()?
-            && visit(row)?
-        {}
-        Ok(())
+        self.naming(|| {
+            let mut statement = self.connection.prepare_cached(sql)?;
+            let mut rows = statement.query(params)?;
+            while let Some(row) = rows.next()?
+                && visit(row)?
+            {}
+            Ok(())
+        })
     }
 
     /// The first row, if there is any.
@@ -129,7 +166,9 @@ impl Database {
         params: impl Params,
         read: impl Fn(&Row) -> Result<T>,
     ) -> Result<Option<T>> {
-        self.0.prepare_cached(sql)?.query_and_then(params, read)?.next().transpose()
+        self.naming(|| {
+            self.connection.prepare_cached(sql)?.query_and_then(params, read)?.next().transpose()
+        })
     }
 
     pub fn all<T>(
@@ -138,11 +177,33 @@ impl Database {
         params: impl Params,
         read: impl Fn(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.0.prepare_cached(sql)?.query_and_then(params, read)?.collect()
+        self.naming(|| self.connection.prepare_cached(sql)?.query_and_then(params, read)?.collect())
+    }
+
+    /// All but the rows of `table` that `read` cannot decode, which are noted.
+    pub fn sound<T>(
+        &self,
+        table: &str,
+        sql: &str,
+        params: impl Params,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let note = |_| self.note_damage(format!("the table {table}"));
+        let rows = self.all(sql, params, |row| Ok(read(row).map_err(note)))?;
+        Ok(rows.into_iter().flatten().collect())
     }
 
     pub fn saved(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        self.all("SELECT key, value FROM saved", [], |row| Ok(row.try_into()?))
+        self.pairs("saved")
+    }
+
+    /// The keys and values of `table` as bytes, whatever has become of their types.
+    pub fn pairs(&self, table: &str) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let bytes =
+            |row: &Row, at| anyhow::Ok(row.get_ref(at)?.as_bytes().unwrap_or_default().to_vec());
+        self.all(&format!("SELECT key, value FROM {table}"), [], |row| {
+            Ok((bytes(row, 0)?, bytes(row, 1)?))
+        })
     }
 
     pub fn save(&self, Saved { key, value, .. }: Saved) -> Result<()> {
@@ -156,10 +217,10 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        if let Some(image) = &mut self.1
-            && self.0.is_autocommit()
+        if let Some(image) = &mut self.image
+            && self.connection.is_autocommit()
         {
-            image.get_mut().close(&self.0);
+            image.get_mut().close(&self.connection);
         }
     }
 }

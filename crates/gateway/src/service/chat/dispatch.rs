@@ -75,7 +75,7 @@ impl From<Error<Refusal>> for Failure {
             PublicLink | LinksUnordered => Code::Invalid,
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Closing | Stale | Unread | Unconfirmed => Code::Unavailable,
+            Closing | Stale | Unread | Damaged | Unconfirmed => Code::Unavailable,
         };
         Refusal::new(code, error.to_string()).into()
     }
@@ -197,6 +197,10 @@ impl Engine {
         let user = user.expect("only a sign-up has none");
         let account = match self.accounts.get(&user.key) {
             Some(account) => *account,
+            None if self.unserved.contains(&user.key) => {
+                let problem = "this node's copy of your account is damaged; tell its operator";
+                return Err(Refusal::new(Code::Unavailable, problem).into());
+            }
             None => {
                 let account = self.driver.create_account(user.name.clone())?;
                 self.adopt(account, &user).map(|()| account)?

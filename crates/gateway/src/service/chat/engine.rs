@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -22,10 +21,10 @@ use super::dispatch::Pending;
 use super::notifications::Notifier;
 use super::registry::{Owner, Registry};
 use super::shares::Shares;
-use super::timeline::Timeline;
+use super::timeline::{Damaged, Timeline};
 use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
-use super::{Errand, Reply};
+use super::{Errand, Reply, damage};
 use crate::service::mailbox::Mail;
 use crate::service::{Service, User, clock};
 
@@ -50,6 +49,8 @@ pub struct Engine {
     owners: HashMap<AccountId, (Owner, Option<Arc<User>>)>,
     /// By the keys of their users.
     pub accounts: HashMap<String, AccountId>,
+    /// The keys of the users whose accounts cannot be loaded, and who must not get new ones.
+    pub unserved: BTreeSet<String>,
     /// The timeline's numbers at which these last changed, if they have since the start.
     pub room_changes: HashMap<RoomId, u64>,
     pub account_changes: HashMap<AccountId, u64>,
@@ -76,7 +77,12 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
         while let Err(error) =
             async { Engine::open(service.clone()).await?.run(&mut errands).await }.await
         {
-            service.chat.is_failing.store(true, Relaxed);
+            if let Some(Damaged(room)) = error.downcast_ref()
+                && service.chat.faults.lock().rooms.insert(*room)
+            {
+                continue;
+            }
+            service.chat.faults.lock().failure = Some(format!("{error:#}"));
             if Instant::now() >= next_report {
                 next_report = Instant::now() + REPORT_INTERVAL;
                 tracing::error!("rooms are out of service: {error:#}");
@@ -104,16 +110,19 @@ impl Engine {
         let mesh::Reply::Membership(membership) = service.ask(Command::Membership).await? else {
             bail!("the core has not told its membership");
         };
-        let (now, mut seed) = (clock::now(), [0; 32]);
-        aws_lc_rs::rand::fill(&mut seed).expect("the system supplies randomness");
+        let now = clock::now();
         let registry = Registry::open(&service.chat.registry)?;
         registry.claim_sign_ups(&service.users.first_link_series())?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
-        let timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
-        let saved = [registry.0.saved()?, timeline.database.saved().with_context(remedy)?].concat();
+        let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
+        service.chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
         let mut engine = Self {
-            driver: Driver::open(network(&service, *membership), now, seed, saved)
-                .with_context(remedy)?,
+            driver: damage::open_driver(
+                network(&service, *membership),
+                now,
+                &registry,
+                &mut timeline,
+            )?,
             uplink: Uplink::new(service.clone()),
             service,
             registry,
@@ -121,6 +130,7 @@ impl Engine {
             pages: VecDeque::new(),
             owners: HashMap::new(),
             accounts: HashMap::new(),
+            unserved: BTreeSet::new(),
             room_changes: HashMap::new(),
             account_changes: HashMap::new(),
             backlogs: BTreeSet::new(),
@@ -135,16 +145,24 @@ impl Engine {
         };
         let users = engine.service.users.by_key();
         for (account, owner) in engine.registry.owners()? {
+            let Some(account) = account else {
+                let meant =
+                    users.values().filter(|it| it.key == owner.key || it.name == owner.name);
+                engine.unserved.extend(meant.map(|it| it.key.clone()));
+                continue;
+            };
             if engine.driver.account(account).is_some() {
                 engine.seat(account, owner, None);
             } else if users.contains_key(&owner.key) {
                 engine.reinstate(account, owner)?;
             }
         }
+        engine.unserved.retain(|key| !engine.accounts.contains_key(key));
         let accounts = engine.owners.keys().filter_map(|id| engine.driver.account(*id));
         for (room, joined) in accounts.flat_map(|it| &it.rooms) {
             let latest = joined.at.0.max(engine.timeline.room(*room).end);
             engine.started = engine.started.max(Stamp(latest.saturating_add(1)));
+            engine.timeline.check_listed(*room)?;
             if engine.timeline.is_new {
                 engine.timeline.inherit(*room)?;
             }
@@ -159,14 +177,19 @@ impl Engine {
     /// Its user was missing at an earlier start, and was not revoked.
     fn reinstate(&mut self, id: AccountId, owner: Owner) -> Result<()> {
         for export in self.registry.retired(&owner.name)? {
-            if let Ok(account) = Account::import(&export, self.driver.network())
-                && account.id() == id
-                && self.driver.add_account(account).is_ok()
-            {
+            let Ok(account) = Account::import(&export, self.driver.network()) else {
+                self.registry.0.note_damage("the table retired".into());
+                continue;
+            };
+            if account.id() == id && self.driver.add_account(account).is_ok() {
                 self.registry.reinstate(&owner.name, &export)?;
                 self.seat(id, owner, None);
-                break;
+                return Ok(());
             }
+        }
+        if !self.registry.0.damage().is_empty() {
+            self.registry.0.note_damage(format!("the account of the user {}", owner.name));
+            self.unserved.insert(owner.key);
         }
         Ok(())
     }
@@ -229,6 +252,7 @@ impl Engine {
     }
 
     fn tick(&mut self) -> Result<()> {
+        self.service.chat.faults.lock().report(&self.registry, &self.timeline);
         self.uplink.ask_for_membership();
         let crate::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
@@ -407,7 +431,7 @@ impl Engine {
         self.registry.0.commit()?;
         self.timeline.commit()?;
         self.uplink.release();
-        self.service.chat.is_failing.store(false, Relaxed);
+        self.service.chat.faults.lock().failure = None;
         self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
         while let Some(room) = self.timeline.news.pop_first() {
             self.accounts_with_news.extend(self.driver.joined(room));

@@ -15,9 +15,11 @@
 //! | `shares` | how much of the thread's time an account's reads may take |
 //! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
+//! | `damage` | rows that cannot be decoded, and what the operator is told |
 
 pub mod answer;
 mod call;
+mod damage;
 mod database;
 mod dispatch;
 mod engine;
@@ -42,7 +44,6 @@ mod words;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -82,8 +83,7 @@ pub struct Chat {
     sign_ups: Semaphore,
     uploads: Window,
     downloads: Window,
-    /// The engine has failed, and has committed nothing since.
-    is_failing: AtomicBool,
+    faults: Mutex<damage::Faults>,
 }
 
 /// A call on its way to the engine. Only a sign-up has no user.
@@ -107,12 +107,12 @@ impl Chat {
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             uploads: Window::default(),
             downloads: Window::default(),
-            is_failing: AtomicBool::new(false),
+            faults: Mutex::default(),
         }
     }
 
     pub(super) fn fault(&self) -> Option<String> {
-        self.is_failing.load(Relaxed).then(|| "rooms are out of service; the log says why".into())
+        self.faults.lock().warning()
     }
 
     /// Waits for the engine to close its databases, as the node stops.

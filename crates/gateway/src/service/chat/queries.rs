@@ -2,7 +2,7 @@
 
 use client::Refusal;
 use rooms::record::Role;
-use rooms::{Account, Error, RoomId, Standing, text};
+use rooms::{Account, RoomId, Standing, text};
 
 use super::answer::{self, Invitation, Me, Members, Person, Unread};
 use super::dispatch::{Asker, Failure};
@@ -105,7 +105,7 @@ impl Engine {
             banned: standing == Some(Standing::Banned),
             left: standing == Some(Standing::Left),
             held_up: match standing {
-                Some(Standing::Unknown) => Some(Error::<Refusal>::Unread.to_string()),
+                Some(Standing::Unknown) => self.driver.room(me, id).err().map(|it| it.to_string()),
                 _ => self.uplink.hold_up(id).map(|reason| reason.to_string()),
             },
             notify: Some(account.level(id)),

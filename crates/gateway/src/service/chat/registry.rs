@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use base::Stamp;
 use rooms::AccountId;
 
@@ -37,11 +37,16 @@ impl Registry {
         Database::open_image(path, SCHEMA).map(Self)
     }
 
-    /// With those of retired accounts whose users have gone, and may be back.
-    pub fn owners(&self) -> Result<Vec<(AccountId, Owner)>> {
+    /// With those of retired accounts whose users have gone, and may be back. A damaged row has no account.
+    pub fn owners(&self) -> Result<Vec<(Option<AccountId>, Owner)>> {
         self.0.all("SELECT account, user_key, user FROM owners", [], |row| {
-            let (account, key, name): (String, _, _) = row.try_into()?;
-            Ok((account.parse().map_err(|error| anyhow!("{FILE}: {error}"))?, Owner { key, name }))
+            let [account, key, name] =
+                [0, 1, 2].map(|at| row.get::<_, String>(at).unwrap_or_default());
+            let account = account.parse().ok().filter(|_| !key.is_empty() && !name.is_empty());
+            if account.is_none() {
+                self.0.note_damage(format!("the table owners, with the user {name:?}"));
+            }
+            Ok((account, Owner { key, name }))
         })
     }
 
@@ -71,7 +76,7 @@ impl Registry {
     /// The latest first.
     pub fn retired(&self, user: &str) -> Result<Vec<String>> {
         let sql = "SELECT export FROM retired WHERE user = ? ORDER BY rowid DESC";
-        self.0.all(sql, [user], |row| Ok(row.get(0)?))
+        self.0.sound("retired", sql, [user], |row| Ok(row.get(0)?))
     }
 
     pub fn add_sign_up(&self, code: &str, uses: u32, expires: Stamp, series: &str) -> Result<()> {
@@ -93,11 +98,12 @@ impl Registry {
         let sql = "SELECT uses FROM sign_ups JOIN sign_up_series USING (hash)
             WHERE hash = ? AND uses > 0 AND expires > ? AND series = ?";
         let hash = hash(code);
-        self.0.one(sql, (hash, integer(now.0), series), |row| {
+        let found = self.0.sound("sign_ups", sql, (hash, integer(now.0), series), |row| {
             let left: u32 = row.get(0)?;
             let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
             Ok(SignUp { code_hash: hex::encode(hash), use_hash })
-        })
+        });
+        Ok(found?.pop())
     }
 
     /// Goes past a use that is spent.

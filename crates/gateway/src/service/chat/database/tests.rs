@@ -82,7 +82,7 @@ fn a_torn_last_change_is_dropped_and_other_damage_is_refused() {
 fn an_earlier_releases_journal_is_played_only_onto_its_own_file() {
     let (folder, path) = folder();
     let [journal, kept] = ["accounts.db-journal", "kept"].map(|name| folder.path().join(name));
-    let old = Database::prepare(Connection::open(&path).unwrap(), "", 1, None).unwrap();
+    let old = Database::prepare(&path, Connection::open(&path).unwrap(), "", 1, None).unwrap();
     commit(&old, 0..20);
     let backup = fs::read(&path).unwrap();
     commit(&old, 20..80);

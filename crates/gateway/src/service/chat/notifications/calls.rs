@@ -64,6 +64,9 @@ impl Engine {
 
     pub fn push_key(&mut self) -> Result<String, Failure> {
         self.service.chat.notifications.enabled.then_some(()).ok_or_else(turned_off)?;
+        if super::tables::VAPID_KEY.is_damaged(&self.registry.0, &()) {
+            return Err(rooms::Error::Damaged.into());
+        }
         Ok(self.vapid()?.public_key())
     }
 

@@ -91,12 +91,19 @@ impl Engine {
         let (registry, timeline) = (&self.registry.0, &self.timeline.database);
         let (mut progress, floors) = (PROGRESS.load(timeline)?, FLOORS.load(timeline)?);
         let key = VAPID_KEY.load(registry)?.remove(&());
-        self.notifier.vapid = key.map(|it| Vapid::load(&it).map(Arc::new)).transpose()?;
+        self.notifier.vapid = key
+            .and_then(|it| Vapid::load(&it).map_err(|_| VAPID_KEY.note_damage(registry, &())).ok())
+            .map(Arc::new);
         for (id, subscription) in SUBSCRIPTIONS.load(registry)? {
             let account = subscription.account;
             let user = self.service.users.by_hash(&subscription.token_hash);
             // `users.json` may be missing or old at this start alone.
             if user.is_none() && !self.service.users.is_revoked(&subscription.token_hash) {
+                continue;
+            }
+            if user.as_ref().is_some_and(|it| self.unserved.contains(&it.key))
+                || (subscription.target.is_push() && VAPID_KEY.is_damaged(&self.registry.0, &()))
+            {
                 continue;
             }
             match user.filter(|it| self.accounts.get(&it.key) == Some(&account)) {

@@ -28,23 +28,44 @@ pub const FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> = Table("floors", Phan
 pub struct Table<K, V>(&'static str, PhantomData<(K, V)>);
 
 impl<K: Serialize + DeserializeOwned + Ord, V: Serialize + DeserializeOwned> Table<K, V> {
-    /// Makes it if it is missing.
+    /// Makes it if it is missing. A damaged row is left out, and is not written afterwards.
     pub fn load(&self, database: &Database) -> Result<BTreeMap<K, V>> {
         let columns = "key TEXT PRIMARY KEY, value TEXT NOT NULL";
         database.write(&format!("CREATE TABLE IF NOT EXISTS {} ({columns})", self.0), [])?;
-        let rows = database.all(&format!("SELECT key, value FROM {}", self.0), [], |row| {
-            let (key, value): (String, String) = row.try_into()?;
-            Ok((serde_json::from_str(&key)?, serde_json::from_str(&value)?))
-        })?;
-        Ok(rows.into_iter().collect())
+        let rows = database.pairs(self.0)?.into_iter().filter_map(|(key, value)| {
+            let row = serde_json::from_slice(&key).ok().zip(serde_json::from_slice(&value).ok());
+            if row.is_none() {
+                database.note_damage(self.row(&String::from_utf8_lossy(&key)));
+            }
+            row
+        });
+        Ok(rows.collect())
+    }
+
+    fn row(&self, key: &str) -> String {
+        format!("the table {}, with the key {:?}", self.0, key.trim_matches('"'))
+    }
+
+    pub fn note_damage(&self, database: &Database, key: &K) {
+        database.note_damage(self.row(&encode(key)));
+    }
+
+    pub fn is_damaged(&self, database: &Database, key: &K) -> bool {
+        database.damage().contains(&self.row(&encode(key)))
     }
 
     pub fn put(&self, database: &Database, key: &K, value: &V) -> Result<()> {
+        if self.is_damaged(database, key) {
+            return Ok(());
+        }
         let sql = format!("REPLACE INTO {} VALUES (?, ?)", self.0);
         database.write(&sql, (encode(key), encode(value))).map(drop)
     }
 
     pub fn remove(&self, database: &Database, key: &K) -> Result<()> {
+        if self.is_damaged(database, key) {
+            return Ok(());
+        }
         database.write(&format!("DELETE FROM {} WHERE key = ?", self.0), [encode(key)]).map(drop)
     }
 }

@@ -11,7 +11,7 @@ use base::{NodeId, Stamp};
 use rooms::{AccountId, RoomId};
 
 use super::reading::Numbered;
-use super::{Database, Timeline, integer, unsigned};
+use super::{Timeline, integer, unsigned};
 
 /// By the rooms' keys.
 pub type Arrivals = HashMap<(i64, AccountId), Arrival>;
@@ -29,18 +29,25 @@ pub struct Arrival {
     owed: u64,
 }
 
-pub(super) fn load(database: &Database) -> Result<Arrivals> {
-    let sql = "SELECT room, account, joined, number, passed, owed FROM arrivals";
-    let rows = database.all(sql, [], |row| {
-        let get = |column| unsigned(row, column).map(Option::unwrap_or_default);
-        let (joined, number, passed) = (Stamp(get(2)?), get(3)?, unsigned(row, 4)?);
-        let arrival = Arrival { joined, number, backlog_end: number, passed, owed: get(5)? };
-        Ok(((row.get(0)?, AccountId(NodeId(row.get(1)?))), arrival))
-    })?;
-    Ok(rows.into_iter().collect())
+fn read(row: &rusqlite::Row) -> Result<((i64, AccountId), Arrival)> {
+    let get = |column| unsigned(row, column).map(Option::unwrap_or_default);
+    let (joined, number, passed) = (Stamp(get(2)?), get(3)?, unsigned(row, 4)?);
+    let arrival = Arrival { joined, number, backlog_end: number, passed, owed: get(5)? };
+    Ok(((row.get(0)?, AccountId(NodeId(row.get(1)?))), arrival))
 }
 
 impl Timeline {
+    pub(super) fn load_arrivals(&mut self, room: RoomId) -> Result<()> {
+        let sql = "SELECT room, account, joined, number, passed, owed FROM arrivals WHERE room = ?";
+        for row in self.database.all(sql, [self.room(room).key], |row| Ok(read(row)))? {
+            match row {
+                Ok((key, arrival)) => _ = self.arrivals.insert(key, arrival),
+                Err(_) => self.set_aside(room),
+            }
+        }
+        Ok(())
+    }
+
     pub fn arrival(&self, room: RoomId, account: AccountId, joined: Stamp) -> Option<Arrival> {
         self.last_arrival(room, account).filter(|it| it.joined == joined)
     }
@@ -103,7 +110,7 @@ impl Timeline {
                     WHERE owed.room = ?1 AND account = ?2 AND second > ?3 AND second <= ?4
                 ORDER BY 1 LIMIT ?5";
             let values = (self.room(room).key, account.0.0, integer(after), integer(through), most as i64);
-            self.database.all(sql, values, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+            self.rows(room).all(sql, values, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
         })
     }
 

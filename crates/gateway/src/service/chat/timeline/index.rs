@@ -105,7 +105,7 @@ impl Timeline {
             ORDER BY words.rowid DESC";
         let key = self.room(room).key;
         let values = (query.expression(key), integer(positions.start), integer(positions.end), key);
-        self.database.scan(sql, values, |row| place(row).map(|(at, author)| take(at, author)))
+        self.rows(room).scan(sql, values, |row| place(row).map(|(at, author)| take(at, author)))
     }
 }
 

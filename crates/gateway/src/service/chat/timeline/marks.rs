@@ -11,7 +11,7 @@ use base::{MessageId, Stamp};
 use rooms::{AccountId, Mark, RecordId, RoomId};
 use rusqlite::Row;
 
-use super::{Timeline, integer, unsigned};
+use super::{Timeline, integer, number, unsigned};
 
 /// A mark names so many messages. Then the export of an account in the most rooms still fits a call.
 const NAMED: usize = 32;
@@ -39,16 +39,17 @@ impl Timeline {
         let (key, at) = (self.room(room).key, integer(position));
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ? AND position <= ? AND shown = 1 AND target IS NULL ORDER BY position DESC LIMIT ?";
-        let read = self.database.all(sql, (key, at, NAMED as i64 + 1), tagged)?;
+        let read = self.rows(room).all(sql, (key, at, NAMED as i64 + 1), tagged)?;
         // No message stands before its time, so those that are not named were all sent before this.
         let named = read.get(NAMED).map_or(0, |(position, _)| position + 1);
         let sql = "SELECT min(sent_at) FROM posts INDEXED BY displaced
             WHERE room = ? AND position > ? AND position > sent_at AND author != ? AND target IS NULL";
-        let late = self.database.one(sql, (key, at, reader.0.0), |row| unsigned(row, 0))?.flatten();
+        let late =
+            self.rows(room).one(sql, (key, at, reader.0.0), |row| unsigned(row, 0))?.flatten();
         let since = Stamp(late.map_or(named, |late| late.min(named)));
         let last = read.iter().take(NAMED).map(|(_, tag)| *tag).collect();
         let digests =
-            spans(since).map(|it| self.cached_digest(key, since, it)).collect::<Result<_>>()?;
+            spans(since).map(|it| self.cached_digest(room, since, it)).collect::<Result<_>>()?;
         Ok(Mark { timeline: self.next_number(), position, since, last, digests })
     }
 
@@ -60,9 +61,9 @@ impl Timeline {
 
     /// The position of the first message that is dated before that time, and was published after it.
     pub fn first_retried(&self, room: RoomId, at: Stamp) -> Result<Option<u64>> {
-        let (room, sql) = (self.room(room), format!("SELECT min(position) {IN_SPAN}"));
-        let later = (room.key, integer(at.0), i64::MAX, integer(at.0));
-        Ok(self.database.one(&sql, later, |row| unsigned(row, 0))?.flatten())
+        let sql = format!("SELECT min(position) {IN_SPAN}");
+        let later = (self.room(room).key, integer(at.0), i64::MAX, integer(at.0));
+        Ok(self.rows(room).one(&sql, later, |row| unsigned(row, 0))?.flatten())
     }
 
     /// The position just before the first message that another timeline's `mark` does not cover.
@@ -70,24 +71,28 @@ impl Timeline {
         let sql = "SELECT position, id FROM posts INDEXED BY in_order
             WHERE room = ?1 AND position >= ?2 AND sent_at >= ?2 AND author != ?3
                 AND shown = 1 AND target IS NULL ORDER BY position LIMIT ?4";
-        let room = self.room(room);
-        let values = (room.key, integer(mark.since.0), reader.0.0, NAMED as i64 + 1);
-        let mut all = self.database.all(sql, values, tagged)?.into_iter();
+        let values = (self.room(room).key, integer(mark.since.0), reader.0.0, NAMED as i64 + 1);
+        let mut all = self.rows(room).all(sql, values, tagged)?.into_iter();
         let mut unread = Vec::from_iter(all.find(|it| !mark.last.contains(&it.1)).map(|it| it.0));
         for (span, digest) in spans(mark.since).zip(&mark.digests) {
-            unread.extend(self.first_new(room.key, mark.since, &span, *digest, reader)?);
+            unread.extend(self.first_new(room, mark.since, &span, *digest, reader)?);
         }
-        Ok(unread.into_iter().min().map_or(room.end, |it| it.saturating_sub(1)))
+        Ok(unread.into_iter().min().map_or(self.room(room).end, |it| it.saturating_sub(1)))
     }
 
     /// Messages that were `published` in that time have come, changed or gone.
     pub(super) fn forget_digests(&mut self, room: RoomId, published: RangeInclusive<Stamp>) {
         let (first, last) = (integer(published.start().0), integer(published.end().0));
-        let Some(cached) = self.digests.get_mut(&self.room(room).key) else { return };
+        let Some(cached) = self.digests.get_mut(&room) else { return };
         cached.retain(|(span, _)| span.end <= first || last < span.start);
     }
 
-    fn cached_digest(&mut self, room: i64, since: Stamp, span: Range<i64>) -> Result<(u32, u32)> {
+    fn cached_digest(
+        &mut self,
+        room: RoomId,
+        since: Stamp,
+        span: Range<i64>,
+    ) -> Result<(u32, u32)> {
         // Nothing is published before it is sent, so no earlier span's digest depends on `since`.
         if span.end >= integer(since.0) {
             return self.digest(room, since, &span);
@@ -102,12 +107,12 @@ impl Timeline {
     }
 
     /// The checksum is the sum of their times, which are in microseconds.
-    fn digest(&self, room: i64, since: Stamp, span: &Range<i64>) -> Result<(u32, u32)> {
+    fn digest(&self, room: RoomId, since: Stamp, span: &Range<i64>) -> Result<(u32, u32)> {
         let sql = format!("SELECT count(*), sum(sent_at & 0xffffffff) {IN_SPAN}");
         let low = |row: &Row, column| anyhow::Ok(unsigned(row, column)?.unwrap_or(0) as u32);
-        let values = (room, span.start, span.end, integer(since.0));
+        let values = (self.room(room).key, span.start, span.end, integer(since.0));
         Ok(self
-            .database
+            .rows(room)
             .one(&sql, values, |it| Ok((low(it, 0)?, low(it, 1)?)))?
             .unwrap_or_default())
     }
@@ -115,7 +120,7 @@ impl Timeline {
     /// The position of the first message for `reader` that another timeline's digest may lack.
     fn first_new(
         &self,
-        room: i64,
+        room: RoomId,
         since: Stamp,
         span: &Range<i64>,
         old: (u32, u32),
@@ -123,15 +128,16 @@ impl Timeline {
     ) -> Result<Option<u64>> {
         let (count, sum) = self.digest(room, since, span)?;
         let sql = "SELECT 1 FROM posts WHERE room = ? AND sent_at < ?";
-        let is_oldest = self.database.one(sql, (room, span.start), |_| Ok(()))?.is_none();
+        let is_oldest =
+            self.rows(room).one(sql, (self.room(room).key, span.start), |_| Ok(()))?.is_none();
         // The oldest span shrinks as its messages expire.
         if (count, sum) == old || count < old.0 && is_oldest {
             return Ok(None);
         }
         let sql = format!("SELECT sent_at, iif(shown AND author != ?, position, NULL) {IN_SPAN}");
-        let values = (reader.0.0, room, span.start, span.end, integer(since.0));
+        let values = (reader.0.0, self.room(room).key, span.start, span.end, integer(since.0));
         let mut all = self
-            .database
+            .rows(room)
             .all(&sql, values, |it| Ok((it.get::<_, i64>(0)? as u32, unsigned(it, 1)?)))?;
         // If just one is new, the checksums differ by its time.
         let difference = sum.wrapping_sub(old.1);
@@ -154,5 +160,5 @@ fn spans(since: Stamp) -> impl Iterator<Item = Range<i64>> {
 }
 
 fn tagged(row: &Row) -> Result<(u64, [u8; 4])> {
-    Ok((row.get::<_, i64>(0)? as u64, Mark::tag(RecordId(MessageId(row.get(1)?)))))
+    Ok((number(row, 0)?, Mark::tag(RecordId(MessageId(row.get(1)?)))))
 }

@@ -14,6 +14,7 @@ mod arrivals;
 mod index;
 mod marks;
 mod reading;
+mod rows;
 mod writing;
 
 use std::collections::{BTreeSet, HashMap};
@@ -27,6 +28,7 @@ use rusqlite::Row;
 
 pub use index::Query;
 pub use reading::Direction;
+pub use rows::Damaged;
 
 use super::database::{Database, integer};
 
@@ -95,14 +97,14 @@ const AWAITED: u64 = i64::MAX as u64;
 /// No client is told of a number that is further above the last synced one. A start begins beyond that,
 /// so it gives out none again that a power cut took, whatever the clock says.
 const UNSYNCED: u64 = 250_000;
-const COLUMNS: &str = "rowid, origin, sent_at, shown, number, position, late, record, published";
+const COLUMNS: &str =
+    "rowid, origin, sent_at, shown, number, position, late, record, published, id";
 
 pub struct Timeline {
     pub database: Database,
     rooms: HashMap<RoomId, Room>,
     unsaved: BTreeSet<RoomId>,
-    /// By the rooms' keys.
-    digests: HashMap<i64, marks::Digests>,
+    digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
     /// The last number that was given out, the last that was written, and the last that was synced.
     number: u64,
@@ -120,6 +122,10 @@ pub struct Timeline {
     pub unplaced: BTreeSet<RoomId>,
     /// Those that have given out a number, until the engine has told their members.
     pub news: BTreeSet<RoomId>,
+    /// Those that have been [set aside](Self::set_aside).
+    pub damaged: BTreeSet<RoomId>,
+    /// The id in a row of `rooms` is damaged.
+    has_nameless_room: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -177,20 +183,24 @@ impl Timeline {
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
             dropped, key IN inherited FROM rooms";
-        let (mut rooms, mut unplaced) = (HashMap::new(), BTreeSet::new());
-        database.scan(sql, [integer(AWAITED)], |row| {
-            let (id, key, has_history) = (RoomId(MessageId(row.get(0)?)), row.get(1)?, row.get(2)?);
+        let read = |row: &Row| {
+            let (key, has_history) = (row.get(1)?, row.get(2)?);
             let end = unsigned(row, 3)?.unwrap_or(0);
             let time = Stamp(unsigned(row, 4)?.unwrap_or(0).min(now.0));
             let dropped = unsigned(row, 6)?.unwrap_or(0);
             let room = Room { is_inherited: row.get(7)?, number: first, ..Room::default() };
-            rooms.insert(id, Room { key, has_history, end, dropped, time, ..room });
-            unplaced.extend(row.get::<_, bool>(5)?.then_some(id));
-            Ok(true)
+            anyhow::Ok((
+                Room { key, has_history, end, dropped, time, ..room },
+                row.get::<_, bool>(5)?,
+            ))
+        };
+        let listed = database.sound("rooms", sql, [integer(AWAITED)], |row| {
+            Ok((RoomId(MessageId(row.get(0)?)), read(row)))
         })?;
-        let (unsaved, news, digests) = Default::default();
-        Ok(Self {
-            arrivals: arrivals::load(&database)?,
+        let has_nameless_room = !database.damage().is_empty();
+        let (rooms, unplaced, unsaved, news, digests, arrivals, damaged) = Default::default();
+        let mut timeline = Self {
+            arrivals,
             database,
             rooms,
             unsaved,
@@ -204,7 +214,19 @@ impl Timeline {
             born,
             unplaced,
             news,
-        })
+            damaged,
+            has_nameless_room,
+        };
+        for (id, room) in listed {
+            let Ok((room, is_unplaced)) = room else {
+                timeline.set_aside(id);
+                continue;
+            };
+            timeline.rooms.insert(id, room);
+            timeline.unplaced.extend(is_unplaced.then_some(id));
+            timeline.load_arrivals(id)?;
+        }
+        Ok(timeline)
     }
 
     pub fn room(&self, id: RoomId) -> Room {
@@ -284,19 +306,23 @@ fn take_back_wild_positions(database: &Database) -> Result<()> {
 }
 
 fn unsigned(row: &Row, column: usize) -> Result<Option<u64>> {
-    Ok(row.get::<_, Option<i64>>(column)?.map(|it| it as u64))
+    Ok(row.get::<_, Option<i64>>(column)?.map(u64::try_from).transpose()?)
+}
+
+fn number(row: &Row, column: usize) -> Result<u64> {
+    unsigned(row, column)?.context("a number is missing")
 }
 
 /// Reads the [`COLUMNS`].
 fn kept(room: RoomId, row: &Row) -> Result<Kept> {
-    let (origin, sent_at) = (NodeId(row.get(1)?), Stamp(row.get::<_, i64>(2)? as u64));
+    let (origin, sent_at) = (NodeId(row.get(1)?), Stamp(number(row, 2)?));
     let post = Signed::trust(row.get::<_, Vec<u8>>(7)?.into(), &(room, origin));
-    let published = Stamp(row.get::<_, i64>(8)? as u64);
+    let (published, id) = (Stamp(number(row, 8)?), MessageId(row.get(9)?));
     Ok(Kept {
         row: row.get(0)?,
         room,
         message: Message {
-            post: post.context("a kept message is damaged")?,
+            post: post.filter(|it| it.id.0 == id).context("a kept message is damaged")?,
             origin,
             sent_at,
             published,

@@ -7,7 +7,7 @@ use base::{NodeId, Stamp};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope};
 use rusqlite::{Params, Row, ToSql, params_from_iter};
 
-use super::{COLUMNS, Kept, Timeline, integer, kept};
+use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Direction {
@@ -34,17 +34,17 @@ impl Timeline {
         let sql =
             "SELECT id FROM posts WHERE room = ? AND id BETWEEN unhex(?) AND unhex(?) LIMIT 2";
         let range = (self.room(room).key, format!("{digits:0<32}"), format!("{digits:f<32}"));
-        self.database.all(sql, range, |row| Ok(RecordId(base::MessageId(row.get(0)?))))
+        self.rows(room).all(sql, range, |row| Ok(RecordId(base::MessageId(row.get(0)?))))
     }
 
     /// The message that has this position.
     pub fn at(&self, room: RoomId, position: u64) -> Result<Kept> {
         let found = self.find(room, "WHERE position = ?", [integer(position)])?;
-        found.context("an index has a message that is not kept")
+        found.context(Damaged(room))
     }
 
     pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
-        self.find(room, "WHERE rowid = ?", [row])?.context("a kept message is gone")
+        self.find(room, "WHERE rowid = ?", [row])?.context(Damaged(room))
     }
 
     /// Gives `take` the position and the author of each shown message in a range, while it returns true.
@@ -62,7 +62,7 @@ impl Timeline {
             ORDER BY position {order}"
         );
         let range = (self.room(room).key, integer(positions.start), integer(positions.end));
-        self.database.scan(&sql, range, |row| place(row).map(|(at, author)| take(at, author)))
+        self.rows(room).scan(&sql, range, |row| place(row).map(|(at, author)| take(at, author)))
     }
 
     /// How many shown messages lie after a position and are by none of `except`, up to `most`.
@@ -76,7 +76,7 @@ impl Timeline {
                 WHERE room = ?1 AND position > ?2 AND shown = 1 AND target IS NULL AND {condition} LIMIT ?4)"
         );
         let values = (self.room(room).key, integer(after), serde_json::to_string(except)?, most);
-        Ok(self.database.one(&sql, values, |row| Ok(row.get(0)?))?.unwrap_or(0))
+        Ok(self.rows(room).one(&sql, values, |row| Ok(row.get(0)?))?.unwrap_or(0))
     }
 
     /// The first `most` numbers above `after` and up to `through`, each with its [row](Self::row).
@@ -90,7 +90,7 @@ impl Timeline {
         let sql = "SELECT number, rowid FROM posts WHERE room = ? AND number > ? AND number <= ?
             ORDER BY number LIMIT ?";
         let range = (self.room(room).key, integer(after), integer(through), most as i64);
-        self.database.all(sql, range, |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))
+        self.rows(room).all(sql, range, |row| Ok((number(row, 0)?, row.get(1)?)))
     }
 
     /// The same for several rooms, and the number up to which that is all.
@@ -169,7 +169,7 @@ impl Timeline {
 
     fn find(&self, room: RoomId, clauses: &str, values: impl Params) -> Result<Option<Kept>> {
         let sql = format!("SELECT {COLUMNS} FROM posts {clauses}");
-        self.database.one(&sql, values, |row| kept(room, row))
+        self.rows(room).one(&sql, values, |row| kept(room, row))
     }
 
     /// Gives `take` its author's edits of a message and then the reactions, shown or not, while it returns true.
@@ -179,7 +179,7 @@ impl Timeline {
             WHERE room = ? AND target = ? AND (emoji IS NOT NULL OR author = ?) ORDER BY emoji"
         );
         let key = (self.room(of.room).key, of.message.post.id.0.0, of.message.post.author.0.0);
-        self.database.scan(&sql, key, |row| kept(of.room, row).map(&mut take))
+        self.rows(of.room).scan(&sql, key, |row| kept(of.room, row).map(&mut take))
     }
 
     /// The position of the last shown message that has no later number than this.
@@ -187,7 +187,7 @@ impl Timeline {
         let sql = "SELECT position, author FROM posts INDEXED BY in_order
             WHERE room = ? AND position > 0 AND shown = 1 AND target IS NULL AND ifnull(number, 0) <= ?
             ORDER BY position DESC LIMIT 1";
-        let last = self.database.one(sql, (self.room(room).key, integer(number)), place)?;
+        let last = self.rows(room).one(sql, (self.room(room).key, integer(number)), place)?;
         Ok(last.map_or(0, |it| it.0))
     }
 
@@ -207,7 +207,7 @@ impl Timeline {
     ) -> Result<Vec<(String, AccountId, i64)>> {
         let sql = "SELECT emoji, author, rowid FROM posts INDEXED BY standing
             WHERE room = ? AND target = ? AND emoji IS NOT NULL AND stands = 1 ORDER BY emoji";
-        self.database.all(sql, (self.room(room).key, message.0.0), |row| {
+        self.rows(room).all(sql, (self.room(room).key, message.0.0), |row| {
             Ok((row.get(0)?, AccountId(NodeId(row.get(1)?)), row.get(2)?))
         })
     }
@@ -222,7 +222,7 @@ impl Timeline {
         let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2
             UNION ALL SELECT sent_at FROM tries WHERE room = ?1 AND id = ?2";
         let key = (self.room(room).key, id.0.0);
-        self.database.one(sql, key, |row| Ok(Stamp(row.get::<_, i64>(0)? as u64)))
+        self.rows(room).one(sql, key, |row| Ok(Stamp(number(row, 0)?)))
     }
 
     pub(super) fn visit(
@@ -240,7 +240,7 @@ impl Timeline {
         let key = self.room(room).key;
         let sql = format!("SELECT {COLUMNS} FROM posts WHERE room = ? {condition}");
         let params = params_from_iter([&key as &dyn ToSql].into_iter().chain(value));
-        self.database.scan(&sql, params, |row| kept(room, row).map(&mut visit).map(|()| true))
+        self.rows(room).scan(&sql, params, |row| kept(room, row).map(&mut visit).map(|()| true))
     }
 }
 
@@ -253,5 +253,5 @@ impl Kept {
 
 /// Reads a position and an author.
 pub(super) fn place(row: &Row) -> Result<(u64, AccountId)> {
-    Ok((row.get::<_, i64>(0)? as u64, AccountId(NodeId(row.get(1)?))))
+    Ok((number(row, 0)?, AccountId(NodeId(row.get(1)?))))
 }
