@@ -291,18 +291,23 @@ impl Timeline {
     }
 }
 
-/// In 0.3.0 an imported account could push a room's positions to the last that there is. Those messages
-/// are placed anew.
+/// In 0.3.0 an imported account could push a room's positions to the last that there is, or close to it.
+/// Those messages are placed anew, so far below the bound that the room never reaches it again.
 fn take_back_wild_positions(database: &Database) -> Result<()> {
+    let bound = LATEST.midpoint(rooms::MAX_POSITION);
+    let is_wild = format!("max(last_position, dropped) BETWEEN {bound} AND {}", i64::MAX);
+    let posts = format!("position > {LATEST} AND +room IN (SELECT key FROM rooms WHERE {is_wild})");
     [
-        "DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE position > ?1)",
-        "UPDATE posts SET position = NULL WHERE position > ?1",
-        "UPDATE rooms SET dropped = 0,
-            last_position = (SELECT coalesce(max(position), 0) FROM posts WHERE room = key)
-            WHERE max(last_position, dropped) > ?1",
+        format!("DELETE FROM words WHERE rowid IN (SELECT position FROM posts WHERE {posts})"),
+        format!("UPDATE posts SET position = NULL WHERE {posts}"),
+        format!(
+            "UPDATE rooms SET dropped = 0,
+                last_position = (SELECT coalesce(max(position), 0) FROM posts WHERE room = key)
+                WHERE {is_wild}"
+        ),
     ]
     .iter()
-    .try_for_each(|sql| database.write(sql, [integer(rooms::MAX_POSITION)]).map(drop))
+    .try_for_each(|sql| database.write(sql, []).map(drop))
 }
 
 fn unsigned(row: &Row, column: usize) -> Result<Option<u64>> {

@@ -312,3 +312,24 @@ fn the_log_of_a_kill_is_played_onto_its_own_file_and_not_onto_a_restored_one() {
         assert_eq!(timeline.has_given(killed.number()).unwrap(), count == 34);
     }
 }
+
+#[test]
+fn a_room_with_a_few_positions_left_is_placed_anew_only_once() {
+    let (mut timeline, dir) = open();
+    timeline.end_history(ROOM).unwrap();
+    timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap();
+    timeline.commit().unwrap();
+    for sql in ["UPDATE posts SET position = ?", "UPDATE rooms SET last_position = ?"] {
+        timeline.database.write(sql, [integer(rooms::MAX_POSITION - 1)]).unwrap();
+    }
+    for start in 0..3 {
+        timeline.commit().unwrap();
+        drop(timeline);
+        timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+        assert!(start == 0 || timeline.unplaced.is_empty(), "start {start} repeats messages");
+        (0..3).for_each(|_| timeline.keep(ROOM, text(HOUR, "word"), true, true).unwrap());
+        timeline.place(ROOM).unwrap();
+    }
+    assert_eq!(find(&timeline, "word"), 10);
+    assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
+}
