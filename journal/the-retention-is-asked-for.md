@@ -13,3 +13,5 @@ fallen, and brings those reads forward. Each topic still goes by its own keepers
 **Tests.** In `rooms/tests/rooms/copies.rs`, `a_room_and_a_backup_are_renewed_…` and `the_backup_of_an_account_whose_node_never_restarts_…`. The script `rooms_expire_after_shorter_retention` covers the 20 s read.
 
 **Cost.** One empty read an hour for each room and account, and one every 20 s for a node with accounts. Records older than a new retention are missing for up to 30 s.
+
+**Wrong guess.** That read first had the call number `u64::MAX`, which the core takes for one of its own and never answers. The model passed, and only the script showed it.

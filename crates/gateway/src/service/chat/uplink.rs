@@ -24,7 +24,7 @@ const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The number of the call for the membership. Tickets start above it.
 const MEMBERSHIP: u64 = 0;
 /// That of the read which tells the retention, and how often it is made. No user pays for it.
-const PROBE: u64 = u64::MAX;
+const PROBE: u64 = mesh::Call::INNER - 1;
 const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct Uplink {
