@@ -17,3 +17,4 @@ A start still reads the whole topic once.
 **Wrong at first.** A round took its list after its read, so it could publish into an outage that had begun since. A test that counts publishes then failed in one run of three.
 
 **At scale,** on a debug build with five stores: after 50,000 revoked devices the relay had received 23 MB in all. No page of a bystander was refused, and it was ready within a second of a start in doubt.
+A run of sign-ups reached 48,000 in its 25 minutes, with 146 MB received, no page refused, and a start of 3 s. Sign-ups slowed as accounts grew, with the rooms' thread busy. That was not profiled.
