@@ -161,23 +161,31 @@ fn each_other_kind_of_call_fails_for_a_while_and_nothing_is_lost() {
 fn a_store_replaces_what_it_can_never_read_with_its_fellows_copies() {
     let mut stores = Stores::new();
     fs::write(stores.network.path("large"), [0xff; 64 << 10]).unwrap();
-    let closed = |network: &Network| {
-        let names =
-            fs::read_dir(network.path("n0/data/log")).unwrap().map(|it| it.unwrap().file_name());
-        names.flat_map(|it| it.into_string()).find(|it| it.ends_with(".index"))
-    };
     for topic in 0..60 {
         let large = File::open(stores.network.path("large")).unwrap();
         succeed(stores.network.command(&at(0, &format!("publish t{topic}"))).stdin(large));
     }
     stores.mend();
-    stores.fail("read", &closed(&stores.network).unwrap().replace("index", "log"));
+    // A segment may be closed before it is full.
+    let files =
+        fs::read_dir(stores.network.path("n0/data/log")).unwrap().map(|it| it.unwrap().path());
+    let indexes = files.filter(|it| it.extension().is_some_and(|it| it == "index"));
+    let closed =
+        indexes.map(|it| it.with_extension("log")).map(|it| (it.metadata().unwrap().len(), it));
+    let (len, segment) = closed.max().unwrap();
+    let held = stores.network.ok("inspect messages n0/data");
+    stores.fail("read", segment.file_name().unwrap().to_str().unwrap());
     stores.restart();
     stores.network.await_output(&at(0, "status --json"), |status| {
         let store = &serde_json::from_str::<Value>(status).unwrap()["store"];
         assert_eq!(store["log"]["damage"], 0);
-        store["replica"]["copied_messages"].as_u64() > Some(40) && store["log"]["unreadable"] == 0
+        store["replica"]["copied_messages"].as_u64() >= Some(len >> 16)
+            && store["log"]["unreadable"] == 0
     });
+    stores.stop();
+    fs::remove_file(segment).unwrap();
+    let left = stores.network.ok("inspect messages n0/data");
+    assert!(len >> 16 > 0 && held.lines().all(|id| left.contains(id)));
 }
 
 #[test]
