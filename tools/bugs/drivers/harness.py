@@ -131,8 +131,14 @@ def fill(nodes, topics, count, size=40):
 
     def one(n):
         topic, text = topics[n % len(topics)], f"{n} ".ljust(size, "x")
-        status, reply = nodes[n % len(nodes)].publish(topic, text)
-        need(status == 201, f"an honest publish got {status} {reply}")
+        node, key, deadline = nodes[n % len(nodes)], {"Idempotency-Key": os.urandom(8).hex()}, time.monotonic() + 30
+        # So many at once can be more than the stores take.
+        while (answer := node.publish(topic, text, **key))[1].get(
+            "error"
+        ) == "overloaded" and time.monotonic() < deadline:
+            time.sleep(0.2)
+        status, reply = answer
+        need(status == 201, f"set-up: an honest publish got {status} {reply}")
         return reply["id"], (topic, text)
 
     acked = dict(each(one, range(count)))

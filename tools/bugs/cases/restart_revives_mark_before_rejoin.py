@@ -1,0 +1,38 @@
+"""A read mark starts at the join, and only moves forwards.
+
+Bob reads a room, and leaves it. Ada sends 20 messages. He joins again, and has none unread. His node is killed and started, and
+all 20 are unread: the mark is back where it was before he left.
+
+With --removed Ada removes him. With --control he had marked nothing before he went.
+"""
+
+import sys
+import time
+
+from chat_rooms import CONTROL, Person, restart
+from harness import cluster
+
+with cluster("--nodes 5 --stores 3") as net:
+    node = net.relays[0]
+    ada, bob = Person(node, "ada"), Person(node, "bob")
+    room = ada.do("create", name="Garden", kind="public")["room"]
+    link = ada.do("link", room=room)["link"]
+    bob.do("join", link=link)
+    ada.do("send", room=room, text="first")
+    if not CONTROL:
+        bob.do("mark_read", room=room)
+    ada.do("remove", room=room, who=bob.id) if "--removed" in sys.argv else bob.do("leave", room=room)
+    for n in range(20):
+        ada.do("send", room=room, text=str(n))
+    bob.do("join", link=link)
+
+    def counts():
+        bob.texts(room)
+        return next((it["read"], it["unread"]) for it in bob.do("me")["rooms"])
+
+    time.sleep(3)
+    before = counts()
+    restart(node)
+    after = counts()
+    print(f"(mark, unread) before the restart: {before}; after it: {after}")
+sys.exit(after[1] != before[1])
