@@ -11,3 +11,5 @@
 **Cost.** `read` can fall once, from the time of the join to the last message before it.
 
 **Wrong guess:** that every join should write a mark. That passed too, but it wrote `accounts.db` twice for each join, and an import then moved the mark past the account's own messages.
+
+The fix first made a bug, which a new tester found: `rooms.db` kept a mark from before a leave, and a restart put it above the new join. Each join or leave now saves the marks again. The test is `a_restart_brings_back_no_mark_from_before_a_new_join`.

@@ -98,3 +98,51 @@ async fn one_whose_removal_is_undone_gets_what_came_meanwhile() {
     eventually(true, async || bob.me().await["rooms"][0]["role"] == "member").await;
     assert_eq!(poll(&bob, &mut cursor).await, ["meanwhile"]);
 }
+
+#[tokio::test]
+async fn one_who_left_and_is_back_hears_of_a_deletion_from_meanwhile() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let (cy, link) =
+        (Person::new(&ada.node, "cy").await, ada.call("link", json!({ "room": room })).await);
+    cy.call("join", link.clone()).await;
+    let gone = ada.say(&room, "gone").await;
+    cy.sees(&room, &["gone"]).await;
+    cy.call("leave", json!({ "room": room })).await;
+    ada.call("delete", json!({ "room": room, "message": gone })).await;
+    let news = json!({ "after": cy.me().await["cursor"] });
+    cy.call("join", link).await;
+    assert_eq!(each(&cy.call("updates", news).await["deleted"], "id"), [gone]);
+}
+
+#[tokio::test]
+async fn what_a_lagging_device_is_owed_comes_to_another_under_rebuilt() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    bob.sees(&room, &[]).await;
+    let mut lagging = bob.me().await["cursor"].take();
+    ada.say(&room, "before").await;
+    bob.sees(&room, &["before"]).await;
+    let news = json!({ "after": bob.me().await["cursor"] });
+    ada.call("remove", json!({ "room": room, "who": bob.id().await })).await;
+    eventually(true, async || bob.me().await["rooms"][0]["role"].is_null()).await;
+    poll(&bob, &mut lagging).await;
+    bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+    assert_eq!(poll(&bob, &mut lagging).await, ["before"]);
+    assert_eq!(bob.call("updates", news).await["rebuilt"], true);
+}
+
+#[tokio::test]
+async fn a_restart_brings_back_no_mark_from_before_a_new_join() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    ada.say(&room, "read").await;
+    bob.sees(&room, &["read"]).await;
+    bob.call("mark_read", json!({ "room": room })).await;
+    bob.call("leave", json!({ "room": room })).await;
+    ada.say(&room, "meanwhile").await;
+    bob.call("join", ada.call("link", json!({ "room": room })).await).await;
+    cluster.restart(RELAYS[1]).unwrap();
+    bob.sees(&room, &["read", "meanwhile"]).await;
+    assert_eq!(bob.me().await["rooms"][0]["unread"], 0);
+}

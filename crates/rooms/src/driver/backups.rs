@@ -95,6 +95,11 @@ impl<E: Clone> Driver<E> {
             self.save_account(id);
             self.backups.entry(id).and_modify(|it| it.next_upkeep = Instant(0));
         }
+        // A join or a leave ends a mark, which must not come back from the other file.
+        if let Some(account) = self.accounts.get(&id).filter(|_| has_news) {
+            let marks = Some(&account.marks).filter(|it| !it.is_empty());
+            self.cx.save(super::Slot::Marks(id), marks.map(base::codec::encode));
+        }
         self.cx.outputs.extend(has_news.then_some(Output::AccountChanged(id)));
     }
 

@@ -101,15 +101,20 @@ impl Engine {
 
     pub fn arrive_in_all(&mut self, account: AccountId) -> Result<()> {
         let rooms = self.driver.account(account).into_iter().flat_map(|it| it.rooms.keys());
-        Vec::from_iter(rooms.copied()).into_iter().try_for_each(|room| {
+        let rooms = Vec::from_iter(rooms.copied());
+        self.timeline.close_all_but(&rooms, account)?;
+        rooms.into_iter().try_for_each(|room| {
             self.arrive(account, room)?;
             self.make_up(account, room)
         })
     }
 
-    /// If the room is open to the account, gives it what its cursors passed while that was closed.
+    /// Notes when the room closes to the account. Once it opens, gives that what its cursors have passed.
     pub fn make_up(&mut self, account: AccountId, room: RoomId) -> Result<()> {
-        self.driver.room(account, room).map_or(Ok(()), |_| self.timeline.make_up(room, account))
+        match self.driver.room(account, room) {
+            Ok(_) => self.timeline.make_up(room, account),
+            Err(_) => self.timeline.close(room, account),
+        }
     }
 
     /// Once the room has been read, finds the place here of a mark from another timeline.

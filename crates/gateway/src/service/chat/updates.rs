@@ -78,6 +78,9 @@ impl Engine {
                 updates.left_out.extend(is_unread.then_some(room));
                 continue;
             }
+            let joined = self.account(asker).rooms[&room].at;
+            let closed = self.timeline.arrival(room, asker.account, joined).map(|it| it.closed);
+            updates.rebuilt |= number != kept.number && Some(kept.number) <= closed;
             bytes += self.tell(asker, after, &kept, login.is_some(), &mut told, &mut updates)?;
             if bytes >= MAX_BYTES {
                 updates.cursor = number;

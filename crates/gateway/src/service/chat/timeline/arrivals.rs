@@ -4,7 +4,7 @@
 //! An account's cursors pass the numbers of a room that is closed to it. If the room opens, those posts are
 //! *owed*: they get second numbers, which take the place of their own for that account alone.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use base::{NodeId, Stamp};
@@ -13,8 +13,8 @@ use rooms::{AccountId, RoomId};
 use super::reading::Numbered;
 use super::{Timeline, integer, unsigned};
 
-/// By the rooms' keys.
-pub type Arrivals = HashMap<(i64, AccountId), Arrival>;
+/// By accounts and rooms' keys.
+pub type Arrivals = BTreeMap<(AccountId, i64), Arrival>;
 
 #[derive(Clone, Copy, Default)]
 pub struct Arrival {
@@ -27,18 +27,21 @@ pub struct Arrival {
     passed: Option<u64>,
     /// The last of the second numbers.
     owed: u64,
+    /// The number at which the room last closed. A client may have had the owed posts from before.
+    pub closed: u64,
 }
 
-fn read(row: &rusqlite::Row) -> Result<((i64, AccountId), Arrival)> {
+fn read(row: &rusqlite::Row) -> Result<((AccountId, i64), Arrival)> {
     let get = |column| unsigned(row, column).map(Option::unwrap_or_default);
     let (joined, number, passed) = (Stamp(get(2)?), get(3)?, unsigned(row, 4)?);
-    let arrival = Arrival { joined, number, backlog_end: number, passed, owed: get(5)? };
-    Ok(((row.get(0)?, AccountId(NodeId(row.get(1)?))), arrival))
+    let arrival =
+        Arrival { joined, number, backlog_end: number, passed, owed: get(5)?, closed: get(6)? };
+    Ok(((AccountId(NodeId(row.get(1)?)), row.get(0)?), arrival))
 }
 
 impl Timeline {
     pub(super) fn load_arrivals(&mut self, room: RoomId) -> Result<()> {
-        let sql = "SELECT room, account, joined, number, passed, owed FROM arrivals WHERE room = ?";
+        let sql = "SELECT room, account, joined, number, passed, owed, closed FROM arrivals WHERE room = ?";
         for row in self.database.all(sql, [self.room(room).key], |row| Ok(read(row)))? {
             match row {
                 Ok((key, arrival)) => _ = self.arrivals.insert(key, arrival),
@@ -55,20 +58,47 @@ impl Timeline {
     pub fn arrive(&mut self, room: RoomId, account: AccountId, joined: Stamp) -> Result<()> {
         debug_assert!(self.room(room).has_history, "the rest of its history would pass for news");
         let (number, last) = (self.number, self.last_arrival(room, account).unwrap_or_default());
-        self.set_arrival(room, account, Arrival { joined, number, backlog_end: number, ..last })
+        self.set_arrival(
+            self.room(room).key,
+            account,
+            Arrival { joined, number, backlog_end: number, ..last },
+        )
     }
 
     pub fn extend_backlog(&mut self, room: RoomId, account: AccountId) {
-        let key = (self.room(room).key, account);
+        let key = (account, self.room(room).key);
         self.arrivals.entry(key).and_modify(|it| it.backlog_end = self.number);
     }
 
     /// A cursor of the account goes on from `cursor`, and leaves the room out.
     pub fn pass(&mut self, room: RoomId, account: AccountId, cursor: u64) -> Result<()> {
         match self.last_arrival(room, account).filter(|it| it.passed.is_none_or(|it| cursor < it)) {
-            Some(it) => self.set_arrival(room, account, Arrival { passed: Some(cursor), ..it }),
+            Some(it) => self.set_arrival(
+                self.room(room).key,
+                account,
+                Arrival { passed: Some(cursor), ..it },
+            ),
             None => Ok(()),
         }
+    }
+
+    /// The account is out of the room, so its cursors leave that out from here on.
+    pub fn close(&mut self, room: RoomId, account: AccountId) -> Result<()> {
+        self.close_key(self.room(room).key, account)
+    }
+
+    /// The same for all that it has had, and that are not `listed`.
+    pub fn close_all_but(&mut self, listed: &[RoomId], account: AccountId) -> Result<()> {
+        let listed = BTreeSet::from_iter(listed.iter().map(|it| self.room(*it).key));
+        let had = self.arrivals.range((account, 0)..(account, i64::MAX)).map(|(key, _)| key.1);
+        let left = Vec::from_iter(had.filter(|it| !listed.contains(it)));
+        left.into_iter().try_for_each(|room| self.close_key(room, account))
+    }
+
+    fn close_key(&mut self, room: i64, account: AccountId) -> Result<()> {
+        let (open, closed) = (self.arrivals.get(&(account, room)), self.number);
+        let Some(&open) = open.filter(|it| it.passed.is_none()) else { return Ok(()) };
+        self.set_arrival(room, account, Arrival { passed: Some(closed), closed, ..open })
     }
 
     /// The room is open to the account, which is owed all that its cursors have passed.
@@ -88,7 +118,7 @@ impl Timeline {
         let values = (self.room(id).key, account.0.0, passed, last, lowest);
         self.number += self.database.write(sql, values)? as u64;
         let owed = self.number_in(id)?;
-        self.set_arrival(id, account, Arrival { passed: None, owed, ..arrival })
+        self.set_arrival(self.room(id).key, account, Arrival { passed: None, owed, ..arrival })
     }
 
     /// [`since_in`](Self::since_in), by the numbers that hold for `account`.
@@ -115,19 +145,19 @@ impl Timeline {
     }
 
     pub(super) fn forget_arrivals(&mut self, room: i64) -> Result<()> {
-        self.arrivals.retain(|key, _| key.0 != room);
+        self.arrivals.retain(|key, _| key.1 != room);
         self.database.write("DELETE FROM arrivals WHERE room = ?", [room]).map(drop)
     }
 
     fn last_arrival(&self, room: RoomId, account: AccountId) -> Option<Arrival> {
-        self.arrivals.get(&(self.room(room).key, account)).copied()
+        self.arrivals.get(&(account, self.room(room).key)).copied()
     }
 
-    fn set_arrival(&mut self, room: RoomId, account: AccountId, it: Arrival) -> Result<()> {
-        let room = self.room(room).key;
-        self.arrivals.insert((room, account), it);
+    fn set_arrival(&mut self, room: i64, account: AccountId, it: Arrival) -> Result<()> {
+        self.arrivals.insert((account, room), it);
         let [joined, number, owed] = [it.joined.0, it.number, it.owed].map(integer);
-        let row = (room, account.0.0, joined, number, it.passed.map(integer), owed);
-        self.database.write("REPLACE INTO arrivals VALUES (?, ?, ?, ?, ?, ?)", row).map(drop)
+        let row =
+            (room, account.0.0, joined, number, it.passed.map(integer), owed, integer(it.closed));
+        self.database.write("REPLACE INTO arrivals VALUES (?, ?, ?, ?, ?, ?, ?)", row).map(drop)
     }
 }

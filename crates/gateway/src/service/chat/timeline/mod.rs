@@ -79,7 +79,7 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS arrivals (
         room INTEGER, account BLOB, joined INTEGER NOT NULL, number INTEGER NOT NULL,
-        passed INTEGER, owed INTEGER NOT NULL, PRIMARY KEY (room, account)
+        passed INTEGER, owed INTEGER NOT NULL, closed INTEGER NOT NULL, PRIMARY KEY (room, account)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS owed (
         room INTEGER, account BLOB, first INTEGER, second INTEGER NOT NULL,
