@@ -62,8 +62,8 @@ with cluster("--nodes 4 --stores 3") as net:
     prefix, text = eve.do("export")["account"].split(".")
     raw = base64.urlsafe_b64decode(text + "==")
     body, key = raw[:-4], raw.index(b"\x03eve") - 32
-    need(checksum(body) == raw[-4:] and body.count(joined) == 1, "set-up: the export has another form")
-    body = body[:key] + os.urandom(32) + body[key + 32 :].replace(joined, joined if CONTROL else varint(2**63))
+    need(checksum(body) == raw[-4:] and joined in body, "set-up: the export has another form")
+    body = body[:key] + os.urandom(32) + body[key + 32 :].replace(joined, joined if CONTROL else varint(2**63), 1)
     status, _ = spare.ask(
         "import", account=f"{prefix}." + base64.urlsafe_b64encode(body + checksum(body)).decode().rstrip("=")
     )
