@@ -373,9 +373,104 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [The bench and the trials judge by one set of rules](one-set-of-rules.md)
 - [A trial tells the pause of a growing ring from a stall](a-pause-taken-for-a-stall.md)
 - [What ten thousand fresh seeds found](ten-thousand-seeds.md)
-- [Twenty fixes wait on a branch](fixes-that-wait-on-a-branch.md)
+- [Fixes that were taken back, and applied again one at a time](fixes-that-wait-on-a-branch.md)
 - [Which failing tests lie beyond the assumptions](beyond-the-assumptions.md)
 - [A taker's test bounds bytes, and not time](a-taker-that-was-cut-off-later.md)
+
+## Bugs
+
+Each says who found it, how it showed, its cause, its fix and its test.
+
+- [A handshake can fail as it writes (N1)](a-key-of-low-order.md)
+- [All durations are read by one bounded parser (N2)](a-duration-that-overflows.md)
+- [No account has a say in a room's positions (N3)](an-export-that-used-up-positions.md)
+- [Wild positions are taken back only once](positions-are-taken-back-once.md)
+- [An undo opens no link](an-undo-opens-no-link.md)
+- [A flood sheds only its own records](a-flood-sheds-only-its-own-records.md)
+- [Only a direct room has a peer](only-a-direct-room-has-a-peer.md)
+- [An old note in memory vouches for no token](an-old-note-vouches-for-no-token.md)
+- [An admin token's mark is enough to revoke it](an-admin-mark-revokes-its-token.md)
+- [An undo reaches the links that were closed last](an-undo-reaches-the-links-closed-last.md)
+- [A deletion outlives a retry](a-deletion-outlives-a-retry.md)
+- [A deletion names every line, and a line's id says what it is](a-deletion-names-every-line.md)
+- [A room saves the invited nodes that its verdicts rest on (N12)](verdicts-keep-their-revocations.md)
+- [An expired token hears nothing more](an-expired-token-hears-nothing.md)
+- [Every use of a trail checks the token's scope](trails-check-a-tokens-scope.md)
+- [`doctor` checks who can read `accounts.db`](doctor-checks-the-accounts-mode.md)
+- [A record that was read is not stored](a-record-that-was-read-is-not-stored.md)
+- [A move ends a topic once it is stored](a-move-ends-a-topic-once-it-is-stored.md)
+- [A retried demotion is published](a-retried-demotion-is-published.md)
+- [A beaten removal stays beaten](a-beaten-removal-stays-beaten.md)
+- [A removal keeps its target's keys](a-removal-keeps-its-targets-keys.md)
+- [A message expires by its latest publish (N21, K1)](a-retry-that-expired-at-once.md)
+- [The timeline saves the blocks that its verdicts rest on (N22)](verdicts-keep-their-blocks.md)
+- [A cursor moves only once the list of rooms is known (N23)](updates-wait-for-the-backup.md)
+- [Only rooms that a file has inherited are numbered in its past (N24)](history-that-is-newer-than-its-file.md)
+- [What comes after a join is news, whatever its date (N25, K9)](news-goes-by-numbers.md)
+- [History gets its numbers once it is whole (N26)](history-is-numbered-once.md)
+- [A node asks for the retention, and does not wait to come across it](the-retention-is-asked-for.md)
+- [No byte of `accounts.db` changes, so any copy of it is sound](a-copy-of-the-accounts-is-always-sound.md)
+- [No journal is played onto a restored `accounts.db`](no-journal-meets-a-restored-file.md)
+- [Every node that has an account follows its backup](every-node-follows-its-accounts.md)
+- [An export has versions](an-export-has-versions.md)
+- [A join that is under way counts towards the limit of rooms](a-join-under-way-counts-towards-the-limit.md)
+- [A flood of invitations sheds its own](a-flood-of-invitations-sheds-its-own.md)
+- [A direct message asks again](a-direct-message-asks-again.md)
+- [A read mark names the number at which it was made (N37)](a-mark-names-a-number.md)
+- [The time of a join counts only while no message contradicts it (N38)](a-join-is-no-mark.md)
+- [A grant names void removals too](a-grant-names-void-removals.md)
+- [A sign-up that fails spends nothing](a-sign-up-is-one-write.md)
+- [A late first try undoes nothing](a-late-first-try-undoes-nothing.md)
+- [RoomServ is no shell](roomserv-is-no-shell.md)
+- [An index that is longer than its segment shows a loss (N45)](an-older-log-over-the-current-one.md)
+- [A keeper that forgets a fellow's life does not keep its own (N46, K3)](a-keeper-that-forgets-a-life-loses-its-own.md)
+- [A node reads each of its revocations once](revocations-are-read-once.md)
+- [A revoked user's send stays in doubt](a-revoked-users-send-stays-in-doubt.md)
+- [A retried change is published](a-retried-change-is-published.md)
+- [A read mark that IRC has confirmed is on the disk](a-confirmed-read-mark-is-on-the-disk.md)
+- [A segment that is a symbolic link is followed (N111)](a-linked-segment-is-followed.md)
+- [No page is whole over a loss that three keepers know of (N111)](a-loss-on-three-keepers-is-not-whole.md)
+- [A start that fails spends no note (N112)](a-failed-start-spends-no-note.md)
+- [A failed write makes the node forget no admin token](a-failed-write-forgets-no-admin-token.md)
+- [An imported message keeps its date (N118)](an-import-keeps-dates.md)
+- [A read mark is synced before it is confirmed (N119)](a-mark-waits-for-its-sync.md)
+- [A missing user keeps their webhooks](a-missing-user-keeps-their-webhooks.md)
+- [A new subscription's progress is synced with it (N121)](a-new-webhook-waits-for-its-sync.md)
+- [A failed read says nothing of a segment (N122)](a-failed-read-deletes-no-segment.md)
+- [A state file that cannot be read is not damaged (N123)](a-failed-read-discards-no-ledger.md)
+- [An import fails unless it has read the whole folder (N124)](an-import-names-what-it-left-out.md)
+- [A torn last line of `users.json` stops no start](a-torn-line-of-users-stops-no-start.md)
+- [A crossed leave ends no later grant](a-crossed-leave-ends-no-later-grant.md)
+- [A retry after a purge is the same message](a-retry-after-a-purge-is-the-same-message.md)
+- [The reverted fixes of rooms, without their defects (K7, K10, K12, K30, K32, K35, K76, K77, K131)](fixes-of-rooms-applied-again.md)
+- [An acceptance can be repeated](an-acceptance-can-be-repeated.md)
+- [A restored admin token sees no figures](a-restored-admin-token-sees-no-figures.md)
+- [A node recalls a twin's deposit before it replaces it](a-twins-deposit.md)
+- [What a release stored or sent is pinned, and never written anew](released-formats-are-pinned.md)
+- [A packet has waited no longer than its socket has been full (K121)](a-clock-step-is-no-queue.md)
+- [A test waits for the state that it needs](a-test-waits-for-the-state-that-it-needs.md)
+- [No test passes without running](no-test-passes-without-running.md)
+- [A damaged row costs only its own room or account](a-damaged-row-costs-only-its-own.md)
+- [A deleted admin token ends, though no other can be written](a-deleted-admin-token-ends.md)
+- [A leave waits for its own messages](a-leave-waits-for-its-own-messages.md)
+- [A missing `users.json` begins a new era](a-missing-users-file-begins-an-era.md)
+- [A model of rooms](a-model-of-rooms.md)
+- [A revocation is published only when it is acknowledged](a-revocation-is-published-when-acknowledged.md)
+- [A revoked device leaves a restored `users.json`](a-revoked-device-leaves-the-file.md)
+- [A revoked node changes no room](a-revoked-node-changes-no-room.md)
+- [A room that is read again is told in full, and under `rebuilt`](an-old-file-says-rebuilt.md)
+- [A size in a config has a ceiling](a-size-has-a-ceiling.md)
+- [An import does not go by its own machine's clock](an-import-trusts-no-clock-of-its-own.md)
+- [An undo only invites one who has left](an-undo-only-invites-one-who-has-left.md)
+- [Every door gets seeded changes of valid input](seeded-input-at-every-door.md)
+- [Open bugs run in CI, and cannot make it flicker](a-runner-for-open-bugs.md)
+- [Pages look at old topics again](pages-look-at-old-topics-again.md)
+- [Reads that gave up early](reads-that-gave-up-early.md)
+- [SQLite's log is played only onto the file that it was written for](a-log-belongs-to-one-run.md)
+- [Sign-up links end with the admin token, and all at once when they are closed](sign-up-links-end-with-their-series.md)
+- [Silence alone makes no cursor newer](silence-renews-no-cursor.md)
+- [What a cursor passed in a closed room is owed once it opens](owed-posts.md)
+- [What the fixes since 0.3.0 cost together](what-the-fixes-cost.md)
 
 ## Tried or weighed, and not kept
 
