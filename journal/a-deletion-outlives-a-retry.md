@@ -7,7 +7,7 @@
 **Fix.** Every node that gets a copy of a deleted message sees to it that the deletion has a later stored copy. That also covers a sender whose stream is late, or who runs 3d626c98.
 A sender who knows of the deletion publishes it before the repeat, in case it has expired.
 
-Publishing nothing for such a repeat would be cheaper. But the first try may lie on one store, and the deletion may be undone.
+A repeat [publishes nothing](an-acknowledged-message-is-not-published-again.md) only if the node remembers an acknowledgement. Otherwise the first try may lie on one store, and the deletion may be undone.
 
 **Cost.** Up to two publishes and their receipts for each such repeat.
 

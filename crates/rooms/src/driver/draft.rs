@@ -32,7 +32,7 @@ pub(super) struct Publish {
 pub(super) struct Stored {
     /// The records that other nodes may build on, and so get a receipt for.
     pub shared: Ids,
-    /// This node's credential, presences and requests for direct messages.
+    /// This node's credential, presences, keyed messages and requests for direct messages.
     pub own: Ids,
 }
 
@@ -62,7 +62,8 @@ pub(super) struct Draft<'a, E> {
     credentials: Vec<Item>,
     /// The room's key must be made ready, even if there are no records.
     needs_key: bool,
-    /// They go to other topics, after all else.
+    /// They go to other topics, before and after all else.
+    pub first: Vec<Publish>,
     pub last: Vec<Publish>,
     pub first_round: Option<FirstRound>,
 }
@@ -78,8 +79,19 @@ impl Room {
 
 impl<'a, E> Draft<'a, E> {
     pub fn new(cx: &'a mut Cx<E>, room: &'a Room, account: &'a Account, due: Stamp) -> Self {
-        let (records, credentials, needs_key, last) = Default::default();
-        Self { cx, room, account, due, records, credentials, needs_key, last, first_round: None }
+        let (records, credentials, needs_key, first, last) = Default::default();
+        Self {
+            cx,
+            room,
+            account,
+            due,
+            records,
+            credentials,
+            needs_key,
+            first,
+            last,
+            first_round: None,
+        }
     }
 
     /// Whether it has nothing for the log.
@@ -172,7 +184,7 @@ impl<'a, E> Draft<'a, E> {
     /// The publishes, each of which must be acknowledged before the next.
     pub fn finish(mut self) -> Result<Vec<Publish>, Error<E>> {
         if self.is_empty() {
-            return Ok(self.last);
+            return Ok([self.first, self.last].concat());
         }
         let (room, node) = (self.room, self.cx.network.node);
         let is_plain_repeat = |it: &Signed<Change>| it.is_plain() && room.record(it.id).is_some();
@@ -207,8 +219,7 @@ impl<'a, E> Draft<'a, E> {
         if let Some(last) = all.last_mut() {
             last.completes = stored;
         }
-        all.extend(self.last);
-        Ok(all)
+        Ok([self.first, all, self.last].concat())
     }
 
     /// The key of the room as it will be after these records. Adds what it takes for all to have it.

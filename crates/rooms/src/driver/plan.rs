@@ -23,6 +23,8 @@ use crate::{
 
 /// So many void removals are overruled by one record. Those who once moderated can make any number.
 const MAX_VOID: usize = 1000;
+/// For this part of the retention, no node or store drops a message.
+const SURELY_HELD: f64 = 0.9;
 
 /// The messages of a job's scope that it acts on, with their authors.
 pub(super) type Listed = BTreeMap<RecordId, AccountId>;
@@ -79,6 +81,12 @@ impl<'a, E> Draft<'a, E> {
                 Outcome::Left(self.back_up(None))
             }
             _ if !is_in => return Err(Error::NotMember),
+            // A failed leave's entry in the backup may yet be stored, so a newer one goes before the presence.
+            Task::Upkeep if self.has_half_left() => {
+                let joined = self.enter(&self.room.about().cloned().unwrap_or_default())?;
+                self.first.append(&mut self.last);
+                joined
+            }
             Task::Upkeep => {
                 self.upkeep(true);
                 Outcome::Done(Done::Ok)
@@ -169,20 +177,30 @@ impl<'a, E> Draft<'a, E> {
         };
         let first_try = key.and_then(|_| room.first_try(self.account.id(), sign));
         let post = first_try.unwrap_or_else(|| sign(me.purges()));
-        if room.is_deleted(&post) {
-            self.records.extend(room.deletions_of(&post).cloned());
+        // Another copy would outlive the message's edits.
+        let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
+        if !room.is_stored_since(post.id, held_since) {
+            self.publish(&post, key.is_some());
         }
-        let secret = room.keyring.current.as_ref();
-        let publish = Publish::new(
-            Source::Messages(room.id, secret.map(Secret::id)),
-            room.address.messages(&self.cx.network, secret),
-            Message::payload(None, &post.bytes),
-        );
-        self.last.push(Publish { keyed: key.map(|_| post.id), ..publish });
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;
         }
         Ok(Some(Outcome::Done(Done::Sent(post.id))))
+    }
+
+    fn publish(&mut self, post: &Signed<Post>, is_keyed: bool) {
+        let (room, keyed) = (self.room, is_keyed.then_some(post.id));
+        if room.is_deleted(post) || post.body.after != self.person(post.author).purges() {
+            self.records.extend(room.verdicts_on(post).cloned());
+        }
+        let secret = room.keyring.current.as_ref();
+        let mut publish = Publish::new(
+            Source::Messages(room.id, secret.map(Secret::id)),
+            room.address.messages(&self.cx.network, secret),
+            Message::payload(None, &post.bytes),
+        );
+        publish.completes.own.extend(keyed);
+        self.last.push(Publish { keyed, ..publish });
     }
 
     fn join(&mut self, link: Option<Secret>) -> Result<Option<Outcome>, Error<E>> {
@@ -240,6 +258,12 @@ impl<'a, E> Draft<'a, E> {
             account.seal_entries(std::slice::from_ref(&entry), &mut self.cx.rng),
         ));
         entry
+    }
+
+    fn has_half_left(&self) -> bool {
+        let latest = self.room.presences(self.account.id()).next();
+        !self.account.is_out_of_touch
+            && latest.is_some_and(|(_, it, _)| !it.is_in && it.node == self.cx.network.node)
     }
 
     fn leave(&mut self, listed: &Listed) -> Result<Outcome, Error<E>> {

@@ -43,13 +43,12 @@ impl Room {
         })
     }
 
-    pub(crate) fn deletions_of(
-        &self,
-        post: &Signed<Post>,
-    ) -> impl Iterator<Item = &Signed<Change>> {
-        self.records().filter(|record| {
-            matches!(&record.body.act, Act::Delete(messages) if messages.contains(&post.id))
-                && self.can_delete(record, post.author)
+    /// Its deletions, and the lists that let it stay. A new copy of it must not outlive those.
+    pub(crate) fn verdicts_on(&self, post: &Signed<Post>) -> impl Iterator<Item = &Signed<Change>> {
+        self.records().filter(|record| match &record.body.act {
+            Act::Delete(ids) => ids.contains(&post.id) && self.can_delete(record, post.author),
+            Act::List(ids) => ids.contains(&post.id) && self.roster.rests_on(record.id),
+            _ => false,
         })
     }
 

@@ -285,6 +285,10 @@ impl Trial {
             if call.is_undo() {
                 people.extend(seen.seats.keys().filter(|it| Some(**it) != call.target()));
                 messages.extend(self.sent.keys());
+                // One whom its target had appointed may have unbanned them.
+                if let Some(who) = call.target() {
+                    self.model.seats.get_mut(&who).unwrap().is_banned |= seen.seats[&who].is_banned;
+                }
                 self.undone.extend(self.sent.keys().filter(|it| !seen.messages.contains(it)));
                 self.banned_again
                     .extend(seen.seats.iter().filter(|it| it.1.is_banned).map(|it| it.0));

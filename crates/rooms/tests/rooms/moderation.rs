@@ -211,6 +211,8 @@ fn a_deletion_outlives_a_retry_whether_or_not_its_sender_knows_of_it() {
         let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
         let room = world.room(kind, &[ada, bob]);
         let Done::Sent(id) = world.act(bob, room, keyed("abuse")) else { panic!("not sent") };
+        world.restart(bob.node);
+        world.run(SECOND);
         world.nodes[bob.node].lag = RETENTION * u32::from(is_late);
         world.act(ada, room, Action::Delete(id));
         world.run(RETENTION / 4);
@@ -259,4 +261,47 @@ fn a_retry_is_the_same_message_though_a_purge_before_it_was_undone() {
     world.act(ada, room, undo(mal));
     world.restart(bob.node);
     assert_eq!(world.act(bob, room, keyed("once")), first);
+}
+
+#[test]
+fn a_newcomer_is_shown_a_message_that_was_repeated_long_after_a_removal_let_it_stay() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Public, &[ada, bob]);
+    world.act(bob, room, keyed("stays"));
+    world.act(ada, room, remove(bob));
+    world.admit(ada, room, bob);
+    world.restart(bob.node);
+    world.run(RETENTION / 4);
+    world.act(bob, room, keyed("stays"));
+    world.run(RETENTION * 9 / 10);
+    world.admit(ada, room, cy);
+    world.all_see(&[cy], room, &["stays"]);
+}
+
+fn repeat_after_an_edit(restarts: bool) {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &[ada]);
+    let Done::Sent(message) = world.act(ada, room, keyed("secret")) else { panic!("not sent") };
+    let content = record::Content::Edit { message, version: 1, text: "edited".into() };
+    world.act(ada, room, Action::Send { content, key: None });
+    if restarts {
+        world.restart(ada.node);
+    }
+    world.run(RETENTION / 4);
+    assert_eq!(world.act(ada, room, keyed("secret")), Done::Sent(message));
+    world.run(RETENTION * 9 / 10);
+    world.admit(ada, room, bob);
+    world.run(5 * SECOND);
+    assert!(world.shown(bob.node, room).is_empty(), "the first text is back");
+}
+
+#[test]
+fn the_repeat_of_an_acknowledged_message_does_not_outlive_its_edit() {
+    repeat_after_an_edit(false);
+}
+
+#[test]
+#[should_panic(expected = "the first text is back")]
+fn a_repeat_after_a_restart_does_not_outlive_its_edit() {
+    repeat_after_an_edit(true);
 }

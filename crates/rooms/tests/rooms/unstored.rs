@@ -200,3 +200,27 @@ fn nodes_agree_on_a_members_failed_deletion_that_is_never_retried() {
     world.run(60 * SECOND);
     assert_eq!(world.texts(ada, room), world.texts(cy, room), "nodes differ");
 }
+
+#[test]
+fn a_room_and_an_account_agree_though_a_failed_leave_reaches_the_backup_late() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let backup = {
+        let before: Vec<_> = world.topics.iter().map(|(id, it)| (*id, it.len())).collect();
+        world.nodes[bob.node].driver.ignore(bob.id, ada.id, true).unwrap();
+        world.run(60 * SECOND);
+        before.into_iter().find(|(id, count)| world.topics[id].len() > *count).unwrap().0
+    };
+    let count = world.topics[&backup].len();
+    world.start(bob, Request::In(room, Action::Leave));
+    while world.topics[&backup].len() == count {
+        world.run(SECOND / 20);
+    }
+    let late = world.topics.get_mut(&backup).unwrap().pop();
+    world.restart(bob.node);
+    world.run(60 * SECOND);
+    world.topics.get_mut(&backup).unwrap().extend(late);
+    world.run(60 * SECOND);
+    assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    assert_eq!(world.role(bob, room), Some(Role::Member));
+}
