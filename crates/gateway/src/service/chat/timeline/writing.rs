@@ -138,13 +138,17 @@ impl Timeline {
             self.room_mut(id)?.history_number = number;
             self.set_number(row, number)?;
         }
+        // IRC names a place by its millisecond, so one that is past and has been shown takes no more.
+        let next = (self.room(id).end + 1).next_multiple_of(1000);
+        let floor = if next <= clock::wall_clock().0 { next } else { 0 };
         let sql = "SELECT rowid FROM posts INDEXED BY in_order
             WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id";
         for row in self.database.all(sql, [self.room(id).key], |row| Ok(row.get(0)?))? {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
             let Message { sent_at, published, .. } = kept.message;
             self.forget_digests(id, published..=published);
-            let position = self.take_position(id, room.end.max(room.dropped) + 1, sent_at)?;
+            let lowest = floor.max(room.end.max(room.dropped) + 1);
+            let position = self.take_position(id, lowest, sent_at)?;
             kept.position = Some(position);
             let values =
                 (integer(position), sent_at + LATE < room.time, integer(self.number_in(id)?), row);
