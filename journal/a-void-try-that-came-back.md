@@ -74,3 +74,19 @@ Trial seeds 9600000 to 9600199 pass.
 | also ask it for beats | not run | That makes it a fellow, whose word counts for more, and any source can have a store listed. |
 
 The rest is open, with a test that is expected to fail (`…back_from_a_vote_over_long_links`). It needs a question that a store answers for one that is not its fellow.
+
+## A delayed try beside its void
+
+**Found by** a model's review (K23). A first try waited in a queue until its retry had been called void, and then met a keeper whose clock had gone as wrong. Its user would see the message twice.
+
+**Fix.** A keeper saves the last 16,384 such retries that it refused, each with its attempt's number. It then takes only a later attempt of the origin's same life.
+Refusing the message for good would strand a retry whose time has come meanwhile. The first version kept the list only in memory. The tests are `a_try_that_was_called_void_stays_so…`.
+
+**Cost.** Two bytes in such a retry, which 0.3.0 ignores, and a row in the state file. The refusal does not wait for that row, so a power cut in that moment loses it. So does a lost disk.
+
+## Completing a retry was not applied again
+
+a915ee7a also had keepers take a retry whose time their clocks had shown within 15 minutes, so that it needed no void. On real nodes the longest run of refusals fell from 78 s to 12 s, in one run each.
+But a message that would have got a right date kept its wild one. And a modified node could use such dates for 15 minutes after a step or a restart, since no keeper can check that a bundle is a retry.
+
+Completing only where a void has failed would mend the first and not the second. It would also let one retry void what another completes. So the refusal stays (K57), and `a_retry_from_when_all_clocks_were_wild…` is expected to fail.

@@ -14,6 +14,7 @@ They had also changed formats under the same versions. So [the formats were pinn
 | [reads that gave up early](reads-that-gave-up-early.md) | As it was. The lost change to streams was written again. |
 | two changes to the trials' checker | As they were. |
 | [a prompt retry](a-retry-for-late-joiners.md) | As it was. |
+| [void tries](a-void-try-that-came-back.md) | They stay void, now across a restart too. Completing a retry under its wild date was left out. |
 
 Two are still lost, and only their figures are left.
 

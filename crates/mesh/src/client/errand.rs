@@ -141,8 +141,14 @@ impl Errand {
         nonce: u64,
         strained: bool,
     ) -> Next {
+        let group = cx.net.directory.group(self.task.work.topic().prefix());
+        if let Work::Store(bundle) = &mut self.task.work
+            && self.quorum.view() != Some(group.view)
+            && matches!(&bundle[..], [record] if !is_timely(record.sent_at(), cx.wall))
+        {
+            bundle.mark_untimely();
+        }
         let (now, Task { work, whom, .. }) = (cx.net.now, &self.task);
-        let group = cx.net.directory.group(work.topic().prefix());
         if cx.net.ledger.allowances().is_spent(now) {
             return Next::End(Err(Refusal::OwnBudget));
         }
@@ -160,8 +166,7 @@ impl Errand {
             }
             (self.quorum, self.suspect) =
                 (Quorum::new(group.view, &group.keepers, work, whom), None);
-            if matches!(work, Work::Store(it) if it.len() == 1 && !is_timely(it[0].sent_at(), cx.wall))
-            {
+            if matches!(work, Work::Store(it) if it.is_untimely()) {
                 self.quorum.ask_all();
             }
             if self.task.insists {

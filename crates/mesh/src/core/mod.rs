@@ -126,6 +126,7 @@ impl Core {
         let keeper = setup.store.map(|store| {
             ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);
             let saved = crate::keeper::Saved {
+                voided: saved.take(Shelf::Voided),
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
                 floors: saved.take_one(Shelf::Floors),

@@ -27,6 +27,8 @@ pub enum Shelf {
     /// The rest of the key is a chapter's id and a message's.
     Strays = b'f',
     Floors = b'x',
+    /// The rest of the key is a message's.
+    Voided = b'v',
 }
 
 /// The saves that are not yet on disk.

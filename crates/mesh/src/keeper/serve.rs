@@ -12,12 +12,11 @@ use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
 use super::writes::{Cause, Finished};
 use super::{Action, Keeper, Lookup};
-use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Question, Read, Reading, Work};
+use crate::wire::frame::{Attempt, Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
 /// Origins slow down well before this, unless they are too many.
@@ -60,7 +59,9 @@ impl Keeper {
     /// the queue that a publish will join on its way to subscribers.
     pub fn serve(&mut self, now: Now, host: &mut impl Host, service: &Service, queued: Duration) {
         let result = self.accept(now.instant, host, service).and_then(|duty| match &service.work {
-            Work::Store(bundle) => self.store(now, host, Duty { queued, ..duty }, bundle),
+            Work::Store(bundle) => {
+                self.store(now, host, Duty { queued, ..duty }, bundle, service.attempt)
+            }
             Work::Read(read) => self.read(now, host, duty, read),
         });
         if let Err(reason) = result {
@@ -102,13 +103,14 @@ impl Keeper {
         host: &impl Host,
         duty: Duty,
         bundle: &Bundle,
+        attempt: Attempt,
     ) -> Result<(), Refusal> {
         if bundle.is_carried() {
             self.admit_carried(now, host, bundle)?;
         }
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
-            if !is_timely(record.sent_at(), now.wall) {
+            if !self.takes_time(now, bundle, record.key(), attempt) {
                 return self.look_for_untimely(now, host, duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {

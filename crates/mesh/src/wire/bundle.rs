@@ -20,7 +20,8 @@ const MAX_BLOCKS: usize = 32;
 pub struct Bundle {
     records: Arc<[Record]>,
     carrier: Option<Arc<NodeId>>,
-    /// The fields after those of release 0.3.0. The first is the [date](Self::date), as an `Option`.
+    /// The fields after those of release 0.3.0. The first is the [date](Self::date), as an `Option`,
+    /// and the second whether it [is untimely](Self::is_untimely).
     pub(crate) rest: Rest,
 }
 
@@ -39,6 +40,15 @@ impl Bundle {
     /// The time that its expiry is to count from, if that is not the present.
     pub fn date(&self) -> Option<Stamp> {
         self.carrier.as_ref().and_then(|_| codec::decode_prefix(self.rest.bytes()).ok()?.0)
+    }
+
+    pub fn mark_untimely(&mut self) {
+        self.rest = codec::decode(&codec::encode(&(self.date(), true))).expect("a date is short");
+    }
+
+    /// Whether it is a retry, whose time is far from its origin's clock by now.
+    pub fn is_untimely(&self) -> bool {
+        codec::decode_prefix::<(Option<Stamp>, bool)>(self.rest.bytes()).is_ok_and(|it| it.0.1)
     }
 
     pub fn is_carried(&self) -> bool {

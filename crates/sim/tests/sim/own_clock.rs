@@ -344,6 +344,23 @@ fn a_wild_try_that_nobody_took_is_void_after_restarts_a_join_and_a_leave() {
     }
 }
 
+/// The try reached no keeper. Nobody can know that, since a store has a new disk.
+#[test]
+#[should_panic(expected = "it stays refused")]
+fn a_retry_from_when_all_clocks_were_wild_is_acknowledged_though_a_disk_is_away() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let origin = world.relays()[0];
+    world.nodes().for_each(|node| world.set_clock(node, DAYS_40));
+    world.run_for(5 * SECOND);
+    let record = world.seal(origin, world.now(), &topic(0), b"wild");
+    world.nodes().for_each(|node| world.set_clock(node, 0));
+    world.kill(Node(0));
+    world.swap_disk(Node(0), sim::Disk::default());
+    world.start(Node(0));
+    world.run_for(30 * SECOND);
+    assert_eq!(try_once(&mut world, origin, &record), Ok(()), "it stays refused");
+}
+
 fn restart(world: &mut World, store: Node, end: fn(&mut World, Node)) {
     end(world, store);
     world.start(store);

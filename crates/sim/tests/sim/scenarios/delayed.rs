@@ -11,7 +11,7 @@ use sim::{Settings, World};
 use crate::readers::keepers;
 use crate::{SECOND, ids, topic};
 
-/// Hands the first write that it is sent to the script.
+/// Hands the first write that it is sent after each start to the script.
 struct Queue(Arc<Mutex<Vec<Input>>>, bool);
 
 impl Filter for Queue {
@@ -28,9 +28,7 @@ impl Filter for Queue {
 }
 
 /// A void message is sent again with a new stamp, so its user would see both.
-#[test]
-#[should_panic(expected = "the void try is in history")]
-fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() {
+fn assert_that_a_void_try_stays_so(restarts: bool) {
     const AHEAD_MS: i64 = 3_600_000;
     let mut world = World::new(Settings::default());
     let (origin, home, held) = (world.relays()[0], keepers(&world)[0], Arc::default());
@@ -49,10 +47,49 @@ fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() 
     });
     assert!(matches!(retry, Reply::Published(Err(Refusal::NeverStored))), "{retry:?}");
 
+    if restarts {
+        world.kill(home);
+        world.start(home);
+        world.settle(60 * SECOND).unwrap();
+        // This shows the origin's new link.
+        world.publish(origin, &topic(0), b"later").unwrap();
+    }
+    let mut held = std::mem::take(&mut *held.lock().unwrap());
+    assert_eq!(held.len(), 1 + usize::from(restarts));
+    let Some(&Input::Frame { link, .. }) = held.last() else { panic!("not a frame") };
+    let Input::Frame { frame, .. } = held.remove(0) else { panic!("not a frame") };
+
     world.set_clock(home, AHEAD_MS);
-    world.inject(home, world.now(), held.lock().unwrap().remove(0));
+    world.inject(home, world.now(), Input::Frame { link, frame });
     world.run_for(SECOND);
     world.set_clock(home, 0);
     world.run_for(60 * SECOND);
-    assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), [], "the void try is in history");
+    let history = ids(&world.history(origin, &topic(0)).unwrap());
+    assert_eq!(history.len(), usize::from(restarts), "the void try is in history");
+}
+
+#[test]
+fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() {
+    assert_that_a_void_try_stays_so(false);
+}
+
+#[test]
+fn a_try_that_was_called_void_stays_so_though_its_keeper_restarts() {
+    assert_that_a_void_try_stays_so(true);
+}
+
+/// Its user has not heard that it was void.
+#[test]
+fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
+    let mut world = World::running(Settings::default());
+    let origin = world.relays()[0];
+    world.set_clock(origin, 16 * 60_000);
+    let record = world.seal(origin, world.now(), &topic(0), b"early");
+    world.set_clock(origin, 0);
+    for expected in [Err(Refusal::NeverStored), Ok(())] {
+        let call = world.command(origin, Command::Publish(record.clone()));
+        let Reply::Published(result) = world.wait(call) else { panic!("not a publish's answer") };
+        assert_eq!(result.map(drop), expected);
+        world.run_for(90 * SECOND);
+    }
 }
