@@ -14,6 +14,7 @@ They had also changed formats under the same versions. So [the formats were pinn
 | [reads that gave up early](reads-that-gave-up-early.md) | As it was. The lost change to streams was written again. |
 | two changes to the trials' checker | As they were. |
 | [a prompt retry](a-retry-for-late-joiners.md) | As it was. |
+| [notes that clear more](notes-that-clear-more.md) | Redone, so that 0.3.0's frames and files still work. |
 | [void tries](a-void-try-that-came-back.md) | They stay void, now across a restart too. Completing a retry under its wild date was left out. |
 
 Two are still lost, and only their figures are left.
@@ -27,3 +28,4 @@ Two are still lost, and only their figures are left.
 
 Imitated slow machines shared their cores with builds, and so showed little. With the fixes above, three runs acknowledged 85.8%, 54.3% and 98.5%, at 118, 108 and 117 packets a publish.
 One of 3d626c98 gave 99.5% at 115. In the simulator both acknowledged everything, in two seeds each at the usual costs of a packet and at 1.7 times those.
+On a quiet machine three runs acknowledged all 3,279, at 114 packets, with a p99 of 166 to 201 ms against 165 to 174. All these runs were before the changes to notes and void tries.

@@ -68,7 +68,9 @@ Notes only cancel, and do not count while two keepers are down or under a floor.
 Its one mark may be false. A page used to refute it if the other keepers had not come near that time, which stopped working once the time had passed.
 Such a cursor now covers nothing, also as an earlier release wrote it, and the refutation is gone. The price is that its reader gets the history before it again.
 
-## The warnings in vain that are left
+## The warnings in vain that were left
+
+[Later changes](notes-that-clear-more.md) made all five tests that this page names as failing pass. Its arguments held only for what notes then stored.
 
 Each needs a cursor that is older than the retention, for which "may have expired" is true. Each has a second history that looks the same to the reader, and has lost a message. So no rule removes it without hiding that loss.
 

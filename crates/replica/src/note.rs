@@ -23,6 +23,8 @@ use crate::memory::{Epoch, Past};
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
 pub(crate) const MAX_ENTRIES: usize = 2048;
+/// So many notes of what has expired take a few packets.
+const FEW_NOTES: usize = 64;
 pub(crate) const MAX_RANGES: usize = 128;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
@@ -54,6 +56,9 @@ impl Note {
 
     /// Whether it may wait behind other traffic.
     pub fn is_bulk(&self) -> bool {
+        if let Body::Reply { reply: Reply::Expired(outline), .. } = &self.0 {
+            return outline.parts().count() > FEW_NOTES;
+        }
         matches!(
             self.0,
             Body::Arrivals { .. }
@@ -257,7 +262,11 @@ pub(crate) enum Question {
         since: Stamp,
         after: Option<Entry>,
     },
-    Expired,
+    Expired {
+        /// Only from this place to the end of the span. Release 0.3.0 tells of all in one answer.
+        #[serde(default)]
+        from: Option<u64>,
+    },
     /// When the messages were sent that the source has appended since its log ended here. If that is
     /// unknown or no longer holds, it is about all of them.
     Appended(Option<LogEnd>),

@@ -227,7 +227,10 @@ fn query(span: Span, process: u64, question: Question) -> Option<Query> {
     let are_inside = |all: &[Entry]| all.iter().all(|it| span.contains(it.topic.prefix()));
     match question {
         Question::Standing(..) => None,
-        Question::Expired => Some(Query::Expired(span)),
+        Question::Expired { from } => {
+            let first = from.unwrap_or(span.first);
+            span.contains(first).then_some(Query::Expired(Span { first, ..span }))
+        }
         Question::Appended(since) => {
             let since = since.filter(|it| it.process == process).map(|it| it.position);
             Some(Query::Appended { span, since, limit: MAX_RANGES })

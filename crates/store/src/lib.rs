@@ -33,6 +33,7 @@ pub use config::{Config, SECRET_NUMBERS};
 pub use cover::cover;
 pub use disk::{Disk, FileDisk, FileName, MemoryDisk, is_refusal};
 pub use expired::{Expired, Outline};
+pub use notes::{MAX_NOTES, notes_within};
 pub use ops::*;
 pub use stopped::{Gap, list_ids, list_records};
 pub use store::Store;

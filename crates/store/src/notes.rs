@@ -19,11 +19,11 @@ use crate::{Config, Disk, Entry, Expired, FileName, Outline, Store, envelope};
 /// They are written in turn, so that a power cut leaves one whole.
 const COPIES: u64 = 2;
 /// The most that a note takes in a copy.
-const NOTE_BYTES: u64 = 48;
+const NOTE_BYTES: u64 = 56;
 /// The copies take at most one part in this many of the cap.
 const DISK_SHARE: u64 = 100;
 /// All notes are in memory, and each save writes them all.
-const MAX_NOTES: u64 = 1 << 16;
+pub const MAX_NOTES: u64 = 1 << 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Notes {
@@ -49,7 +49,7 @@ pub type Note = (u64, Expired);
 /// A pointer stands for its chapter too, which ends and closes before the pointer's date.
 pub fn note_of(Entry { topic, key }: Entry, arrived: Stamp, stored_at: Stamp) -> Note {
     let whole_chapter = || Expired::up_to(arrived + (stored_at - key.sent_at), stored_at);
-    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired { arrived, key } })
+    (topic.prefix(), if topic.is_contents() { whole_chapter() } else { Expired::one(arrived, key) })
 }
 
 fn note_of_row(row: &Row) -> Note {
@@ -60,13 +60,24 @@ fn part((place, expired): Note) -> (Span, Expired) {
     (Span { first: place, last: place }, expired)
 }
 
+/// Those of `notes` whose places lie in a span, as parts of an [`Outline`].
+pub fn notes_within(
+    notes: &BTreeMap<u64, Expired>,
+    Span { first, last }: Span,
+) -> impl Iterator<Item = (Span, Expired)> {
+    let wraps = first > last;
+    let start = notes.range(first..=if wraps { u64::MAX } else { last });
+    let rest = notes.range(..=last).take_while(move |_| wraps);
+    start.chain(rest).map(|(place, it)| part((*place, *it)))
+}
+
 impl Notes {
     pub fn load(disk: &dyn Disk, promised: Noted) -> io::Result<Self> {
         let mut notes = Self::default();
         for (name, len) in disk.list()?.into_iter().filter(|it| matches!(it.0, FileName::Notes(_)))
         {
             let bytes = read_bytes(disk, name, 0, len.min(2 * MAX_NOTES * NOTE_BYTES) as usize)?;
-            let copy = envelope::unwrap::<Self>(&bytes).ok();
+            let copy = Self::decode(&bytes);
             notes = copy.filter(|it| it.generation > notes.generation).unwrap_or(notes);
         }
         if notes.generation < promised.generation {
@@ -75,18 +86,30 @@ impl Notes {
         Ok(notes)
     }
 
-    pub fn noted(&self) -> Noted {
-        Noted {
-            generation: self.generation,
-            greatest: Expired::of(self.within(Span::ALL).map(|it| it.1)),
-        }
+    /// Release 0.3.0 knows only the first envelope. The second repeats its checksum, so that both
+    /// are from one write.
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = envelope::wrap(self);
+        let others: Vec<_> = self.each.values().map(|it| it.others_arrived()).collect();
+        bytes.extend(envelope::wrap(&(&bytes[..4], others)));
+        bytes
     }
 
-    fn within(&self, Span { first, last }: Span) -> impl Iterator<Item = (Span, Expired)> {
-        let wraps = first > last;
-        let start = self.each.range(first..=if wraps { u64::MAX } else { last });
-        let rest = self.each.range(..=last).take_while(move |_| wraps);
-        start.chain(rest).map(|(place, it)| part((*place, *it))).chain([(Span::ALL, self.floor)])
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut notes: Self = envelope::unwrap(bytes).ok()?;
+        let second = envelope::unwrap::<(Vec<u8>, Vec<Stamp>)>(envelope::after(bytes)).ok();
+        let others = second.into_iter().filter(|it| it.0 == bytes[..4]).flat_map(|it| it.1);
+        notes.each.values_mut().zip(others).for_each(|(it, by)| *it = it.with_others_arrived(by));
+        Some(notes)
+    }
+
+    pub fn noted(&self) -> Noted {
+        let Expired { arrived, key, .. } = Expired::of(self.within(Span::ALL).map(|it| it.1));
+        Noted { generation: self.generation, greatest: Expired::through(arrived, key) }
+    }
+
+    fn within(&self, span: Span) -> impl Iterator<Item = (Span, Expired)> {
+        notes_within(&self.each, span).chain([(Span::ALL, self.floor)])
     }
 
     fn add(&mut self, (place, expired): Note, config: &Config) {
@@ -175,7 +198,7 @@ impl Store {
             self.notes.write().generation += 1;
             let (bytes, noted) = {
                 let notes = self.notes.read();
-                (envelope::wrap(&*notes), notes.noted())
+                (notes.encode(), notes.noted())
             };
             let (disk, name) = (&self.disk, FileName::Notes(noted.generation % COPIES));
             let written = disk.create(name).and_then(|()| disk.write(name, 0, &bytes));

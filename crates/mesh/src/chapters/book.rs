@@ -52,7 +52,7 @@ impl Chapter {
 
     /// Covers every message that can be acknowledged in it.
     fn extent(&self) -> Expired {
-        Expired { arrived: self.terms.closes, key: self.terms.last() }
+        Expired::through(self.terms.closes, self.terms.last())
     }
 
     /// It is open for less than this. No writer counts on it for longer without word from the home.

@@ -202,7 +202,7 @@ impl ReadPosition {
         let Bookmark { settled, at_end, doubted, ref named, .. } = self.mark;
         let read = named.iter().map(|it| it.marks.covered()).fold(settled, Stamp::min);
         let key = if at_end && doubted.is_none() { Key::MAX } else { self.sure_through() };
-        Expired { arrived: read - LOOK_BACK, key }.covers(expired)
+        Expired::through(read - LOOK_BACK, key).covers(expired)
     }
 
     pub fn cursor(&self) -> Cursor {

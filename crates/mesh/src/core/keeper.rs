@@ -72,7 +72,7 @@ impl Core {
             }
             Action::Spans(spans) => self.out.push(Output::Spans(spans)),
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
-            Action::SaveFloors(value) => self.save(Shelf::Floors, &[], Some(value)),
+            Action::SaveFloors((key, value)) => self.save(Shelf::Floors, &key, value),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
             Action::SaveVoided(key, value) => self.save(Shelf::Voided, &key, value),
             Action::Served(served) => self.on_served(served),

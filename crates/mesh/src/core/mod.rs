@@ -129,7 +129,7 @@ impl Core {
                 voided: saved.take(Shelf::Voided),
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
-                floors: saved.take_one(Shelf::Floors),
+                floors: saved.take(Shelf::Floors),
             };
             Box::new(Keeper::new(
                 now,

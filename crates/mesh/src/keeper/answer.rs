@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Identity, Key, NodeId, Refusal, Span, Stamp, TopicId, codec};
 use replica::Access;
-use store::{Answer, Direction, Entry, Query, Scan, Stored};
+use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored};
 
 use super::Duty;
 use crate::api::MAX_PAGE;
@@ -12,7 +12,7 @@ use crate::wire::arrival::published_since;
 use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{
-    Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
+    ExpiryDetail, Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
 };
 use crate::wire::proof::SHORT_BODY;
 use crate::wire::reading::Known;
@@ -65,6 +65,8 @@ pub struct Answering {
     hidden: Stamp,
     /// The topic's place, while the log has yet to be asked what has expired there.
     unnoted: Option<Span>,
+    /// See [`Position::foreign`].
+    foreign: Stamp,
     /// While the log lists the page's keys, and some of their records are yet to be asked for.
     supplement: Option<Supplement>,
     /// Those records are what the log is asked for.
@@ -181,6 +183,7 @@ impl Answering {
             more: false,
             known: None,
             horizon: Some(at.horizon).filter(|it| *it < until),
+            detail: None,
         };
         let supplement = Supplement::of(me, &duty, read, at.clock);
         let query = match query_for(me, read, until, at.foreign)? {
@@ -202,6 +205,7 @@ impl Answering {
                 passed,
                 hidden,
                 unnoted,
+                foreign: at.foreign,
                 supplement,
                 is_supplementing: false,
             },
@@ -221,6 +225,12 @@ impl Answering {
             return Some(Query::Fetch { entries, max_bytes });
         }
         self.unnoted.take().map(Query::Expired)
+    }
+
+    /// Takes what covers `all` that has expired, and the part of it that is not from the log.
+    pub fn inherit(&mut self, all: Expired, inherited: Expired) {
+        let inherited = (all.arrived >= self.foreign).then_some(inherited);
+        self.finding.detail = Some(ExpiryDetail::new(all, inherited).into());
     }
 
     fn lacking(

@@ -62,8 +62,8 @@ pub enum Action {
     Spans(Option<Vec<Span>>),
     /// Replaces [`Saved::count`].
     SaveCount(Vec<u8>),
-    /// Replaces [`Saved::floors`].
-    SaveFloors(Vec<u8>),
+    /// Changes [`Saved::floors`].
+    SaveFloors(floors::Save),
     /// Changes one value of [`Saved::voided`].
     SaveVoided(Vec<u8>, Option<Vec<u8>>),
     Send(NodeId, KeeperNote),
@@ -100,7 +100,7 @@ pub struct Saved {
     pub voided: Vec<(Vec<u8>, Vec<u8>)>,
     pub replica: Option<Vec<u8>>,
     pub count: Option<Vec<u8>>,
-    pub floors: Option<Vec<u8>>,
+    pub floors: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 pub struct Keeper {
@@ -160,7 +160,8 @@ impl Keeper {
     ) -> Self {
         let StoreSetup { condition, holdings, largest_chapter, retention, replica: config, intact } =
             setup;
-        let has_past = saved.replica.is_some() || condition.last_arrival > Stamp(0);
+        // One that has lost these values learns from its fellows what has expired, as a new one does.
+        let has_past = saved.replica.is_some() || saved.count.is_some();
         let replica = replica::Setup {
             config,
             identity: identity.clone(),
@@ -174,11 +175,15 @@ impl Keeper {
             Retention::new(now, retention, condition.last_stored, saved.count.as_deref());
         replica.left_off().into_iter().for_each(|clock| retention.resume(clock));
         let unnoted = if has_past { retention.expired_before() } else { Expired::default() };
+        let floors = Floors::new(&saved.floors, unnoted);
+        if saved.count.is_none() && floors.is_empty() {
+            retention.claim_no_expiry();
+        }
         Self {
             id: identity.id(),
             replica,
             retention,
-            floors: Floors::new(saved.floors.as_deref(), unnoted),
+            floors,
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
@@ -332,9 +337,12 @@ impl Keeper {
             self.replica.damaged(now);
         }
         self.legibility.on_answered(ticket, matches!(result, Err(StoreError::Io(_))));
-        let (lookup, span) = self.lookups.remove(ticket).unzip();
+        let (mut lookup, span) = self.lookups.remove(ticket).unzip();
         if let (Ok(Answer::Expired(outline)), Some(span)) = (&mut result, span.flatten()) {
-            self.floors.add_to(span, outline);
+            *outline = outline.with(span, self.floors.within(span));
+            if let Some(Lookup::Read(read)) = &mut lookup {
+                read.inherit(outline.total(), Expired::of(self.floors.within(span).map(|it| it.1)));
+            }
         }
         match lookup {
             Some(Lookup::Read(read)) => self.on_read(read, result),

@@ -161,6 +161,12 @@ impl Retention {
         }
     }
 
+    /// Takes back the guess that its own setting has let messages go. That holds only at an upgrade
+    /// from before fellows had a say.
+    pub fn claim_no_expiry(&mut self) {
+        self.gone = Stamp(0);
+    }
+
     /// Its disk has turned out to lack some of its past, as one from a backup does.
     pub fn on_loss(&mut self) {
         if !std::mem::replace(&mut self.is_reborn, true) {

@@ -138,7 +138,7 @@ impl Cursor {
             None if self.at_end => Key::MAX,
             None => self.through,
         };
-        Expired { arrived: self.marks.covered() - LOOK_BACK, key }.covers(expired)
+        Expired::through(self.marks.covered() - LOOK_BACK, key).covers(expired)
     }
 
     /// When its reader last lacked nothing, by the arrival clock. Zero if that is not known.

@@ -137,6 +137,24 @@ pub struct Finding {
     /// The latest horizon that three keepers are known to have, if `position` lies beyond it.
     #[serde(default)]
     pub horizon: Option<Stamp>,
+    /// With `expired`, but not from release 0.3.0.
+    #[serde(default)]
+    pub detail: Option<Box<ExpiryDetail>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExpiryDetail {
+    /// See [`Expired::others_arrived`].
+    others_arrived: Stamp,
+    /// See [`Finding::inherited`]. It has that time too.
+    inherited: Option<(Expired, Stamp)>,
+}
+
+impl ExpiryDetail {
+    pub fn new(all: Expired, inherited: Option<Expired>) -> Self {
+        let inherited = inherited.map(|it| (it, it.others_arrived()));
+        Self { others_arrived: all.others_arrived(), inherited }
+    }
 }
 
 /// Stands for the keys of messages that the reader has, which would be most of a busy topic's answer.
@@ -176,6 +194,17 @@ impl Known {
 }
 
 impl Finding {
+    /// `expired`, as exactly as the keeper has told it.
+    pub fn note(&self) -> Option<Expired> {
+        let by = self.detail.as_ref().map_or(Stamp::MAX, |it| it.others_arrived);
+        Some(self.expired?.with_others_arrived(by))
+    }
+
+    /// The part of that which was dated on other disks, so that this keeper's marks say nothing of it.
+    pub fn inherited(&self) -> Option<Expired> {
+        self.detail.as_ref()?.inherited.map(|(it, by)| it.with_others_arrived(by))
+    }
+
     pub fn time_ready(&self) -> Duration {
         Duration::from_millis(100 * u64::from(self.ready_for))
     }
@@ -205,6 +234,7 @@ impl Finding {
             more: false,
             known: None,
             horizon: None,
+            detail: None,
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod claims;
 mod compare;
+mod expired;
 mod jury;
 mod laggard;
 mod list;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use base::{Instant, Map, NodeId, Set, Stamp};
 use store::{Answer, Bucket, Entry, Query, StoreError};
 
-use crate::api::{Action, Occasion};
+use crate::api::Occasion;
 use crate::arrivals::Shown;
 use crate::context::Context;
 use crate::memory::Epoch;
@@ -187,11 +188,6 @@ impl Merge {
         Self { need: Need::CatchUp, ..self }
     }
 
-    /// Has it end by asking what the sources have let expire, before the merge or during it.
-    pub fn with_expired(self) -> Self {
-        Self { last_step: Some(Step::Expired), ..self }
-    }
-
     /// For a store that may have been one of the only two honest holders with a message's true date. It
     /// lists what three others hold, and does not count one that a liar has given an older date.
     pub fn after_loss(self) -> Self {
@@ -269,9 +265,6 @@ impl Merge {
         {
             self.contents.entry(at).or_insert_with(|| Contents::of(buckets));
         }
-        if let Reply::Expired(outline) = &reply {
-            cx.port.actions.push_back(Action::Expired(self.epoch.span, outline.clone()));
-        }
         if let Reply::Records { records, .. } = &reply {
             cx.intake.charge(cx.now.instant, self.need, weigh(records));
             if self.claims.by.contains(at) && self.claims.revoked.is_none() {
@@ -313,7 +306,7 @@ impl Merge {
         while self.error.is_none() {
             if let Some(at) = self.running.iter().position(|running| running.calls.is_empty()) {
                 let running = self.running.swap_remove(at);
-                self.complete(memo, running);
+                self.complete(cx, memo, running);
             } else if let Some((turn, holder)) = self.next_step(cx)
                 && let Some(step) = self.queue.remove(&turn)
             {
@@ -367,7 +360,10 @@ impl Merge {
             Step::Unreadable => {
                 calls.insert(cx.port.query(Query::Unreadable(self.epoch.span)), None);
             }
-            Step::Expired => ask(self.alive, Question::Expired),
+            Step::Expired { from, first, asked, .. } => {
+                *asked = cx.now.instant;
+                ask(*from, Question::Expired { from: Some(*first) })
+            }
             Step::Compare { sent, shift, salt, from, .. } => {
                 let (span, sent, shift, salt) = (self.epoch.span, sent.clone(), *shift, *salt);
                 ask(*from, Question::Summary { sent: sent.clone(), shift, salt });
@@ -410,7 +406,7 @@ impl Merge {
         self.running.push(Running { step, calls, replies: Vec::new(), answer: None });
     }
 
-    fn complete(&mut self, memo: &Memo, running: Running) {
+    fn complete(&mut self, cx: &mut Context, memo: &Memo, running: Running) {
         let Running { step, replies, answer, .. } = running;
         let is_fetch = matches!(step, Step::Fetch { .. });
         let (learned, recount) = (&mut self.learned, self.recount.as_mut());
@@ -487,7 +483,8 @@ impl Merge {
                 }
                 _ => Vec::new(),
             },
-            Step::Store { .. } | Step::Expired => Vec::new(),
+            Step::Expired { spent, asked, .. } => self.after_expired(cx, spent, asked, replies),
+            Step::Store { .. } => Vec::new(),
         };
         if !is_fetch {
             next.retain_mut(|step| self.keep_settled(step));
@@ -563,7 +560,7 @@ fn is_fitting(step: &Step, epoch: &Epoch, reply: &Reply) -> bool {
             records.len() <= MAX_FETCH && records.iter().all(|aged| listed(entries, aged).is_some())
         }
         (Step::Appended, Reply::Appended { sent, .. }) => sent.len() <= MAX_RANGES,
-        (Step::Fetch { .. }, Reply::Busy) | (Step::Expired, Reply::Expired(_)) => true,
+        (Step::Fetch { .. }, Reply::Busy) | (Step::Expired { .. }, Reply::Expired(_)) => true,
         _ => false,
     }
 }

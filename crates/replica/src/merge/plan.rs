@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use base::{COPIES, NodeId, Stamp};
+use base::{COPIES, Instant, NodeId, Stamp};
 use store::{Bucket, Entry};
 
 use super::list::{Line, Listing};
@@ -105,8 +106,14 @@ pub(super) enum Step {
         records: Vec<(Occasion, Aged, Stamp)>,
         count: usize,
     },
-    /// Asks the sources what they have let expire.
-    Expired,
+    /// Asks the sources what they have let expire, from the place `first` on.
+    Expired {
+        from: Sources,
+        first: u64,
+        /// What the questions before this one have taken.
+        spent: Duration,
+        asked: Instant,
+    },
     /// Asks our own log what it cannot read.
     Unreadable,
 }
@@ -119,7 +126,7 @@ impl Step {
     /// The lowest starts first: later steps, which bounds the queue, then the fewest copies.
     pub fn rank(&self) -> (u8, u32) {
         match self {
-            Self::Store { .. } | Self::Appended | Self::Expired | Self::Unreadable => (0, 0),
+            Self::Store { .. } | Self::Appended | Self::Expired { .. } | Self::Unreadable => (0, 0),
             Self::Fetch { from, .. } => (1, from.len()),
             Self::Check(_) | Self::Inquire { .. } => (2, 0),
             Self::List(listing) => (3, listing.from.len()),
@@ -133,7 +140,7 @@ impl Step {
             Self::Check(_)
             | Self::Inquire { .. }
             | Self::Appended
-            | Self::Expired
+            | Self::Expired { .. }
             | Self::Unreadable => 0,
             Self::Fetch { entries, .. } => entries.len() as u64,
             Self::Store { count, .. } => *count as u64,

@@ -115,18 +115,32 @@ fn a_reader_is_told_once_that_unread_messages_may_have_expired() {
     // Its marks are new, but the messages that it has yet to read are not.
     let halfway = read(&mut world, &before_any, 10);
     assert!(!halfway.expired && halfway.more);
-    world.publish(relay, &topic, b"unread").unwrap();
+    let unread = world.publish(relay, &topic, b"unread").unwrap().0;
     world.run_for(20 * SECOND);
     let left = world.publish(relay, &topic, b"left").unwrap().0;
 
-    for cursor in [before_any, at_the_end, halfway.newer] {
-        let page = read(&mut world, &cursor, 50);
+    let assert_told_once = |world: &mut World, cursor| {
+        let page = read(world, &cursor, 50);
         assert!(page.expired && page.complete && ids(&page.messages).ends_with(&[left]));
-        assert!(!read(&mut world, &page.newer, 50).expired);
+        assert!(!read(world, &page.newer, 50).expired);
         let stream = world.subscribe(relay, &topic, Some(cursor)).unwrap();
         world.run_for(SECOND);
         assert_eq!(world.notices(stream), [Notice::Expired]);
+    };
+    assert_told_once(&mut world, before_any);
+    assert_told_once(&mut world, halfway.newer);
+    let whole = read(&mut world, &at_the_end, 50);
+    assert_eq!((whole.expired, ids(&whole.messages)), (false, vec![unread, left]));
+    // Its first message expires in 10 s, and no page may lack that without the warning.
+    for _ in 0..100 {
+        let page = read(&mut world, &at_the_end, 50);
+        if page.expired || ids(&page.messages) != [unread, left] {
+            assert!(page.expired, "a message has gone without a warning");
+            break;
+        }
+        world.run_for(SECOND / 10);
     }
+    assert_told_once(&mut world, at_the_end);
 }
 
 #[test]

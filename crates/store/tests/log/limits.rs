@@ -40,7 +40,7 @@ fn a_message_is_hidden_on_time_and_its_room_is_freed_soon_after() {
     assert_eq!((listed(at(&store, end)).len(), summarised(&store)), (99, 99));
 
     let condition = at(&store, end + seconds(1)).upkeep();
-    let (manifests, five_notes) = (1024, 237);
+    let (manifests, five_notes) = (1024, 292);
     assert_eq!((condition.messages, condition.bytes, disk.used()), (0, 0, manifests + five_notes));
     let reopened = capped(&disk).condition();
     assert_eq!((reopened.last_arrival, reopened.damage), (sent[99].arrived, 0));

@@ -14,7 +14,7 @@ fn note(store: &Store, number: u64) -> Expired {
 }
 
 fn exact(append: &Append) -> Expired {
-    Expired { arrived: append.arrived, key: append.record.key() }
+    Expired::one(append.arrived, append.record.key())
 }
 
 /// A log with one message in each of so many topics.
@@ -96,7 +96,9 @@ fn past_a_hundredth_of_the_cap_a_floor_stands_for_the_oldest_notes() {
     assert!(2 * files.map(|it| it.1).max().unwrap() <= config.max_bytes / 100);
     let store = reopened(&disk, 0);
     assert_covered(&store, &appends);
-    assert_eq!(note(&store, 990), exact(&appends[990]));
+    let (kept, own) = (note(&store, 990), exact(&appends[990]));
+    assert_eq!((kept.arrived, kept.key), (own.arrived, own.key));
+    assert_eq!(kept, own.and(note(&store, 9999)));
     assert_ne!(note(&store, 9999), Expired::default());
 }
 

@@ -1,8 +1,9 @@
 //! Whether a page says `expired`: its cursor must be old enough, and the keepers' notes must not clear it.
 
-use base::NodeId;
+use base::{NodeId, Stamp};
 use store::Expired;
 
+use super::Reader;
 use super::paging::Paging;
 use crate::wire::cursor::{Cursor, Reach};
 use crate::wire::frame::Finding;
@@ -14,18 +15,50 @@ impl Paging {
         self.signs.note(findings);
         let whole = || findings.iter().map(|it| &it.1).filter(|it| !it.incomplete);
         let are_enough = whole().count() + 1 >= keepers;
-        let notes = whole().try_fold(Expired::default(), |all, it| Some(all.and(it.expired?)));
+        let notes = whole().try_fold(Expired::default(), |all, it| Some(all.and(it.note()?)));
         self.signs.expired = notes.filter(|_| are_enough);
-        if self.expired || !self.signs.reach.is_some_and(|reach| self.is_beyond(reach)) {
+        let Some(reach) = self.signs.reach.filter(|it| !self.expired && self.is_beyond(*it)) else {
             return true;
-        }
+        };
         // A stream has only the home's word on chapters that have come and gone.
-        let may_clear = are_enough && !(self.signs.has_chapters && self.reader.stream().is_some());
+        let may_clear = (are_enough || self.is_judged_again(reach))
+            && !(self.signs.has_chapters && self.reader.stream().is_some());
         if may_clear && !std::mem::replace(&mut self.wants_notes, true) {
             return false;
         }
-        self.expired = !(may_clear && notes.is_some_and(|it| self.from.has_passed(it)));
+        let is_clear =
+            findings.iter().all(|(keeper, it)| it.incomplete || self.is_cleared_by(*keeper, it));
+        self.expired = !(may_clear && is_clear);
         true
+    }
+
+    fn is_cleared_by(&self, keeper: NodeId, finding: &Finding) -> bool {
+        let has_passed = |it| self.from.has_passed(self.unread_of(it));
+        let is_own = finding.inherited().is_some_and(has_passed);
+        finding.note().is_some_and(|it| has_passed(it) || is_own && self.has_read(keeper, it))
+    }
+
+    /// Whether `keeper` would have listed none of its own messages, had they not `expired`.
+    fn has_read(&self, keeper: NodeId, expired: Expired) -> bool {
+        let had = self.from.marks.had(keeper, self.from.through);
+        let read = Expired::through(had.backdated_by, had.through);
+        self.from.rewind.is_none() && read.covers(self.unread_of(expired))
+    }
+
+    /// The cursor's key is that of a message already read. A later arrival may be a retry that it is owed.
+    fn unread_of(&self, expired: Expired) -> Expired {
+        let is_read = expired.key == self.from.through
+            && expired.arrived - self.from.marks.newest() <= store::REARRIVAL;
+        if is_read { expired.but_last() } else { expired }
+    }
+
+    /// Whether the page says that it is incomplete, and leaves its cursor as old as it is. What the absent
+    /// keepers have let go is then told by the next page that has them. A stream's cursor moves on unasked.
+    fn is_judged_again(&self, reach: Reach) -> bool {
+        !self.complete
+            && !self.topic.is_part()
+            && matches!(self.reader, Reader::User { ticket: None, due: None, .. })
+            && (Stamp(2)..reach.arrived).contains(&self.from.marks.covered())
     }
 
     /// Goes by the cursor, and by the key that a complete page is about to take it back to.

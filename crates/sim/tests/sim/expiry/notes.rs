@@ -117,6 +117,7 @@ fn told_after_every_keeper_has_left(seed: u64) -> [bool; 3] {
 /// An earlier release kept neither notes nor floors, and its manifest had one envelope.
 fn without_notes(mut disk: Disk) -> Disk {
     assert!(disk.saved.remove(&b"x"[..]).is_some());
+    disk.saved.retain(|key, _| !key.starts_with(b"x"));
     for (name, _) in disk.log.list().unwrap() {
         let mut len = [0; 4];
         match name {
@@ -185,9 +186,7 @@ fn a_chapter_that_has_expired_with_its_pointer_is_told_of_by_the_home() {
     assert!(is_told(&mut world, &before) && is_told(&mut world, &amid));
 }
 
-/// The note is a time, and one message may reach its keepers seconds apart.
 #[test]
-#[should_panic(expected = "in vain")]
 fn a_cursor_from_just_after_the_last_message_is_cleared() {
     let mut world = with_retention(6, 5, RETENTION);
     world.publish(world.relays()[0], &topic(0), b"m").unwrap();
@@ -197,9 +196,95 @@ fn a_cursor_from_just_after_the_last_message_is_cleared() {
     assert!(!is_told(&mut world, &cursor), "it is told in vain");
 }
 
-/// The two may have had a message with a third keeper that denies it.
+/// The cursor is from a second after the last of three messages, and older than the retention.
+fn outlast_a_burst(world: &mut World) -> Cursor {
+    (0..3).for_each(|_| _ = world.publish(world.relays()[0], &topic(0), b"m").unwrap());
+    world.run_for(SECOND);
+    let cursor = latest(world);
+    world.run_for(2 * RETENTION);
+    cursor
+}
+
+#[test]
+fn a_cursor_from_just_after_a_burst_is_cleared() {
+    for (seed, stores) in (0..6).zip([3, 5, 9].repeat(2)) {
+        let mut world = with_retention(seed, stores, RETENTION);
+        let cursor = outlast_a_burst(&mut world);
+        assert!(!is_told(&mut world, &cursor), "it is told in vain among {stores}");
+    }
+}
+
+/// An inherited note has other keepers' arrivals, which the cursor's marks do not cover. It is the same
+/// if one of the burst reached the keepers that were read only after their marks, and was missed.
 #[test]
 #[should_panic(expected = "in vain")]
+fn a_cursor_from_just_after_a_burst_is_cleared_after_a_refill() {
+    let mut world = with_retention(1, 5, RETENTION);
+    let cursor = outlast_a_burst(&mut world);
+    replace_each_disk(&mut world, |_| Disk::default());
+    assert!(!is_told(&mut world, &cursor), "it is told in vain");
+}
+
+/// The two may have had a message with a third keeper that denies it. A stream goes on without them,
+/// and gives cursors that are no longer old, so it can warn only now.
+#[test]
+#[should_panic(expected = "in vain")]
+fn a_stream_from_an_old_cursor_is_cleared_while_two_keepers_are_down() {
+    let mut world = with_retention(7, 5, RETENTION);
+    let cursor = Readers::outlast_two_messages(&mut world).whole;
+    (0..2).for_each(|store| world.kill(Node(store)));
+    let stream = world.subscribe(world.relays()[0], &topic(0), Some(cursor)).unwrap();
+    world.run_for(20 * SECOND);
+    assert!(!world.notices(stream).contains(&mesh::Notice::Expired), "it is told in vain");
+}
+
+#[test]
+fn a_refill_copies_the_notes_of_more_topics_than_fit_in_one_answer() {
+    let mut world = with_retention(10, 3, RETENTION);
+    let reader = world.relays()[0];
+    let latest = |number| world.page(reader, &topic(number), Start::Latest, 1).unwrap().newer;
+    let cursors: Vec<_> = (0..40).map(latest).collect();
+    (20..6000).for_each(|number| _ = world.publish(Node(0), &topic(number), b"m").unwrap());
+    world.run_for(2 * RETENTION);
+    replace_each_disk(&mut world, |_| Disk::default());
+    cut_all_power(&mut world);
+    for (number, cursor) in (0..).zip(cursors) {
+        let page = world.page(reader, &topic(number), Start::After(cursor), 1).unwrap();
+        assert_eq!(page.expired, number >= 20, "in topic {number}");
+    }
+}
+
+/// It sorts before the cursor's own message, and comes a moment after the cursor.
+#[test]
+fn a_cursor_from_just_after_the_last_message_is_told_of_a_late_one_that_has_expired() {
+    for (seed, stores) in (0..6).zip([3, 5, 9].repeat(2)) {
+        let mut world = with_retention(seed, stores, RETENTION);
+        world.set_clock(Node(0), -3000);
+        world.run_for(5 * SECOND);
+        let last = world.publish(world.relays()[0], &topic(0), b"m").unwrap().0;
+        let cursor = latest(&mut world);
+        world.publish(Node(0), &topic(0), b"late").unwrap();
+        assert_eq!(world.history(Node(0), &topic(0)).unwrap()[1].key.id, last);
+        world.run_for(2 * RETENTION);
+        assert!(is_told(&mut world, &cursor));
+        replace_each_disk(&mut world, |_| Disk::default());
+        assert!(is_told(&mut world, &cursor));
+    }
+}
+
+#[test]
+fn a_store_that_loses_its_state_file_warns_only_readers_that_have_lost_a_message() {
+    let mut world = with_retention(9, 5, RETENTION);
+    let readers = Readers::outlast_two_messages(&mut world);
+    replace_each_disk(&mut world, |mut disk| {
+        disk.saved.clear();
+        disk
+    });
+    assert_eq!(readers.told(&mut world), [true, true, false]);
+}
+
+/// The page is incomplete, so the next whole one judges its cursor again.
+#[test]
 fn a_cursor_is_cleared_while_two_keepers_are_down() {
     let mut world = with_retention(7, 5, RETENTION);
     let after = Start::After(Readers::outlast_two_messages(&mut world).whole);
@@ -208,9 +293,7 @@ fn a_cursor_is_cleared_while_two_keepers_are_down() {
     assert!(!partial_page(&mut world, reader, after, 9).unwrap().expired, "it is told in vain");
 }
 
-/// A catch-up copies an outline of the notes, which stands for all topics near each other.
 #[test]
-#[should_panic(expected = "in vain")]
 fn a_cursor_is_cleared_after_a_refill_though_other_topics_have_expired_since() {
     let mut world = with_retention(8, 3, RETENTION);
     let readers = Readers::outlast_two_messages(&mut world);
@@ -223,7 +306,6 @@ fn a_cursor_is_cleared_after_a_refill_though_other_topics_have_expired_since() {
 
 /// It starts from the keepers' last reports, which are from just after the message.
 #[test]
-#[should_panic(expected = "too early")]
 fn a_new_streams_cursor_lasts_for_a_whole_retention() {
     let mut world = with_retention(1, 5, RETENTION);
     let relay = world.relays()[0];

@@ -87,7 +87,6 @@ fn many_quiet_streams_hear_of_no_expiry_a_retention_after_two_keepers_were_down(
 
 /// Its last read of enough keepers is a retention old, and from within 13 s of the message.
 #[test]
-#[should_panic(expected = "in vain")]
 fn a_stream_hears_of_no_expiry_after_an_outage_and_a_pause_that_together_last_a_retention() {
     let mut world = with_retention(1, 5, 60 * SECOND);
     let reader = world.relays()[0];

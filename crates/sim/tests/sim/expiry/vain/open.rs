@@ -57,6 +57,59 @@ fn one_of_only_two_keepers_in_reach_can_hide_neither_a_message_nor_its_expiry() 
     }
 }
 
+/// The spares have never had the message, and the third home denies that it has.
+#[test]
+fn an_expiry_that_only_two_absent_homes_admit_is_told_once_they_are_back() {
+    for is_by_key in [false, true] {
+        let retention = 60 * SECOND;
+        let mut world = World::new(Settings { stores: 5, retention, ..Settings::default() });
+        let group = world.setup(Node(0)).directory.group(topic(0).id().prefix());
+        let keepers: Vec<_> = group.keepers.iter().map(|id| world.node(*id).unwrap()).collect();
+        let build = |setup, now| filter(Box::new(Core::new(setup, now)), Denier);
+        world.set_build(keepers[0], Arc::new(build));
+        start_all(&mut world);
+        let reader = world.relays()[0];
+        world.publish(reader, &topic(0), b"read").unwrap();
+        let read = world.history(reader, &topic(0)).unwrap()[0].key;
+        let mut cursor =
+            if is_by_key { Cursor::at(topic(0).id(), read) } else { latest(&mut world) };
+        world.publish(reader, &topic(0), b"lost").unwrap();
+        world.run_for(2 * retention);
+        world.publish(reader, &topic(0), b"new").unwrap();
+        keepers[1..3].iter().for_each(|&home| world.kill(home));
+        let mut is_told = false;
+        for is_whole in [false, false, true] {
+            if is_whole {
+                start_all(&mut world);
+                world.run_for(20 * SECOND);
+            }
+            let after = Start::After(Cursor::decode(&cursor.encode(), topic(0).id()).unwrap());
+            let page = partial_page(&mut world, reader, after, 9).unwrap();
+            assert_eq!(page.complete, is_whole);
+            (cursor, is_told) = (page.newer, is_told || page.expired);
+        }
+        assert!(is_told, "by key: {is_by_key}");
+    }
+}
+
+/// A node in debt may be refused by all keepers but that one and another.
+#[test]
+fn a_store_with_a_short_retention_that_loses_its_state_file_makes_no_cursor_expire() {
+    let (mut world, short) = (World::new(Settings { stores: 5, ..Settings::default() }), Node(0));
+    world.setup_mut(short).store.as_mut().unwrap().retention = 10 * SECOND;
+    start_all(&mut world);
+    let (reader, cursor) = (world.relays()[0], latest(&mut world));
+    world.run_for(150 * SECOND);
+    (0..20).for_each(|number| _ = world.publish(reader, &topic(number), b"m").unwrap());
+    world.kill(short);
+    let mut disk = world.disk(short).snapshot();
+    disk.saved.clear();
+    world.swap_disk(short, disk);
+    start_all(&mut world);
+    (2..5).for_each(|store| world.kill(Node(store)));
+    assert_not_told(&mut world, cursor);
+}
+
 /// The keepers have saved no reading of the arrival clock between the cursor and the clock's step.
 #[test]
 fn a_power_cut_of_its_group_makes_no_cursor_from_just_before_expire_early() {
