@@ -52,8 +52,7 @@ impl Image {
             rewrite_at: Instant::now(),
             statements: Vec::new(),
         };
-        // A link's file may only be away, with its volume.
-        if !path.try_exists()? && !path.is_symlink() {
+        if !path.try_exists()? {
             return Ok((image, Connection::open_in_memory()?));
         }
         image.path = path.canonicalize()?;
