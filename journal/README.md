@@ -450,9 +450,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A packet has waited no longer than its socket has been full (K121)](a-clock-step-is-no-queue.md)
 - [A test waits for the state that it needs](a-test-waits-for-the-state-that-it-needs.md)
 - [No test passes without running](no-test-passes-without-running.md)
+- [A bad sector keeps only its own messages from being copied](a-bad-sector-holds-back-only-its-own-messages.md)
 - [A damaged row costs only its own room or account](a-damaged-row-costs-only-its-own.md)
 - [A deleted admin token ends, though no other can be written](a-deleted-admin-token-ends.md)
+- [A first certificate is saved before it is served](a-certificate-is-saved-before-it-is-served.md)
+- [A late message gets its own millisecond](a-late-message-gets-its-own-millisecond.md)
 - [A leave waits for its own messages](a-leave-waits-for-its-own-messages.md)
+- [A link to accounts that are away is no missing file](a-link-is-no-missing-file.md)
 - [A missing `users.json` begins a new era](a-missing-users-file-begins-an-era.md)
 - [A model of rooms](a-model-of-rooms.md)
 - [A revocation is published only when it is acknowledged](a-revocation-is-published-when-acknowledged.md)
@@ -460,9 +464,12 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A revoked node changes no room](a-revoked-node-changes-no-room.md)
 - [A room that is read again is told in full, and under `rebuilt`](an-old-file-says-rebuilt.md)
 - [A size in a config has a ceiling](a-size-has-a-ceiling.md)
+- [An acknowledged message is not published again](an-acknowledged-message-is-not-published-again.md)
 - [An import does not go by its own machine's clock](an-import-trusts-no-clock-of-its-own.md)
+- [An import ends, whatever keepers count as expired](an-import-ends.md)
 - [An undo only invites one who has left](an-undo-only-invites-one-who-has-left.md)
 - [Every door gets seeded changes of valid input](seeded-input-at-every-door.md)
+- [Notes that clear more cursors](notes-that-clear-more.md)
 - [Open bugs run in CI, and cannot make it flicker](a-runner-for-open-bugs.md)
 - [Pages look at old topics again](pages-look-at-old-topics-again.md)
 - [Reads that gave up early](reads-that-gave-up-early.md)

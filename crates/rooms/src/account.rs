@@ -73,7 +73,7 @@ pub struct Account {
     pub marks: Marks,
     pub(crate) versions: BTreeMap<Subject, Version>,
     /// Only those that its user has chosen.
-    #[serde(deserialize_with = "read_levels")]
+    #[serde(deserialize_with = "read_if_there")]
     pub(crate) levels: Levels,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
@@ -102,6 +102,22 @@ pub struct Invited {
     pub(crate) is_answered: bool,
     /// As it was signed, since an [`Invitation`] may grow.
     bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Export {
+    network: NetworkId,
+    account: Account,
+    /// 0.3.0 knows no such subjects, and stops reading before these.
+    #[serde(deserialize_with = "read_if_there")]
+    level_versions: BTreeMap<Subject, Version>,
+}
+
+impl Export {
+    fn open(mut self) -> (NetworkId, Account) {
+        self.account.versions.append(&mut self.level_versions);
+        (self.network, self.account)
+    }
 }
 
 impl Joined {
@@ -159,7 +175,12 @@ impl Account {
         let mut copy = self.clone();
         copy.versions.entry(Subject::Name).or_default();
         copy.forget_copies();
-        to_text(EXPORT, &(network.charter.network(), copy))
+        let is_level = |subject: &Subject, _: &mut _| matches!(subject, Subject::Level(_));
+        let level_versions = copy.versions.extract_if(.., is_level).collect();
+        to_text(
+            EXPORT,
+            &Export { network: network.charter.network(), account: copy, level_versions },
+        )
     }
 
     /// Whether it is from an export of 0.3.0 or before, all of which any entry of the backup outranks.
@@ -189,7 +210,7 @@ impl Account {
                     it.rooms.contains_key(id) && mark.position.max(mark.since.0) <= MAX_POSITION
                 })
         };
-        match from_text(EXPORT, text).filter(is_sound) {
+        match from_text(EXPORT, text).map(Export::open).filter(is_sound) {
             Some((id, mut account)) if id == network.charter.network() => {
                 account.forget_copies();
                 Ok(account)
@@ -285,7 +306,9 @@ fn is_loaded() -> bool {
 }
 
 /// An account that was saved before accounts had levels ends here.
-fn read_levels<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Levels, D::Error> {
+fn read_if_there<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
 }
 
@@ -295,4 +318,32 @@ fn write_key<S: Serializer>(key: &Identity, serializer: S) -> Result<S::Ok, S::E
 
 fn read_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Identity, D::Error> {
     Deserialize::deserialize(deserializer).map(Identity::from_seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use membership::Directory;
+    use membership::mint::Mint;
+
+    use super::*;
+    use crate::backup::Fact;
+
+    #[test]
+    fn the_versions_of_levels_are_exported_past_what_earlier_releases_read() {
+        let (key, room) = (Identity::from_seed([1; 32]), RoomId(base::MessageId([2; 16])));
+        let network = Network {
+            node: key.id(),
+            charter: Mint::new("rooms", 1, 1).charter().clone(),
+            credential: None,
+            directory: Directory::with([]),
+            retention: Default::default(),
+        };
+        let mut account = Account::new(key, "Ada".into());
+        account.apply(account.entry(Fact::Level(room, Some(Level::All)), Stamp(5)), Stamp(0));
+        let text = account.export(&network);
+        let (_, start): (NetworkId, Account) = from_text(EXPORT, &text).unwrap();
+        assert!(start.versions.keys().eq([&Subject::Name]));
+        let whole = Account::import(&text, &network).unwrap();
+        assert!(whole.versions.contains_key(&Subject::Level(room)));
+    }
 }

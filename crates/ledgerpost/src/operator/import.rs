@@ -127,11 +127,24 @@ async fn next_portion(records: &mut mpsc::Receiver<Dated>) -> Option<Vec<Vec<Dat
 
 async fn import(endpoint: &Endpoint, records: Vec<Dated>) -> Result<Imported> {
     let (body, mut added, mut advanced) = (codec::encode(&records), 0, Instant::now());
+    let (mut lacked, mut lacking) = (0usize, records.len());
     loop {
         let is_patient = advanced.elapsed() < PATIENCE;
         match endpoint.import::<Imported>(body.clone()).await {
+            // Keepers take an expired message and do not keep it, so each step would carry it again.
+            Ok(step) if step.lacking >= lacking && step.added > 0 => {
+                let kept = lacked.saturating_sub(step.lacking + step.added);
+                let mut total = Imported { added: kept, lacking: 0 };
+                for half in records.chunks(records.len().div_ceil(2)) {
+                    let half = Box::pin(import(endpoint, half.to_vec())).await?;
+                    total.added += half.added;
+                    total.lacking += half.lacking;
+                }
+                return Ok(total);
+            }
             Ok(step) if step.lacking > 0 && step.added > 0 => {
-                (added, advanced) = (added + step.added, Instant::now())
+                lacked = lacked.max(step.lacking + step.added);
+                (added, lacking, advanced) = (added + step.added, step.lacking, Instant::now())
             }
             Ok(step) if step.lacking == 0 || !is_patient => {
                 return Ok(Imported { added: added + step.added, ..step });

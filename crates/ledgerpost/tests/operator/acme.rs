@@ -127,6 +127,22 @@ fn an_ordered_certificate_serves_the_api_and_irc_and_outlasts_a_restart() {
 }
 
 #[test]
+fn a_first_certificate_is_served_only_once_it_is_saved() {
+    let mut network = Network::for_acme();
+    let slow = "#include <unistd.h>\nint fsync(int file) { return usleep(200000); }";
+    fs::write(network.path("slow.c"), slow).unwrap();
+    let flags = ["-shared", "-fPIC", "-o", "slow.so", "slow.c"];
+    succeed(Command::new("cc").args(flags).current_dir(&network.folder));
+    network.start_pebble(0, 3600);
+    let mut node = network.trusting("node");
+    node.env("LD_PRELOAD", network.path("slow.so")).stderr(Stdio::null());
+    network.running.insert(0, Process(node.spawn().unwrap()));
+    network.certificate(0);
+    let mut files = fs::read_dir(network.path("n0/data/acme")).unwrap().flatten();
+    assert!(files.any(|it| it.file_name().to_string_lossy().starts_with("cached_cert")));
+}
+
+#[test]
 fn a_certificate_is_renewed_without_a_restart() {
     let mut network = Network::for_acme();
     network.start_pebble(0, 10);

@@ -26,6 +26,11 @@ static int fails(const char *call, int file, const char *path) {
     return strstr(path, fault->part) && (errno = EIO);
 }
 
+/* The kind "sector" fails only the reads that touch one byte of the file. */
+static int is_bad_sector(long at, long len) {
+    return fault && !strcmp(fault->call, "sector") && at <= 100000 && 100000 < at + len;
+}
+
 /* Each of these takes at most five integers or pointers, in registers. */
 #define FAIL(name, call, file, path, failure) \
     long failing_##name(long, long, long, long, long) __asm__(#name); \
@@ -40,7 +45,7 @@ FAIL(statx, "stat", a, b, -1)
 FAIL(stat64, "stat", -1, a, -1)
 FAIL(opendir, "list", -1, a, 0)
 FAIL(read, "read", a, 0, -1)
-FAIL(pread64, "read", a, 0, -1)
+FAIL(pread64, is_bad_sector(d, c) ? "sector" : "read", a, 0, -1)
 FAIL(write, "write", a, 0, -1)
 FAIL(pwrite64, "write", a, 0, -1)
 FAIL(ftruncate64, "truncate", a, 0, -1)

@@ -34,14 +34,16 @@ impl Stores {
         self.fault.write_all_at(format!("{call:\0<64}{part:\0<64}").as_bytes(), 0).unwrap();
     }
 
+    fn start(&mut self, n: usize) {
+        let mut node = self.network.command(&at(n, "node --log=error"));
+        node.env("LD_PRELOAD", self.network.path("disk.so"));
+        node.env("FAULT", self.network.path("fault"));
+        self.network.running.insert(n, Process(node.spawn().unwrap()));
+    }
+
     fn restart(&mut self) {
         self.stop();
-        for n in 0..3 {
-            let mut node = self.network.command(&at(n, "node --log=error"));
-            node.env("LD_PRELOAD", self.network.path("disk.so"));
-            node.env("FAULT", self.network.path("fault"));
-            self.network.running.insert(n, Process(node.spawn().unwrap()));
-        }
+        (0..3).for_each(|n| self.start(n));
         (0..3).for_each(|n| self.await_start_or_exit(n));
     }
 
@@ -206,4 +208,35 @@ fn stores_that_all_lack_a_segment_refuse_pages_until_it_is_given_up() {
         network.ok(&at(n, &format!("give-up {}", status["id"].as_str().unwrap())));
     }
     network.await_output(&at(0, "history t --json"), str::is_empty);
+}
+
+#[test]
+fn a_bad_sector_under_a_last_copy_keeps_no_other_message_from_being_copied() {
+    let mut stores = Stores::new();
+    fs::write(stores.network.path("large"), [0xff; 30_000]).unwrap();
+    let sent = Vec::from_iter((0..30).map(|_| {
+        let large = File::open(stores.network.path("large")).unwrap();
+        let said = succeed(stores.network.command(&at(0, "publish t --json")).stdin(large));
+        serde_json::from_str::<Value>(&said).unwrap()["id"].as_str().unwrap().to_owned()
+    }));
+    stores.stop();
+    (1..3).for_each(|n| fs::remove_dir_all(stores.network.path(&format!("n{n}/data"))).unwrap());
+    // A read that must not wait goes round the fault, but tmpfs takes no such reads.
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let log = stores.network.path("n0/data/log");
+    succeed(Command::new("mv").arg(&log).arg(memory.path()));
+    std::os::unix::fs::symlink(memory.path().join("log"), log).unwrap();
+    // A start reads all of the last segment, so the sector goes bad after it.
+    stores.start(0);
+    stores.network.await_output(&at(0, "status"), |_| true);
+    stores.fail("sector", memory.path().to_str().unwrap());
+    (1..3).for_each(|n| stores.start(n));
+    let lacking = |held: &str| sent.iter().filter(|id| !held.contains(*id)).count();
+    for n in 1..3 {
+        let inspect = format!("inspect messages n{n}/data");
+        stores.network.await_output(&inspect, |held| lacking(held) <= 1);
+        let is_ready = stores.network.json(n, "status")[0]["not_ready"].is_null();
+        assert!(!is_ready || lacking(&stores.network.ok(&inspect)) == 0);
+    }
+    stores.stop();
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Network, at, config, succeed};
 
@@ -96,11 +96,39 @@ fn a_start_that_fails_uses_no_marker_up() {
 }
 
 /// Needs libfaketime (Debian's `faketime`).
-#[test]
-fn an_import_takes_no_message_for_expired_by_its_own_machines_clock() {
+fn faketime() -> String {
     let library =
         format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
     assert!(fs::exists(&library).unwrap(), "{library} is not installed");
+    library
+}
+
+#[test]
+fn an_import_ends_though_keepers_take_its_messages_for_expired() {
+    let mut network = Network::running();
+    let text = "x".repeat(20_000);
+    (0..9).for_each(|_| _ = network.ok(&at(1, &format!("publish t {text}"))));
+    network.running.clear();
+    succeed(Command::new("cp").args(["-a", "n2/data", "kept"]).current_dir(&network.folder));
+    (0..3).for_each(|n| network.edit(&config(n), "[store]", "[store]\nretention = '5s'"));
+    (0..3).for_each(|n| network.start(n));
+    (0..3).for_each(|n| network.await_ready(n));
+    network.await_output(&at(2, "history t --json"), str::is_empty);
+
+    let mut import = network.command(&at(2, "import kept"));
+    import.env("LD_PRELOAD", faketime());
+    import.envs([("FAKETIME", "-1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+    let (mut import, started) = (super::Process(import.spawn().unwrap()), Instant::now());
+    while import.0.try_wait().unwrap().is_none() {
+        assert!(started.elapsed() < super::PATIENCE, "the import does not end");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert!(import.0.wait().unwrap().success());
+}
+
+#[test]
+fn an_import_takes_no_message_for_expired_by_its_own_machines_clock() {
+    let library = faketime();
     let ahead =
         [("LD_PRELOAD", &*library), ("FAKETIME", "+40d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
     let mut network = Network::running();

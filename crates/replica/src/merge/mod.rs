@@ -48,6 +48,8 @@ use thrift::Thrift;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long it may answer every fetch by saying that it is busy.
 const MAX_BUSY: Duration = Duration::from_secs(600);
+/// How many failed fetches a merge narrows down, before it takes the whole disk for unreadable.
+const MAX_FAILED: usize = 1024;
 
 /// A step's [rank](Step::rank), and then its age.
 type Turn = (u8, u32, u64);
@@ -69,6 +71,8 @@ pub(crate) struct Merge {
     active_at: Vec<Instant>,
     /// The sources that have been too busy for every fetch since some time.
     busy: Map<usize, Instant>,
+    /// The source of each failed fetch of last copies. It is dropped once it has given all that it can.
+    failed: Vec<usize>,
     delays: Delays,
     alive: Sources,
     claims: Claims,
@@ -157,6 +161,7 @@ impl Merge {
             active_at: vec![cx.now.instant; sources.len()],
             sources,
             busy: Map::default(),
+            failed: Vec::new(),
             delays: Delays::default(),
             alive,
             claims: Claims::default(),
@@ -195,7 +200,8 @@ impl Merge {
     }
 
     pub fn is_over(&self) -> bool {
-        self.error.is_some() || (self.is_idle() && self.last_step.is_none())
+        self.error.is_some()
+            || (self.is_idle() && self.failed.is_empty() && self.last_step.is_none())
     }
 
     fn is_idle(&self) -> bool {
@@ -256,7 +262,12 @@ impl Merge {
             return;
         };
         let same_disk = *self.sources[at].losses.get_or_insert(losses) == losses;
-        if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
+        let is_unread = reply == Reply::Failed
+            && !self.claims.by.contains(at)
+            && matches!(running.step, Step::Fetch { from, .. } if from.and(self.alive).len() == 1);
+        if same_disk && is_unread && self.failed.len() < MAX_FAILED {
+            self.failed.push(at);
+        } else if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
             return self.drop_source(at);
         }
         if let (Step::Compare { sent: ALWAYS, .. }, Reply::Buckets(buckets)) =
@@ -316,6 +327,10 @@ impl Merge {
                 } else {
                     self.start(cx, memo, step, holder);
                 }
+            } else if self.is_idle()
+                && let Some(at) = self.failed.pop()
+            {
+                self.drop_source(at);
             } else if self.is_idle()
                 && let Some(step) = self.last_step.take()
             {
@@ -453,6 +468,12 @@ impl Merge {
                 };
                 entries.retain(|(it, _)| self.is_needed(*it, found.get(&it.0).copied()));
                 plan::fetches(entries)
+            }
+            // One record that cannot be read fails all that were asked for with it.
+            Step::Fetch { entries, from } if matches!(replies[..], [(_, Reply::Failed)]) => {
+                let halves = entries.chunks(entries.len().div_ceil(2));
+                let halves = halves.filter(|it| it.len() < entries.len());
+                halves.map(|it| Step::Fetch { entries: it.to_vec(), from }).collect()
             }
             Step::Fetch { entries, from } => {
                 let reply = replies.into_iter().next();

@@ -52,7 +52,8 @@ impl Image {
             rewrite_at: Instant::now(),
             statements: Vec::new(),
         };
-        if !path.try_exists()? {
+        // A link's file may only be away, with its volume.
+        if !path.try_exists()? && !path.is_symlink() {
             return Ok((image, Connection::open_in_memory()?));
         }
         image.path = path.canonicalize()?;

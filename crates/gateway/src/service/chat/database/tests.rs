@@ -101,3 +101,10 @@ fn an_earlier_releases_journal_is_played_only_onto_its_own_file() {
         assert_eq!(rows(&path).unwrap(), expected + 1);
     }
 }
+
+#[test]
+fn a_link_whose_file_is_away_is_no_missing_file() {
+    let (folder, path) = folder();
+    std::os::unix::fs::symlink(folder.path().join("away"), &path).unwrap();
+    assert!(Database::open_image(&path, "").is_err());
+}
