@@ -341,3 +341,7 @@ It covers 244e1f9b to d7573518, and ae9c34e8, and was made by a model that wrote
 - The command line says "removed" of a room that its user has left.
 
 Among nodes of one build, no new way was found to lose a message, hide an expiry, double a retry or panic.
+
+## Backups in an idle room
+
+`an_idle_room_of_ten_nodes…` met its 40 publishes a retention only because backups were never renewed (N28). That limit, and its 25,000 bytes, now cover the log alone. Other topics may take 20 more publishes, with no limit on their bytes.

@@ -8,7 +8,9 @@ Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight 
 | with the fixes of read errors, holes and the socket, and most that were reverted | all | 166, 190, **201** | 114 | 318 to 336 |
 | 3d626c98, an hour later | all | 160, 169, 192 | 114 to 115 | 317 to 331 |
 | 6f4572a5, with the fixes of expiry and retries too | all | 163, 173, 194 | 114 to 115 | 327 to 347 |
+| 3d626c98, a third time | all | 146, 158, 183 | 114 to 115 | 311 to 328 |
+| 56b47c94 | all | 161, 166, 188 | 115 | 321 to 344 |
 
-One run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, and 1.06 times in the second. Three runs cannot tell either from chance.
+One run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
 
 **Wrong guess:** that the working machine would do. While builds filled the same cores, a run of the socket's fix acknowledged 69%, and 712 deliveries had not come when it ended. That is the known [overload](an-overload-that-feeds-itself.md), as far as we can tell: 3d626c98 was not run under that load.

@@ -346,7 +346,7 @@ async fn no_export_makes_a_node_panic_then_or_at_its_next_start() {
         let imports = (0..24).map(|number| {
             let change = |old: &[u8]| {
                 let (network, mut account): (base::NetworkId, rooms::Account) =
-                    base::codec::decode(old).unwrap();
+                    base::codec::decode_prefix(old).unwrap().0;
                 account.key = base::Identity::from_seed(std::array::from_fn(|_| rng.u8(..)));
                 let marks = account.marks.values_mut();
                 let marks =
