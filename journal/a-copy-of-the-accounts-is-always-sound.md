@@ -20,7 +20,7 @@ A start checks the pages and the lines. It drops a torn last line, and names any
 
 None of those was built or measured.
 
-**Cost.** Format 2, which 3d626c98 refuses. The file's size again in memory. Rooms wait while it is written anew. The first change after a start needs room for a second copy.
+**Cost.** Format 2, which 3d626c98 refuses. The file's size again in memory. Rooms wait while it is written anew. It caused two bugs: [a start on a full disk](a-start-needs-no-room-for-a-copy.md) and [a damaged end](damage-is-not-a-torn-line.md).
 SQLite's own tools see only the pages, so on a running node with a file past 256 KiB they miss the last 8 s of changes for each MiB.
 
 **Tests.** `a_slow_copy_of_a_busy_nodes_accounts_restores_each_that_it_had` on real processes, and `chat/database/tests.rs`.

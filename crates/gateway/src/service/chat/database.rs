@@ -50,7 +50,7 @@ impl Database {
     /// The same, for a file that may be copied while it is in use. Each write must follow from its
     /// parameters and the rows alone, since the next start may run it again.
     pub fn open_image(path: &Path, schema: &str) -> Result<Self> {
-        Image::load(path)
+        Image::load(path, schema)
             .and_then(|(image, memory)| {
                 Self::prepare(path, memory, schema, image::FORMAT, Some(image))
             })

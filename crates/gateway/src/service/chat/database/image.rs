@@ -1,16 +1,19 @@
-//! A database's file in which no byte ever changes, so that a copy is sound however long it takes.
+//! A database's file in which no data ever changes, so that a copy is sound however long it takes.
 //!
 //! It is an SQLite file, and after its last page a line for each transaction since: a checksum, a space,
 //! and the statements as a JSON array. It only grows, or is replaced at one stroke by one without lines.
 //! No other file belongs to it. The node works on a copy in memory.
+//!
+//! A spare number in the header says how many bytes of lines have been synced, so that damage to them
+//! does not pass for a write that a crash tore.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
 
@@ -29,11 +32,11 @@ const JOURNAL: &str = "-journal";
 /// Places in SQLite's header.
 const COMMITS_AT: u64 = 24;
 const FORMAT_AT: u64 = 60;
+const SYNCED_AT: u64 = 68;
 
 pub struct Image {
     path: PathBuf,
-    /// `None` unless this run has made the file, and every write to it has succeeded.
-    end: Option<File>,
+    end: End,
     page_bytes: u64,
     line_bytes: u64,
     rewrite_at: Instant,
@@ -41,12 +44,23 @@ pub struct Image {
     statements: Vec<String>,
 }
 
+/// Whether a line can follow.
+enum End {
+    /// The file is missing or of format 1, or a write to it has failed.
+    Closed,
+    /// An earlier run wrote it. These last lines may be only in the system's cache, after a failed sync.
+    Inherited {
+        unsure: Vec<u8>,
+    },
+    Open(File),
+}
+
 impl Image {
     /// Leaves the file as it is. One that is missing is made with the first change.
-    pub fn load(path: &Path) -> Result<(Self, Connection)> {
+    pub fn load(path: &Path, schema: &str) -> Result<(Self, Connection)> {
         let mut image = Self {
             path: path.to_owned(),
-            end: None,
+            end: End::Closed,
             page_bytes: 0,
             line_bytes: 0,
             rewrite_at: Instant::now(),
@@ -67,26 +81,39 @@ impl Image {
             return Ok((image, memory));
         }
         let remedy = "it is left as it is; if it is damaged or a torn copy, restore another backup";
-        let memory = image.read(&mut file).context(remedy)?;
+        let memory = image.read(&mut file, schema).context(remedy)?;
         Ok((image, memory))
     }
 
-    fn read(&mut self, file: &mut File) -> Result<Connection> {
+    fn read(&mut self, file: &mut File, schema: &str) -> Result<Connection> {
         let (memory, page_bytes) = read_pages(&self.path)?;
-        if (2..=FORMAT).contains(&header(file, FORMAT_AT)?) {
-            let mut lines = Vec::new();
-            file.seek(SeekFrom::Start(page_bytes))?;
-            (self.page_bytes, self.line_bytes) = (page_bytes, file.read_to_end(&mut lines)? as u64);
-            let mut lines = lines.split_inclusive(|byte| *byte == b'\n');
-            for statement in lines.by_ref().map_while(parse_line).flatten() {
-                // The whole error would quote the statement, which may hold a key.
-                let failure =
-                    memory.execute_batch(&statement).err().map(|it| it.sqlite_error_code());
-                ensure!(failure.is_none(), "a change after its pages fails: {failure:?}");
-            }
-            // Only the last can have been torn by a crash, or by the end of a copy.
-            ensure!(lines.next().is_none(), "a change after its pages fails its checksum");
+        if !(2..=FORMAT).contains(&header(file, FORMAT_AT)?) {
+            return Ok(memory);
         }
+        let mut bytes = Vec::new();
+        file.seek(SeekFrom::Start(page_bytes))?;
+        file.read_to_end(&mut bytes)?;
+        // A line may be from a later release than the pages.
+        memory.execute_batch(schema)?;
+        let (mut lines, mut sound) = (bytes.split_inclusive(|byte| *byte == b'\n'), 0);
+        while let Some(line) = lines.next()
+            && let Some(statements) = parse_line(line)
+        {
+            // The whole error would quote the statement, which may hold a key.
+            let played = statements.iter().try_for_each(|it| memory.execute_batch(it));
+            let failure = played.err().map(|it| it.sqlite_error_code());
+            ensure!(failure.is_none(), "a change after its pages fails: {failure:?}");
+            sound += line.len();
+        }
+        // A crash tears only a last line that was not synced. A copy ends where the file did as it began.
+        let synced = header(file, SYNCED_AT)? as usize;
+        let is_torn = sound >= synced || bytes.len() < synced;
+        ensure!(lines.next().is_none() && is_torn, "a change after its pages fails its checksum");
+        if sound < synced {
+            tracing::warn!("{} is a copy that lacks its last changes", self.path.display());
+        }
+        (self.page_bytes, self.line_bytes) = (page_bytes, sound as u64);
+        self.end = End::Inherited { unsure: bytes[synced.min(sound)..sound].into() };
         Ok(memory)
     }
 
@@ -119,10 +146,10 @@ impl Image {
 
     /// Makes durable what `memory` has committed. After an error, load the file again.
     pub fn commit(&mut self, memory: &Connection) -> Result<()> {
-        if !self.statements.is_empty() && (self.end.is_none() || self.page_bytes <= SMALL) {
+        if !self.statements.is_empty() && (!self.is_open() || self.page_bytes <= SMALL) {
             match self.rewrite(memory) {
                 // A disk without room for a copy may have some for a line.
-                Err(_) if self.end.is_some() => {}
+                Err(_) if !matches!(self.end, End::Closed) => {}
                 result => return result,
             }
         }
@@ -141,30 +168,47 @@ impl Image {
 
     /// Leaves a plain SQLite file, as other programs expect.
     pub fn close(&mut self, memory: &Connection) {
-        if self.line_bytes > 0 && self.end.is_some() && self.statements.is_empty() {
+        if self.line_bytes > 0 && self.is_open() && self.statements.is_empty() {
             _ = self.rewrite(memory);
         }
     }
 
+    fn is_open(&self) -> bool {
+        matches!(self.end, End::Open(_))
+    }
+
     fn append(&mut self) -> Result<()> {
-        let mut file = self.end.take().context("an earlier write has failed")?;
+        let size = self.page_bytes + self.line_bytes;
+        let file = match std::mem::replace(&mut self.end, End::Closed) {
+            End::Closed => bail!("an earlier write has failed"),
+            End::Inherited { unsure } => {
+                let file = File::options().write(true).open(&self.path)?;
+                file.set_len(size)?;
+                note_synced(&file, self.line_bytes - unsure.len() as u64)?;
+                file.write_all_at(&unsure, size - unsure.len() as u64)?;
+                file.sync_data()?;
+                file
+            }
+            End::Open(file) => file,
+        };
         let statements = json::encode(&self.statements);
         let line = format!("{} {statements}\n", blake3::hash(statements.as_bytes()));
-        file.write_all(line.as_bytes())?;
+        file.write_all_at(line.as_bytes(), size)?;
         file.sync_data()?;
         let before = self.line_bytes;
         self.line_bytes += line.len() as u64;
+        note_synced(&file, self.line_bytes)?;
         if (before..self.line_bytes).contains(&self.page_bytes) {
             self.rewrite_at = Instant::now();
         }
         self.statements.clear();
-        self.end = Some(file);
+        self.end = End::Open(file);
         Ok(())
     }
 
     fn rewrite(&mut self, memory: &Connection) -> Result<()> {
         let file = self.write_draft(memory).inspect_err(|_| _ = self.remove_draft())?;
-        self.end = None;
+        self.end = End::Closed;
         fs::rename(beside(&self.path, DRAFT), &self.path)?;
         durable::sync_name(&self.path)?;
         // Other programs would play it onto this file.
@@ -172,7 +216,7 @@ impl Image {
         (self.page_bytes, self.line_bytes) = (file.metadata()?.len(), 0);
         self.rewrite_at = Instant::now() + Duration::from_secs(self.page_bytes / BYTES_A_SECOND);
         self.statements.clear();
-        self.end = Some(file);
+        self.end = End::Open(file);
         Ok(())
     }
 
@@ -181,6 +225,7 @@ impl Image {
         let mut draft = Connection::open(beside(&self.path, DRAFT))?;
         draft.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
         copy(memory, &mut draft)?;
+        note_synced(&file, 0)?;
         file.sync_all()?;
         Ok(file)
     }
@@ -188,7 +233,7 @@ impl Image {
     fn new_draft(&self) -> io::Result<File> {
         self.remove_draft()?;
         let path = beside(&self.path, DRAFT);
-        File::options().read(true).append(true).create_new(true).mode(0o600).open(path)
+        File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
     }
 
     fn remove_draft(&self) -> io::Result<()> {
@@ -228,6 +273,10 @@ fn parse_line(line: &[u8]) -> Option<Vec<String>> {
 fn header(file: &File, at: u64) -> io::Result<u32> {
     let mut number = [0; 4];
     file.read_at(&mut number, at).map(|_| u32::from_be_bytes(number))
+}
+
+fn note_synced(file: &File, line_bytes: u64) -> io::Result<()> {
+    file.write_all_at(&u32::try_from(line_bytes).unwrap_or(u32::MAX).to_be_bytes(), SYNCED_AT)
 }
 
 pub(super) fn beside(path: &Path, suffix: &str) -> PathBuf {

@@ -57,11 +57,13 @@ fn a_slow_copy_has_all_that_was_committed_when_it_began() {
 fn a_torn_last_change_is_dropped_and_other_damage_is_refused() {
     let (_folder, path) = folder();
     let database = Database::open_image(&path, "").unwrap();
-    let [pages, first, second] = [0..4000, 4000..4002, 4002..4004].map(|keys| {
+    let versions = [0..4000, 4000..4002, 4002..4004].map(|keys| {
         commit(&database, keys);
-        path.metadata().unwrap().len() as usize
+        fs::read(&path).unwrap()
     });
-    let bytes = fs::read(&path).unwrap();
+    let [pages, first, second] = versions.each_ref().map(Vec::len);
+    // The power fails before the last line is synced.
+    let bytes = [&versions[1], &versions[2][first..]].concat();
     for (end, rows) in [(pages + 1, 4000), (first, 4002), (second - 1, 4002), (second, 4004)] {
         assert_eq!(rows_in(&bytes[..end]).unwrap(), rows);
     }
@@ -76,6 +78,32 @@ fn a_torn_last_change_is_dropped_and_other_damage_is_refused() {
     let database = Database::open_image(&path, "").unwrap();
     (5000..5003).for_each(|key| commit(&database, key..key + 1));
     assert_eq!(rows_in(&fs::read(&path).unwrap()).unwrap(), 4005);
+}
+
+#[test]
+fn damage_to_synced_changes_is_not_taken_for_a_torn_one() {
+    let (_folder, path) = folder();
+    let database = Database::open_image(&path, "").unwrap();
+    [0..4000, 4000..4001, 4001..4002].into_iter().for_each(|keys| commit(&database, keys));
+    let bytes = fs::read(&path).unwrap();
+    for (length, filler) in [(1, 0), (4096, 0), (8192, 0), (8192, b'x')] {
+        let damaged = [&bytes[..bytes.len() - length], &vec![filler; length]].concat();
+        assert!(format!("{:#}", rows_in(&damaged).unwrap_err()).contains("damaged"));
+    }
+}
+
+#[test]
+fn a_start_needs_no_room_for_a_second_copy() {
+    for torn in ["", &"torn".repeat(9000)] {
+        let (_folder, path) = folder();
+        commit(&Database::open_image(&path, "").unwrap(), 0..200);
+        fs::create_dir(image::beside(&path, ".new")).unwrap();
+        for key in 200..203 {
+            fs::write(&path, [fs::read(&path).unwrap(), torn.into()].concat()).unwrap();
+            commit(&Database::open_image(&path, "").unwrap(), key..key + 1);
+            assert_eq!(rows(&path).unwrap(), key as usize + 1);
+        }
+    }
 }
 
 #[test]
