@@ -23,11 +23,4 @@ A message that is void only for want of a grant shows again with a new one. An `
 
 It keeps clear of two things. Nodes can differ on a member's failed deletion until its retry, which a test in `unstored.rs` shows. A node that lacks the key to a failed change can open it, and pass it on, at any time before its restart.
 
-## What still fails
-
-Of the 10,200 fresh seeds from 300000, two fail with these fixes. Neither is traced, so the causes are guesses.
-
-| seed | what shows | guess |
-|---|---|---|
-| 303046 | A member whom a failed `undo` brought back lacks an acknowledged message that crossed it. | He lacks its key, until upkeep or the next sender passes that on. |
-| 305628 | A link is open after an acknowledged removal with `undo`. | It is a failed `link` that was void, so the one node that had read it passed it on only once the `undo` made it count. |
+Of the 10,200 fresh seeds from 300000, two then failed: [303046](a-key-reaches-one-who-is-back.md) and [305628](an-undo-opens-no-failed-link.md).

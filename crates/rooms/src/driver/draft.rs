@@ -174,8 +174,9 @@ impl<'a, E> Draft<'a, E> {
         }
         if pays {
             self.prepare();
-            // A move can wait for a sender, or every node would make one.
-            self.needs_key &= room.keyring.current.is_some();
+            // While all can read the history, a move waits for a sender, or every node would make one.
+            self.needs_key =
+                self.needs_key && (room.keyring.current.is_some() || room.withholds_keys());
             self.records.extend(room.fading(self.due).cloned());
             self.records.extend(room.outlived_deletions(self.cx.now.wall).cloned());
         }

@@ -94,13 +94,14 @@ impl<E: Clone> Space<E> {
         }
     }
 
-    /// A gap may have had deletions. So the messages that it could concern go unasked, though a fast
-    /// clock has dated them later. It takes both this node's clock and the log to say which those are.
+    /// A gap may have had deletions, so the messages that it could concern go. Only clocks say which those
+    /// are, so the room is then read again, which brings back all that the network still holds.
     pub fn expire_before_gap(&mut self, cx: &mut Cx<E>) {
         let Some(Gap { noticed, confirmed }) = self.expiry.gap else { return };
         let (now, retention) = (noticed.min(self.room.latest), self.room.retention(&cx.network));
         if now > confirmed {
             cx.push(Output::Expire(self.room.id, now - retention + MAX_SKEW.min(retention / 10)));
+            self.topics.values_mut().for_each(|it| it.feed.reset(cx));
         }
         self.expiry.gap = (now < noticed).then_some(Gap { noticed, confirmed: now });
     }

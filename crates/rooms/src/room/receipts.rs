@@ -10,11 +10,11 @@ use base::{NodeId, Stamp};
 
 use super::{Part, Room};
 use crate::RecordId;
-use crate::record::{Act, Change, Ids, Signed};
+use crate::record::{Act, Change, Ids, Role, Signed};
 
 /// Receipts may come before their records. Forgetting one costs only a publish.
 const MAX_EARLY: usize = 1 << 14;
-/// An author's void removals and their lists are passed on if they are no more. A modified node can make any number.
+/// An author's void links, or void removals and their lists, are passed on if they are no more. A modified node can make any number.
 const MAX_VOID: usize = 32;
 
 impl Room {
@@ -55,7 +55,7 @@ impl Room {
 
     pub(super) fn find_unconfirmed(&self) -> Ids {
         let (roster, current) = (&self.roster, self.keyring.current.map(|it| it.id()));
-        let void = self.void_removals();
+        let void = &self.void_removals() | &self.void_links();
         let counts = |record: &&Signed<Change>| match &record.body.act {
             Act::Key(key) => Some(key.id) == current && roster.has_member(record.author),
             Act::OldKeys { under, .. } => {
@@ -71,14 +71,26 @@ impl Room {
 
     /// With their lists. Later changes rest on these too, since one that they do not name can come to count.
     fn void_removals(&self) -> Ids {
+        self.void(|act| match act {
+            Act::Remove(removal) => Some([&removal.changes[..], &removal.messages].concat()),
+            _ => None,
+        })
+    }
+
+    /// An `undo` closes those that it would open, if its node has them.
+    fn void_links(&self) -> Ids {
+        self.void(|act| matches!(act, Act::Grant { role: Role::Link, .. }).then(Vec::new))
+    }
+
+    /// The void changes that have `parts`, with those.
+    fn void(&self, parts: impl Fn(&Act) -> Option<Vec<RecordId>>) -> Ids {
         let mut by_author = BTreeMap::<_, Vec<RecordId>>::new();
         for Signed { id, author, body, .. } in self.records() {
-            if let Act::Remove(removal) = &body.act
-                && !self.roster.valid.contains(id)
+            if !self.roster.valid.contains(id)
+                && let Some(parts) = parts(&body.act)
                 && self.roster.person(*author).has_had_grant()
             {
-                let lists = removal.changes.iter().chain(&removal.messages);
-                by_author.entry(author).or_default().extend(lists.chain([id]));
+                by_author.entry(author).or_default().extend(parts.into_iter().chain([*id]));
             }
         }
         by_author.into_values().filter(|it| it.len() <= MAX_VOID).flatten().collect()

@@ -1,5 +1,6 @@
 //! Outliving the retention: what a node publishes again, and what it forgets.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use base::Stamp;
 
 use super::{Part, Room};
 use crate::packet::{Item, credential_id};
-use crate::record::{Act, Change, Ids, Post, Signed};
+use crate::record::{Act, Change, Ids, Key, Post, Signed};
 use crate::{AccountId, Message, Network, RecordId};
 
 /// A node whose clock is slow takes every message for postdated.
@@ -22,6 +23,24 @@ impl Room {
             _ => self.roster.lasting.contains(&record.id),
         };
         self.records().filter(move |it| !self.is_stored_since(it.id, due)).filter(lasts)
+    }
+
+    /// Whether a key that was used is stored neither under another key nor for each reader.
+    pub(crate) fn withholds_keys(&self) -> bool {
+        let mut parts = BTreeMap::from_iter(self.keyring.used.iter().map(|id| (*id, Vec::new())));
+        for record in self.records().filter(|it| self.stored.contains_key(&it.id)) {
+            match &record.body.act {
+                Act::Key(key) => _ = parts.entry(key.id).and_modify(|it| it.push(key)),
+                Act::OldKeys { keys, .. } if self.roster.is_in_good_standing(record.author) => {
+                    keys.iter().for_each(|(secret, _)| _ = parts.remove(&secret.id()));
+                }
+                _ => {}
+            }
+        }
+        parts.iter().any(|(id, parts)| {
+            let mut tags = self.roster.holders().map(|(reader, _)| Key::tag(*id, reader));
+            tags.any(|tag| parts.iter().all(|it| !it.copies.contains_key(&tag)))
+        })
     }
 
     /// Notes a copy that may outlive its deletion.

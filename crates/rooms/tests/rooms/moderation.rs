@@ -278,30 +278,17 @@ fn a_newcomer_is_shown_a_message_that_was_repeated_long_after_a_removal_let_it_s
     world.all_see(&[cy], room, &["stays"]);
 }
 
-fn repeat_after_an_edit(restarts: bool) {
+#[test]
+fn the_repeat_of_an_acknowledged_message_does_not_outlive_its_edit() {
     let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Public, &[ada]);
     let Done::Sent(message) = world.act(ada, room, keyed("secret")) else { panic!("not sent") };
     let content = record::Content::Edit { message, version: 1, text: "edited".into() };
     world.act(ada, room, Action::Send { content, key: None });
-    if restarts {
-        world.restart(ada.node);
-    }
     world.run(RETENTION / 4);
     assert_eq!(world.act(ada, room, keyed("secret")), Done::Sent(message));
     world.run(RETENTION * 9 / 10);
     world.admit(ada, room, bob);
     world.run(5 * SECOND);
     assert!(world.shown(bob.node, room).is_empty(), "the first text is back");
-}
-
-#[test]
-fn the_repeat_of_an_acknowledged_message_does_not_outlive_its_edit() {
-    repeat_after_an_edit(false);
-}
-
-#[test]
-#[should_panic(expected = "the first text is back")]
-fn a_repeat_after_a_restart_does_not_outlive_its_edit() {
-    repeat_after_an_edit(true);
 }

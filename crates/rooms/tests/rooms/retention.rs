@@ -196,7 +196,6 @@ fn a_node_that_has_missed_an_expired_deletion_drops_its_message_though_an_earlie
 }
 
 #[test]
-#[should_panic = "Bob"]
 fn a_node_that_was_away_for_a_retention_gets_what_was_sent_while_all_clocks_were_behind() {
     let (mut world, all, room) = be_away_while_clocks_are_behind(false);
     world.all_see(&all, room, &["held"]);

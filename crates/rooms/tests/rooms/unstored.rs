@@ -202,6 +202,39 @@ fn nodes_agree_on_a_members_failed_deletion_that_is_never_retried() {
 }
 
 #[test]
+fn one_whom_a_failed_undo_brings_back_gets_the_keys_though_nobody_sends() {
+    let (mut world, all @ [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(mal, room, remove(bob));
+    world.say(ada, room, "meanwhile");
+    world.nodes[ada.node].mishap = Some(Mishap { after: 0, witnesses: vec![ada.node] });
+    let undoing = world.start(ada, Request::In(room, undo(mal)));
+    world.act(cy, room, Action::Leave);
+    assert!(world.finish(undoing).is_err());
+    world.run(90 * SECOND);
+    assert_eq!(world.role(bob, room), Some(Role::Member));
+    world.all_see(&[bob], room, &["meanwhile"]);
+}
+
+#[test]
+fn an_undo_opens_no_void_link_that_one_node_has_read() {
+    let (mut world, all @ [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Owner));
+    world.act(ada, room, appoint(bob, Role::Moderator));
+    world.run(SECOND);
+    world.nodes[bob.node].mishap = Some(Mishap { after: 0, witnesses: vec![cy.node] });
+    let linking = world.start(bob, Request::In(room, Action::MakeLink));
+    world.act(mal, room, ban(bob));
+    assert!(world.finish(linking).is_err());
+    world.run(60 * SECOND);
+    world.act(ada, room, undo(mal));
+    world.run(60 * SECOND);
+    assert_eq!(world.nodes[ada.node].driver.room(ada.id, room).unwrap().links().count(), 0);
+}
+
+#[test]
 fn a_room_and_an_account_agree_though_a_failed_leave_reaches_the_backup_late() {
     let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Public, &all);
