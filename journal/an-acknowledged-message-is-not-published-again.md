@@ -9,7 +9,7 @@ It also outlived the list by which a removal had let it stay, so a newcomer lack
 
 **Cost.** About 40 B of memory for each.
 
-**What is left.** A repeat still outlives an edit if the node has restarted or forgotten, if the first try failed, or in the last tenth of the retention.
-Only its own node can publish an edit again, and the driver cannot ask the timeline for a message's edits. That is the fix to try.
+That left a repeat after a restart, after a failed first try, or in the last tenth of the retention. So the gateway follows each repeat of an edited message with its edit, before it answers.
+Clients hear of that edit again. Others' reactions can still expire before a repeat.
 
-**Tests.** The last three of `moderation.rs`. One shows what is left, and is expected to fail.
+**Tests.** The last two of `moderation.rs`, and the script with `--restart`. That replaces a test of the driver alone, which has no timeline to find the edit in.

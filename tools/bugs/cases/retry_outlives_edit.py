@@ -4,7 +4,7 @@ Bob sends a text, and edits it away. His client repeats the `send` with its key,
 expires first. Every node then shows the first text again, and search finds it. The retention is 40 s.
 
 With --removed there is no edit: Bob is removed, and joins again. The list of his messages that stay expires before the repeat, so a
-newcomer lacks a message that members show. With --control there is no repeat.
+newcomer lacks a message that members show. With --restart Bob's node restarts before the repeat. With --control there is no repeat.
 """
 
 import sys
@@ -32,6 +32,9 @@ with cluster("--nodes 6 --stores 3 --set store.retention=40s") as net:
             ada.do("send", room=room, text=".")
             time.sleep(1)
 
+    if "--restart" in sys.argv:
+        net.relays[1].kill()
+        net.relays[1].start()
     talk(33)
     if not CONTROL:
         send()

@@ -59,9 +59,14 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     }
     let endpoint =
         if matches!(call, Call::SignUp { .. }) { target.guest()? } else { target.endpoint()? };
-    let answer = endpoint.chat(&call).await?;
+    let answer: serde_json::Value = endpoint.chat(&call).await?;
     if format.json {
         return print::json(&answer);
+    }
+    if matches!(call, Call::Recover { .. }) && answer["accounts"][0].is_null() {
+        anyhow::bail!(
+            "no former user of that name had an account; a present one can `export` theirs"
+        );
     }
     Ok(lines(&call, answer).iter().try_for_each(|line| say!("{}", safe(line)))?)
 }

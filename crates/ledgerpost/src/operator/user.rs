@@ -87,6 +87,7 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             if owed {
                 eprintln!("warning: {}", client::REVOCATIONS_OWED);
             }
+            eprintln!("If they had rooms, `ledgerpost room recover {name}` gives their account.");
             Ok(say!("Revoked {}.", safe(&name))?)
         }
     }

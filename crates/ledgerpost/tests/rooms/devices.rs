@@ -165,6 +165,30 @@ async fn a_user_whom_one_start_lacked_has_their_account_at_the_next() {
 }
 
 #[tokio::test]
+async fn users_who_are_added_again_and_a_renamed_admin_have_their_rooms_unless_they_were_revoked() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    ada.say(&room, "for Bob").await;
+    let (admin, mal) = (Person::admin(&bob.node), Person::new(&bob.node, "mal").await);
+    let ids = [admin.id().await, bob.id().await, mal.id().await];
+    admin.endpoint().revoke_user("mal").await.unwrap();
+
+    cluster.kill(RELAYS[1]);
+    std::fs::remove_file(bob.node.config.with_file_name("users.json")).unwrap();
+    let config = std::fs::read_to_string(&bob.node.config).unwrap();
+    let renamed = config.replace("admin_name = \"admin\"", "admin_name = \"ops\"");
+    assert_ne!(renamed, config);
+    std::fs::write(&bob.node.config, renamed).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+
+    assert_eq!(admin.id().await, ids[0]);
+    let (bob, mal) = (Person::new(&bob.node, "Bob").await, Person::new(&bob.node, "mal").await);
+    assert_eq!(bob.id().await, ids[1]);
+    assert_eq!(bob.texts(&room).await, ["for Bob"]);
+    assert_ne!(mal.id().await, ids[2]);
+}
+
+#[tokio::test]
 async fn devices_count_in_their_users_quota_and_can_always_be_revoked() {
     let (cluster, _dir) = network(&["api.user_quota.publish='2KB'"]).await;
     let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;

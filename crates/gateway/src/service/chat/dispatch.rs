@@ -120,10 +120,14 @@ impl Engine {
             return self.answer(reply, Err(refusal.into()));
         }
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
-        self.requests += 1;
-        self.driver.request(clock::now(), self.requests, asker.account, request);
-        self.pending.insert(self.requests, Pending { asker, call, room, is_deferred, reply });
+        self.request(request, Pending { asker, call, room, is_deferred, reply });
         Ok(())
+    }
+
+    fn request(&mut self, request: Request, pending: Pending) {
+        self.requests += 1;
+        self.driver.request(clock::now(), self.requests, pending.asker.account, request);
+        self.pending.insert(self.requests, pending);
     }
 
     /// Takes the driver's answer.
@@ -139,6 +143,13 @@ impl Engine {
         if done.is_ok() && is_deferred {
             room.into_iter().try_for_each(|room| self.place(room))?;
             return self.attempt(asker, call, reply, true);
+        }
+        if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
+            && let Some(edit) = self.outlived_edit(room, *id)?
+        {
+            let pending = Pending { asker, call, room: Some(room), is_deferred, reply };
+            self.request(Request::In(room, edit), pending);
+            return Ok(());
         }
         let result = done.map_err(Failure::from).and_then(|done| {
             Ok(match (done, call, room) {
@@ -195,6 +206,9 @@ impl Engine {
             return Ok(Break(value));
         }
         let user = user.expect("only a sign-up has none");
+        if !self.accounts.contains_key(&user.key) && !self.unserved.contains(&user.key) {
+            self.hand_back(&user)?;
+        }
         let account = match self.accounts.get(&user.key) {
             Some(account) => *account,
             None if self.unserved.contains(&user.key) => {
@@ -435,6 +449,7 @@ impl Engine {
             self.retire(asker.account)?;
             self.registry.remove_owner(asker.account)?;
             self.adopt(id, &asker.user)?;
+            self.timeline.note_import(id, clock::wall_clock())?;
         } else {
             return Err(invalid(
                 "you have another account, which is in rooms; import as a new user",

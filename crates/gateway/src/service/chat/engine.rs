@@ -113,6 +113,7 @@ impl Engine {
         let now = clock::now();
         let registry = Registry::open(&service.chat.registry)?;
         registry.claim_sign_ups(&service.users.first_link_series())?;
+        registry.follow_admin(&service.users.admin_name())?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
         let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
         service.chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
@@ -153,8 +154,8 @@ impl Engine {
             };
             if engine.driver.account(account).is_some() {
                 engine.seat(account, owner, None);
-            } else if users.contains_key(&owner.key) {
-                engine.reinstate(account, owner)?;
+            } else if let Some(user) = users.get(&owner.key) {
+                engine.reinstate(account, &owner, user)?;
             }
         }
         engine.unserved.retain(|key| !engine.accounts.contains_key(key));
@@ -174,8 +175,18 @@ impl Engine {
         Ok(engine)
     }
 
+    /// Gives a user who was lost with `users.json`, and added again, the account that they had.
+    pub fn hand_back(&mut self, user: &Arc<User>) -> Result<()> {
+        match self.registry.namesakes(&user.name)?.first() {
+            Some((id, owner)) if self.service.users.is_added_again(user, &owner.key) => {
+                self.reinstate(*id, owner, user)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Its user was missing at an earlier start, and was not revoked.
-    fn reinstate(&mut self, id: AccountId, owner: Owner) -> Result<()> {
+    fn reinstate(&mut self, id: AccountId, owner: &Owner, user: &Arc<User>) -> Result<()> {
         for export in self.registry.retired(&owner.name)? {
             let Ok(account) = Account::import(&export, self.driver.network()) else {
                 self.registry.0.note_damage("the table retired".into());
@@ -183,13 +194,12 @@ impl Engine {
             };
             if account.id() == id && self.driver.add_account(account).is_ok() {
                 self.registry.reinstate(&owner.name, &export)?;
-                self.seat(id, owner, None);
-                return Ok(());
+                return self.adopt(id, user);
             }
         }
         if !self.registry.0.damage().is_empty() {
             self.registry.0.note_damage(format!("the account of the user {}", owner.name));
-            self.unserved.insert(owner.key);
+            self.unserved.insert(user.key.clone());
         }
         Ok(())
     }
@@ -229,6 +239,9 @@ impl Engine {
     pub fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
         let owner = Owner { key: user.key.clone(), name: user.name.clone() };
         self.registry.add_owner(account, &owner)?;
+        if user.is_admin {
+            self.registry.follow_admin(&user.key)?;
+        }
         self.seat(account, owner, Some(user.clone()));
         Ok(())
     }

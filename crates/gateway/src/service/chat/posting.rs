@@ -52,6 +52,18 @@ impl Engine {
         Ok(Action::Send { content: Content::Edit { message, version, text }, key: None })
     }
 
+    /// A message that has an edit as it is sent is a repeat. The edit follows it, or stores would drop that first.
+    pub fn outlived_edit(&self, room: RoomId, id: RecordId) -> anyhow::Result<Option<Action>> {
+        if let Some(kept) = self.timeline.message(room, id)?
+            && let Some(edit) = self.timeline.standing(room, id, kept.message.post.author, None)?
+            && let Content::Edit { message, version, text } = edit.message.post.body.content
+        {
+            let content = Content::Edit { message, version: version.saturating_add(1), text };
+            return Ok(Some(Action::Send { content, key: None }));
+        }
+        Ok(None)
+    }
+
     pub fn react(
         &self,
         asker: &Asker,

@@ -14,6 +14,8 @@ use crate::service::users::SignUp;
 pub const FILE: &str = "accounts.db";
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
+    CREATE INDEX IF NOT EXISTS owners_by_user ON owners (user COLLATE NOCASE);
+    CREATE TABLE IF NOT EXISTS admin (user_key TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
     CREATE TABLE IF NOT EXISTS sign_ups (hash BLOB PRIMARY KEY, uses INTEGER NOT NULL, expires INTEGER NOT NULL);
@@ -48,6 +50,28 @@ impl Registry {
             }
             Ok((account, Owner { key, name }))
         })
+    }
+
+    /// Those of this name, the latest first.
+    pub fn namesakes(&self, name: &str) -> Result<Vec<(AccountId, Owner)>> {
+        let sql = "SELECT account, user_key, user FROM owners
+            WHERE user = ? COLLATE NOCASE ORDER BY rowid DESC";
+        self.0.sound("owners", sql, [name], |row| {
+            let account = row.get::<_, String>(0)?.parse().map_err(anyhow::Error::msg)?;
+            Ok((account, Owner { key: row.get(1)?, name: row.get(2)? }))
+        })
+    }
+
+    /// The admin's key is their name. This notes it if they have an account, and moves that to a new one.
+    pub fn follow_admin(&self, name: &str) -> Result<()> {
+        [
+            "DELETE FROM owners WHERE user_key = ?1 AND EXISTS (SELECT 1 FROM admin WHERE user_key != ?1)",
+            "UPDATE owners SET user_key = ?1, user = ?1 WHERE user_key != ?1 AND user_key IN admin",
+            "DELETE FROM admin WHERE user_key != ?1",
+            "INSERT OR IGNORE INTO admin SELECT user_key FROM owners WHERE user_key = ?1",
+        ]
+        .into_iter()
+        .try_for_each(|sql| self.0.write(sql, [name]).map(drop))
     }
 
     pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {

@@ -201,9 +201,13 @@ impl Engine {
         let slowness =
             if kept.number < self.timeline.born { mesh::MAX_BEHIND } else { Duration::ZERO };
         let latest = kept.message.published + mesh::MAX_AHEAD + slowness;
+        let was_read_elsewhere = Some(kept.message.published)
+            < self.timeline.imported(asker.account)
+            && (kept.message.post.body.content.amendment().is_some()
+                || kept.position <= Some(account.mark(kept.room)));
         !account.ignored.contains(&kept.message.post.author)
             && (arrival.is_some_and(|it| kept.number > it.number)
-                || latest.0.max(kept.position.unwrap_or(0)) >= joined.0)
+                || (latest.0.max(kept.position.unwrap_or(0)) >= joined.0 && !was_read_elsewhere))
     }
 }
 

@@ -11,10 +11,12 @@ use base::{NodeId, Stamp};
 use rooms::{AccountId, RoomId};
 
 use super::reading::Numbered;
-use super::{Timeline, integer, unsigned};
+use super::{Database, Timeline, integer, number, unsigned};
 
 /// By accounts and rooms' keys.
 pub type Arrivals = BTreeMap<(AccountId, i64), Arrival>;
+/// When accounts came from other nodes.
+pub type Imports = BTreeMap<AccountId, Stamp>;
 
 #[derive(Clone, Copy, Default)]
 pub struct Arrival {
@@ -39,7 +41,22 @@ fn read(row: &rusqlite::Row) -> Result<((AccountId, i64), Arrival)> {
     Ok(((AccountId(NodeId(row.get(1)?)), row.get(0)?), arrival))
 }
 
+pub(super) fn load_imports(database: &Database) -> Result<Imports> {
+    let read = |row: &rusqlite::Row| Ok((AccountId(NodeId(row.get(0)?)), Stamp(number(row, 1)?)));
+    database.sound("imports", "SELECT account, at FROM imports", [], read).map(Imports::from_iter)
+}
+
 impl Timeline {
+    pub fn note_import(&mut self, account: AccountId, at: Stamp) -> Result<()> {
+        self.imports.insert(account, at);
+        let row = (account.0.0, integer(at.0));
+        self.database.write("REPLACE INTO imports VALUES (?, ?)", row).map(drop)
+    }
+
+    pub fn imported(&self, account: AccountId) -> Option<Stamp> {
+        self.imports.get(&account).copied()
+    }
+
     pub(super) fn load_arrivals(&mut self, room: RoomId) -> Result<()> {
         let sql = "SELECT room, account, joined, number, passed, owed, closed FROM arrivals WHERE room = ?";
         for row in self.database.all(sql, [self.room(room).key], |row| Ok(read(row)))? {

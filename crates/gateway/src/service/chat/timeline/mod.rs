@@ -81,6 +81,7 @@ const SCHEMA: &str = "
         room INTEGER, account BLOB, joined INTEGER NOT NULL, number INTEGER NOT NULL,
         passed INTEGER, owed INTEGER NOT NULL, closed INTEGER NOT NULL, PRIMARY KEY (room, account)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS imports (account BLOB PRIMARY KEY, at INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS owed (
         room INTEGER, account BLOB, first INTEGER, second INTEGER NOT NULL,
         PRIMARY KEY (room, account, first)
@@ -106,6 +107,7 @@ pub struct Timeline {
     unsaved: BTreeSet<RoomId>,
     digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
+    imports: arrivals::Imports,
     /// The last number that was given out, the last that was written, and the last that was synced.
     number: u64,
     saved: u64,
@@ -201,6 +203,7 @@ impl Timeline {
         let (rooms, unplaced, unsaved, news, digests, arrivals, damaged) = Default::default();
         let mut timeline = Self {
             arrivals,
+            imports: arrivals::load_imports(&database)?,
             database,
             rooms,
             unsaved,
