@@ -168,6 +168,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/rename:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatRename
       summary: Set the account's name.
@@ -186,6 +187,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/create:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatCreate
       summary: Make a room.
@@ -206,6 +208,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/join:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatJoin
       summary: Join a room by a link.
@@ -224,6 +227,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/accept:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatAccept
       summary: Accept an invitation, or a request for direct messages.
@@ -242,6 +246,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/decline:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatDecline
       summary: Decline one. Its sender is not told.
@@ -260,6 +265,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/direct:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatDirect
       summary: Open direct messages with an account.
@@ -278,6 +284,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/leave:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatLeave
       summary: Leave a room.
@@ -287,6 +294,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/send:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSend
       summary: Send a message. After a 429 or 503 it may be stored; retry with the same key.
@@ -333,6 +341,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/send_file:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSendFile
       summary: Send the file that these receipts make. After a 429 or 503, retry with the same key.
@@ -412,6 +421,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/edit:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatEdit
       summary: Change the text of one's own message.
@@ -432,6 +442,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/react:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatReact
       summary: React to a message.
@@ -452,6 +463,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/unreact:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatUnreact
       summary: Take a reaction back.
@@ -500,6 +512,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/mark_read:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatMarkRead
       summary: Move the read mark on, to a message or to the room's end.
@@ -592,6 +605,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/describe:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatDescribe
       summary: Change a room's name or description, or whether it hears uninvited nodes.
@@ -613,6 +627,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/invite:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatInvite
       summary: Invite an account, on any node.
@@ -622,6 +637,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/link:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatLink
       summary: Make a link by which people can join.
@@ -640,6 +656,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/close_links:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatCloseLinks
       summary: Close all links to a private room.
@@ -659,6 +676,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/set_role:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSetRole
       summary: Give a member another role.
@@ -679,6 +697,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/remove:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatRemove
       summary: Remove somebody.
@@ -701,6 +720,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/unban:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatUnban
       summary: Lift a ban.
@@ -710,6 +730,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/delete:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatDelete
       summary: Delete a message.
@@ -729,6 +750,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/purge:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatPurge
       summary: Delete all of a person's messages.
@@ -738,6 +760,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/ignore:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatIgnore
       summary: Hide a person from this account.
@@ -756,6 +779,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/unignore:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatUnignore
       summary: Show them again.
@@ -774,6 +798,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/notify:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatNotify
       summary: Set which of a room's messages notify the user.
@@ -793,6 +818,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/add_webhook:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatAddWebhook
       summary: Have the user's notifications posted to a URL, as notifications.md describes.
@@ -838,6 +864,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/add_push:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatAddPush
       summary: Have the user's notifications pushed to a browser.
@@ -885,6 +912,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/remove_subscription:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatRemoveSubscription
       summary: End a webhook or a push subscription.
@@ -920,6 +948,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/add_device:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatAddDevice
       summary: Make a token for another device.
@@ -950,6 +979,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/revoke_device:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatRevokeDevice
       summary: End a device's token.
@@ -985,6 +1015,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/import:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatImport
       summary: Take an exported account in place of one that is in no room, or merge a copy of your own.
@@ -1011,6 +1042,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/sign_up_link:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSignUpLink
       summary: Make a code for signing up. Admin only.
@@ -1038,6 +1070,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/close_sign_ups:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatCloseSignUps
       summary: End all such codes. Admin only.
@@ -1335,6 +1368,13 @@ components:
       required: true
       description: 1 to 255 bytes of UTF-8.
       schema: { type: string, minLength: 1, maxLength: 255 }
+    try:
+      name: Ledgerpost-Try
+      in: header
+      description: >-
+        `ID/N`, with the same 16 random hex digits for each try of a call, and `N` from 1 up.
+        A try that a later one has overtaken gets `400`.
+      schema: { type: string, pattern: "^[0-9a-fA-F]{1,16}/[0-9]+$" }
 
   requestBodies:
     Room:
