@@ -298,3 +298,16 @@ async fn members_nodes_forget_a_message_once_stores_have() {
         eventually(0, async || member.texts(&room).await.len()).await;
     }
 }
+
+#[tokio::test]
+async fn a_room_is_held_up_though_its_node_was_cut_off_before_it_could_follow_it() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (_, bob, _) = pair(&cluster, "public").await;
+    cluster.kill(RELAYS[1]);
+    cluster.manifest().partition(&[RELAYS[1]]).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    let is_held_up = async || bob.me().await["rooms"][0]["held_up"].is_string();
+    eventually(true, is_held_up).await;
+    cluster.manifest().heal().unwrap();
+    eventually(false, is_held_up).await;
+}

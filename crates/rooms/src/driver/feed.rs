@@ -41,14 +41,17 @@ pub(super) struct Feed<E> {
     whole: Option<Start>,
     /// The last failure, numbered among tickets and requests.
     failure: Option<(u64, E)>,
+    /// Why its first read, or the start of its stream, keeps failing.
+    pub hold_up: Option<E>,
     failures: u32,
     retry_at: Instant,
 }
 
 impl<E: Clone> Feed<E> {
     pub fn new(source: Source, topic: Topic) -> Self {
-        let (cursor, read, stream, whole, failure, failures, retry_at) = Default::default();
-        Self { source, topic, cursor, read, stream, whole, failure, failures, retry_at }
+        let (cursor, read, stream, whole, failure, hold_up, failures, retry_at) =
+            Default::default();
+        Self { source, topic, cursor, read, stream, whole, failure, hold_up, failures, retry_at }
     }
 
     pub fn has_been_read(&self) -> bool {
@@ -125,6 +128,7 @@ impl<E: Clone> Feed<E> {
                 let ticket = *self.stream.insert(cx.ticket(self.source));
                 cx.push(Output::Follow { ticket, topic: self.topic.clone(), after: after.clone() });
             }
+            _ if !is_live => self.hold_up = None,
             _ => {}
         }
     }
@@ -153,6 +157,7 @@ impl<E: Clone> Feed<E> {
         match page {
             Ok(Page { messages, newer, more, .. }) => {
                 self.cursor = Some(newer);
+                self.hold_up.take_if(|_| self.whole.is_none() && !more);
                 match more {
                     true => self.ask(cx, start),
                     false => self.whole = Some(start),
@@ -160,6 +165,9 @@ impl<E: Clone> Feed<E> {
                 messages
             }
             Err(error) => {
+                if self.whole.is_none() {
+                    self.hold_up = Some(error.clone());
+                }
                 self.failure = Some((cx.number(), error));
                 self.pause(cx);
                 Vec::new()
@@ -170,14 +178,16 @@ impl<E: Clone> Feed<E> {
     /// Returns whether it is of this feed's stream.
     pub fn on_event(&mut self, ticket: Ticket, cursor: String) -> bool {
         let is_own = self.stream == Some(ticket);
+        self.hold_up.take_if(|_| is_own);
         if is_own && self.read.is_none() {
             (self.cursor, self.failures) = (Some(cursor), 0);
         }
         is_own
     }
 
-    pub fn on_stream_end(&mut self, cx: &mut Cx<E>, ticket: Ticket) {
+    pub fn on_stream_end(&mut self, cx: &mut Cx<E>, ticket: Ticket, refusal: Option<E>) {
         if self.stream.take_if(|it| *it == ticket).is_some() {
+            self.hold_up = refusal;
             self.pause(cx);
         }
     }

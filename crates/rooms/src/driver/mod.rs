@@ -274,6 +274,11 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).is_some_and(Space::is_catching_up)
     }
 
+    /// Why it cannot begin to follow the room.
+    pub fn hold_up(&self, room: RoomId) -> Option<&E> {
+        self.spaces.get(&room)?.hold_up()
+    }
+
     /// Whether it has [read](Output::HasRead) the room since the start.
     pub fn has_read(&self, room: RoomId) -> bool {
         self.spaces.get(&room).is_some_and(|space| space.has_read)
@@ -412,7 +417,14 @@ impl<E: Clone> Driver<E> {
 
     pub fn on_stream_end(&mut self, ticket: Ticket) {
         if let Some((feed, cx)) = self.feed(ticket.source) {
-            feed.on_stream_end(cx, ticket);
+            feed.on_stream_end(cx, ticket, None);
+        }
+    }
+
+    /// The same, if the network has refused it.
+    pub fn on_stream_refused(&mut self, ticket: Ticket, refusal: E) {
+        if let Some((feed, cx)) = self.feed(ticket.source) {
+            feed.on_stream_end(cx, ticket, Some(refusal));
         }
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Space<E> {
     pub expiry: Expiry,
     /// All its topics have been read since the start.
     pub has_read: bool,
+    /// As its users were last told.
+    is_held_up: bool,
 }
 
 pub(super) struct MessageTopic<E> {
@@ -57,6 +59,7 @@ impl<E: Clone> Space<E> {
             next_upkeep: Instant(0),
             expiry: Expiry::default(),
             has_read: false,
+            is_held_up: false,
             room,
         };
         space.add_topics(cx);
@@ -96,6 +99,11 @@ impl<E: Clone> Space<E> {
     /// Whether a read is under way that may bring messages from before those that have just come.
     pub fn is_catching_up(&self) -> bool {
         self.topics.values().any(|it| it.open_until.is_some() && it.feed.is_catching_up())
+    }
+
+    pub fn hold_up(&self) -> Option<&E> {
+        let mut feeds = self.topics.values().map(|it| &it.feed).chain([&self.log]);
+        feeds.find_map(|it| it.hold_up.as_ref())
     }
 
     pub fn is_deserted(&self) -> bool {
@@ -143,6 +151,10 @@ impl<E: Clone> Space<E> {
                 self.has_read = true;
                 cx.push(Output::HasRead(self.room.id));
             }
+        }
+        if self.is_held_up != self.hold_up().is_some() {
+            self.is_held_up = !self.is_held_up;
+            cx.push(Output::RoomChanged(self.room.id));
         }
         for part in self.room.take_unsaved() {
             cx.save(Slot::Room(self.room.id, part), self.room.save(part));

@@ -150,7 +150,7 @@ impl Engine {
 
     /// Whether the node has read the room, and knows of nothing that holds up what is new there.
     fn is_live(&self, room: RoomId) -> bool {
-        self.driver.has_read(room) && self.uplink.hold_up(room).is_none()
+        self.driver.has_read(room) && self.hold_up(room).is_none()
     }
 }
 

@@ -106,11 +106,17 @@ impl Engine {
             left: standing == Some(Standing::Left),
             held_up: match standing {
                 Some(Standing::Unknown) => self.driver.room(me, id).err().map(|it| it.to_string()),
-                _ => self.uplink.hold_up(id).map(|reason| reason.to_string()),
+                _ => self.hold_up(id),
             },
             notify: Some(account.level(id)),
             counts,
         }
+    }
+
+    /// Why what is new in the room does not come.
+    pub fn hold_up(&self, room: RoomId) -> Option<String> {
+        let interruption = self.uplink.hold_up(room).map(|reason| reason.to_string());
+        interruption.or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
     }
 
     pub fn members(

@@ -270,7 +270,11 @@ impl Uplink {
             (Reply::Subscribed(Ok(cursor)), Work::Follow) => {
                 return driver.on_event(ticket, None, cursor.encode());
             }
-            (Reply::Event(_) | Reply::Subscribed(Err(_)), Work::Follow) => {
+            (Reply::Subscribed(Err(reason)), Work::Follow) => {
+                self.unfollow(ticket);
+                driver.on_stream_refused(ticket, refused(reason));
+            }
+            (Reply::Event(_), Work::Follow) => {
                 self.unfollow(ticket);
                 driver.on_stream_end(ticket);
             }
