@@ -56,6 +56,7 @@ pub enum Found {
 pub struct Backlog {
     /// The subscription that started it, in whose user's name it reads.
     starter: (Call, Arc<User>),
+    after: Cursor,
     pages: u32,
     memory: Vec<Lease>,
 }
@@ -71,7 +72,8 @@ impl Hub {
         let (now, after) = (Instant::now(), seeker.cursor.clone().common());
         let state = &mut *self.state.lock();
         let place = state.find(topic, seeker, &after).or_else(|| {
-            let may_start = std::mem::take(&mut seeker.may_start) && state.wants_feed(topic);
+            let may_start =
+                std::mem::take(&mut seeker.may_start) && state.wants_feed(topic, &after);
             may_start.then(|| (self.start(state, now, topic, after, (call, user.clone())), 0))
         });
         let waited_at = seeker.waits_at;
@@ -109,7 +111,8 @@ impl Hub {
     ) -> u64 {
         let (number, feed) = state.add(topic, Source::Reading, &self.tails);
         feed.tail.push(now, Cause::Brought, after.clone());
-        feed.backlog = Some(Box::new(Backlog { starter, pages: 0, memory: Vec::new() }));
+        feed.backlog =
+            Some(Box::new(Backlog { starter, after: after.clone(), pages: 0, memory: Vec::new() }));
         let resume = Command::Resume { topic: topic.clone(), after };
         self.read_on(number, feed, Some(resume.into()));
         number
@@ -184,8 +187,12 @@ impl State {
     }
 
     /// Counts a cursor that fits no feed of `topic`. Returns whether to start one from there.
-    fn wants_feed(&mut self, topic: &Topic) -> bool {
+    fn wants_feed(&mut self, topic: &Topic, after: &Cursor) -> bool {
         let Some(known) = self.topics.get_mut(&topic.id()) else { return true };
+        // The rest of a crowd may come just after its read has failed, and would fare no better.
+        if known.feeds.iter().any(|it| self.feeds[it].has_read_in_vain(after)) {
+            return false;
+        }
         known.misses += 1;
         let has_one = known.feeds.iter().any(|it| self.feeds[it].can_be_joined());
         known.feeds.len() < MAX_FEEDS && (!has_one || known.misses.is_multiple_of(MISSES_A_FEED))
@@ -196,6 +203,10 @@ impl Feed {
     /// Whether a subscriber with a cursor can listen to it, now or later.
     fn can_be_joined(&self) -> bool {
         self.source != Source::Stopped && !self.tail.is_spoiled()
+    }
+
+    fn has_read_in_vain(&self, after: &Cursor) -> bool {
+        self.tail.is_spoiled() && self.backlog.as_ref().is_some_and(|it| it.after == *after)
     }
 
     fn serve(
