@@ -20,3 +20,5 @@
 **What is left.** The emptied stores still wait for the unreadable message, so the group refuses until the sector reads or its operators run `give-up`. The case `bad_sector_stops_refill` stays open for that.
 
 **A wrong guess.** That case passed at first, but so it did without the fix: small fetches read the page cache by a raw system call, which goes round the preloaded fault. On tmpfs they cannot.
+
+**The test was wrong at first,** and failed in 17 of 40 runs under load. Its fault was at one offset of every file in the log. When the log had begun a second segment, there were two bad sectors, and rightly 28 of 30 messages were copied. It now names one segment, and has the same bound: 0 of 40 fail. The guess had been a source that the merge drops too soon.

@@ -229,7 +229,10 @@ fn a_bad_sector_under_a_last_copy_keeps_no_other_message_from_being_copied() {
     // A start reads all of the last segment, so the sector goes bad after it.
     stores.start(0);
     stores.network.await_output(&at(0, "status"), |_| true);
-    stores.fail("sector", memory.path().to_str().unwrap());
+    // There may be several segments, and only one is to have a bad sector.
+    let files = fs::read_dir(memory.path().join("log")).unwrap().map(|it| it.unwrap().path());
+    let segment = files.max_by_key(|it| it.metadata().map_or(0, |it| it.len())).unwrap();
+    stores.fail("sector", segment.to_str().unwrap());
     (1..3).for_each(|n| stores.start(n));
     let lacking = |held: &str| sent.iter().filter(|id| !held.contains(*id)).count();
     for n in 1..3 {
