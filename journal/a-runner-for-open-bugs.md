@@ -7,7 +7,7 @@
 | Any exit with 1 is the expected failure | In the first run, 5 of 130 exited so without reaching their case. One was a `NameError`, since ruff had removed an import that a `*` passed on. |
 | Every open case must show its bug | 5 more passed in that run. Even one miss in 500 for each case would fail a quarter of all runs. |
 | Rerun those that miss | It hides the faults that show only sometimes. |
-| **A pattern for each case's last line; a fifth of the open ones may miss** | Chosen. A broken driver or a missing program makes many miss at once. A mended case must pass, unless its set-up lost a race that its row names: `removal_in_a_partition` does in most runs since its fix, so that rests on its test in Rust. |
+| **A pattern for each case's last line; a fifth of the open ones may miss** | Chosen. A broken driver or a missing program makes many miss at once. A mended case must pass. If its set-up loses a race that its row names, it is set up again, up to six times in all. At first that was a miss too, and `removal_in_a_partition` missed in most runs. |
 
 **Cost.** A single open case can rot, and CI only lists it. `--strict` finds those.
 

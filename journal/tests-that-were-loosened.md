@@ -54,7 +54,7 @@ It covers fdb2130 to cea9723, and was made by a model that wrote none of those c
 | `without_three_copies_there_is_a_refusal_and_no_echo` | allows one notice after the refusal | Right: see [a refused message](a-refused-message-that-others-saw.md). An echo still fails it. |
 | the clients' tests of a greeting that waited | two that agree no longer set the clock back | Right: the old tests demanded [the bug](a-greeting-that-waited.md). |
 | `five_full_stores_are_ready…` | waited 660 s, after one seed had failed at 120 | Looser. The 120 s are restored, and pass since [a later fix](adding-to-full-stores.md#a-full-home-named-no-chapter) or by its shift of timing. |
-| `three_of_four_that_were_stopped_cleanly…` | is expected to fail, unchanged. Its form with a reboot, and a test of the note in memory, are gone. | Right: [that fix is undone](clean-stops-beside-a-dead-store.md), and a reboot makes no difference now. |
+| `three_of_four_that_were_stopped_cleanly…` | is expected to fail, unchanged. Its form with a reboot, and a test of the note in memory, are gone. | Right: [that fix is undone](clean-stops-beside-a-dead-store.md), and a reboot made no difference then. Today it passes, and only the form with a reboot is expected to fail. |
 | `two_restored_stores_of_four…` | the fourth is excused first, and half the runs have no second stop | Right: three no longer go on without that, and it is the case that gave holes. |
 | `one_machines_strangers_leave_places…`, `a_retry_from_before_the_upgrade…`, the clients' tests of repeats, `readers/anchors.rs`, the tests of offers, the store's model, the check with another network's folder | followed their code | As strict, or stricter. |
 
@@ -154,7 +154,7 @@ It covers all since 251dc86, with the two tables above, and was made by a model 
 | `a_partial_page_over_chapters_is_whole_though_keepers_fall_silent_as_their_group_changes` | no longer counts a page that ends early and says `more` | Right: such a page has no hole, and must have exactly the newest messages. It does not read on from there. |
 | `naming_a_live_message_skips_nothing_though_one_part_of_the_stream_was_seconds_behind` | unchanged, but it now passes by the path that skips refused pages | It would have passed if all were refused. About 4% are, and it now allows a tenth. |
 | `many_unmet_partners_are_called…` | after a day its partners answer knocks | Right: the promise is about partners that can be reached. It no longer times the calls to silent ones, which `an_old_disks_checkpoints_agree_within_ten_seconds_of_a_heal_that_comes_days_after_the_start` does by their effect. |
-| `sybils_that_serve_under_ever_new_keys…` | they have 1 or 32 addresses | Right: the rest is still expected to fail, as `so_do_sybils_with_ever_new_addresses`. |
+| `sybils_that_serve_under_ever_new_keys…` | they have 1 or 32 addresses | Right: the rest is still expected to fail, today as `sybils_that_serve_from_ever_new_addresses…`. |
 | `a_guest_expects_no_more…` | is handed the keeper's word, and must be within 30% in three cases | Stricter. `a_guest_learns_what…` shows that the word arrives. |
 | `the_meeting_does_not_bring…` | allowed no old message on a stream, failed, and now allows two | **Bent.** The first form was right. [The cause](a-stream-at-a-meeting.md#one-old-message-now-and-then) has since been mended, and it allows none again. |
 | `a_resumed_stream_reads_again…` | has no loss, eight seeds, and publishes 20 ms later | The old set-up was wrong: its two publishes raced the page. But **loss was also taken from the case that publishes nothing**, which had no race. That case is restored, and `under_loss_what_comes_meanwhile…` has the other under loss. Both pass. |
@@ -203,7 +203,7 @@ The other tests that lost their mark changed at most their set-up, but for the f
 
 | test | what had happened | verdict |
 |---|---|---|
-| `catching_up_gives_what_was_stamped_before…`, `catching_up_by_time…`, and the simulator's readers that name a message | They join first. | One who was not joined on that node got the late messages, and now gets a warning. That is the cost of [the trail](a-trail-for-irc.md). Two new tests that are expected to fail, `naming_a_fast_message_seen_elsewhere…`, show a skip with no warning. |
+| `catching_up_gives_what_was_stamped_before…`, `catching_up_by_time…`, and the simulator's readers that name a message | They join first. | One who was not joined on that node got the late messages, and now gets a warning. That is the cost of [the trail](a-trail-for-irc.md). Two new tests, `naming_a_fast_message_seen_elsewhere…`, showed a skip with no warning. Neither is expected to fail today. |
 | `what_keepers_have_copied_since_the_named_message…` | Its bound of 3 s moved from the first answer to the next. | A run showed first answers that repeat up to 17 s. They are now bounded at 20 s, which is fitted to that run. The old bound was for one who had the message from history. |
 | `one_keeper_alone_can_spare_no_span_nor_keep_four_from_sparing_one` | deleted with its mechanism | `new_stores_spare_no_span…` stays. No successor was found for the second half: one source's outline can bring a warning in vain. |
 | `a_network_that_an_earlier_release_ran…` | Its admin shows the node's files as well as the token. | It follows the design: a lone node cannot read its revocations. |
@@ -307,7 +307,7 @@ The rows that only their author had checked, just above, are as described.
 
 **Expected failures.** The 19 that the simulator had gained by f47ec18f were run, and each fails for its stated reason. The rest were only read.
 
-**Weaker than it looks.** `a_cursor_that_a_power_cut_took…` drops only a transaction that was not committed, so no test fails if the timeline stops syncing.
+**Weaker than it looks.** `a_cursor_that_a_power_cut_took…` drops only a transaction that was not committed, so no test failed if the timeline stopped syncing. That has [been mended](fixes-of-rooms-applied-again.md).
 
 **Found in the product, and mended by its authors.**
 
@@ -331,9 +331,9 @@ It covers 244e1f9b to d7573518, and ae9c34e8, and was made by a model that wrote
 | the other tests no longer expected to fail | lost only that mark | Stricter. |
 | the trials' excuse for growth | covers only catch-ups, within 3 s of a new place | Narrower in what it excuses, but still looser than having none. |
 | the trials' record of a loss | is no longer dropped because an earlier fault is over | It excuses more waits, rightly: the loss was real. |
-| the golden bytes | were written anew | **They no longer pin the wire of 244e1f9b.** |
+| the golden bytes | were written anew | They no longer pinned the wire of 244e1f9b. That was undone, and [releases are now pinned for good](released-formats-are-pinned.md). |
 
-**Found in the product, and not mended.** No release has notes or levels, so the first three touch only unreleased builds.
+**Found in the product.** That work was taken back. It returned without these faults, in [the notes](notes-that-clear-more.md) and [the rooms](fixes-of-rooms-applied-again.md).
 
 - `Expired`, `Outline` and `Question::Expired` changed their bytes under the same protocol number. A node of 244e1f9b links, but the two cannot read each other's notes, in a page or at the end of a catch-up.
 - `Expired` is also in the log's manifest, its notes and the saved floors. Those of 244e1f9b do not decode, and its manifest counts as damaged.
@@ -344,4 +344,16 @@ Among nodes of one build, no new way was found to lose a message, hide an expiry
 
 ## Backups in an idle room
 
-`an_idle_room_of_ten_nodes…` met its 40 publishes a retention only because backups were never renewed (N28). That limit, and its 25,000 bytes, now cover the log alone. Other topics may take 20 more publishes, with no limit on their bytes.
+`an_idle_room_of_ten_nodes…` met its 40 publishes a retention only because backups were never renewed (N28). That limit, and its 25,000 bytes, now cover the log alone. All other publishes must be the accounts' backups: at most 20, and 5,000 bytes.
+
+## Guards that a review found too weak
+
+A model that had written none of them read the guards that came after 0.3.0.
+
+| guard | what was weak | outcome |
+|---|---|---|
+| `.ci/run` | A lane that was killed left no line, and the run passed. | Each part needs a line. |
+| the golden bytes | Any value could move into any list or field. The two files that 0.3.0 came with were replaced. | The one variant that grew is named. The files are back and checked, beside the new ones. |
+| `restore_meets_hot_journal` | dropped, since the new format has no journal | Restored: the killed node is 0.3.0. |
+| `failed_sign_up_burns_link` | failed writes stood in for a full disk | `failed_sign_up_on_full_disk` has the full disk again. |
+| mended cases that need a race | One could lose it in every run. | It is set up again, and six losses fail the run. `removal_in_a_partition` now spreads its removals around the cut. |

@@ -14,6 +14,8 @@ ROOT = Path(__file__).resolve().parents[2]
 LATEST = "3d626c98"
 # Each has a folder for each release, with what that stored or sent.
 KEPT = ["crates/node/tests/releases", "crates/sim/tests/golden"]
+# Those that 0.3.0 came with.
+OWN_PINS = ["crates/sim/tests/golden/frames.txt", "crates/sim/tests/golden/findings.txt"]
 
 
 def git(*arguments: str | Path) -> bytes:
@@ -21,11 +23,12 @@ def git(*arguments: str | Path) -> bytes:
 
 
 def rewritten() -> Iterator[str]:
-    """The files of a release that differ from the commit which brought their folder."""
-    for folder in (it for parent in KEPT for it in (ROOT / parent).iterdir() if it.is_dir()):
-        since = git("rev-list", "--reverse", f"{LATEST}..HEAD", "--", folder).decode().split()
-        first = LATEST if git("ls-tree", LATEST, folder) else [*since, "HEAD"][0]
-        for name in git("diff", "--name-only", first, "--", folder).decode().split():
+    """The files of a release that differ from the commit which brought them or their folder."""
+    folders = [it for parent in KEPT for it in (ROOT / parent).iterdir() if it.is_dir()]
+    for path in [*folders, *(ROOT / it for it in OWN_PINS)]:
+        since = git("rev-list", "--reverse", f"{LATEST}..HEAD", "--", path).decode().split()
+        first = LATEST if git("ls-tree", LATEST, path) else [*since, "HEAD"][0]
+        for name in git("diff", "--name-only", first, "--", path).decode().split():
             yield f"{name} has changed, but what a release wrote is never written anew"
 
 

@@ -70,7 +70,8 @@ impl Fact {
 }
 
 impl Account {
-    pub(crate) fn backup(&self, network: &Network) -> Topic {
+    /// The topic of its backup.
+    pub fn backup(&self, network: &Network) -> Topic {
         network.topic(&("backup", self.backup_key()))
     }
 

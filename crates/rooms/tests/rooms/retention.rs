@@ -81,11 +81,17 @@ fn an_idle_room_of_ten_nodes_takes_few_publishes_a_retention() {
     let (mut world, all) = World::of(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"]);
     let room = world.room(Kind::Private, &all);
     let log = world.account(all[0]).rooms[&room].address.log(world.network()).id();
+    let backups = all.map(|it| world.account(it).backup(world.network()).id());
+    let backed_up = backups.map(|it| world.topics.get(&it).map_or(0, Vec::len));
     let before = (world.topics[&log].len(), world.traffic().0);
     world.run(4 * RETENTION);
     let renewals = &world.topics[&log][before.0..];
     let others = world.traffic().0 - before.1 - renewals.len();
     assert!(others <= 4 * 2 * all.len(), "each account's backup takes two a retention");
+    let backups = backups.iter().zip(backed_up).flat_map(|(it, old)| &world.topics[it][old..]);
+    assert_eq!(backups.clone().count(), others, "something else is published");
+    let bytes = backups.map(|it| it.message.payload.len()).sum::<usize>() / 4;
+    assert!(bytes <= 500 * all.len(), "backups take {bytes} bytes");
     let (publishes, bytes) =
         (renewals.len() / 4, renewals.iter().map(|it| it.message.payload.len()).sum::<usize>() / 4);
     println!("{publishes} publishes and {bytes} bytes");

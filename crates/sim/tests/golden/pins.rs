@@ -3,7 +3,7 @@
 //! Each release has a folder, in whose files a line is an encoding in hex and its value in JSON.
 //! At a release, `PIN=COMMIT cargo test --workspace released_` writes the next folder. It is never
 //! changed again, which `tools/check/releases.py` checks against git's history. To rename a field,
-//! keep its old name with `#[serde(rename)]`.
+//! keep its old name with `#[serde(rename)]`. The two files beside the folders are those that 0.3.0 came with.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -15,6 +15,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 const DRAWS: usize = 6_000_000;
+/// The variants whose only field has become one of several, and where that now is.
+const GROWN: &[(&str, &str)] = &[("Expired", "/parts")];
 
 /// A value that was decoded, and what this build encodes it as.
 pub struct Decoded {
@@ -36,12 +38,11 @@ fn json(value: &impl Serialize) -> Value {
 /// Whether `now` is `then`, but for further fields.
 fn covers(now: &Value, then: &Value) -> bool {
     match (now, then) {
-        // A variant's only field has become the first of several.
-        (Value::Array(now), then) if now.len() > 1 && covers(&now[0], then) => true,
-        (Value::Object(now), Value::Array(_)) => now.values().any(|now| covers(now, then)),
-        (Value::Object(now), Value::Object(then)) => {
-            then.iter().all(|(name, then)| now.get(name).is_some_and(|now| covers(now, then)))
-        }
+        (Value::Object(now), Value::Object(then)) => then.iter().all(|(name, then)| {
+            let mut places = GROWN.iter().filter(|it| it.0 == name).map(|it| it.1).chain([""]);
+            let at = |place| now.get(name)?.pointer(place);
+            places.any(|place| at(place).is_some_and(|now| covers(now, then)))
+        }),
         (Value::Array(now), Value::Array(then)) => {
             now.len() == then.len() && now.iter().zip(then).all(|(now, then)| covers(now, then))
         }
@@ -121,7 +122,8 @@ pub fn check(
     }
     let folders = releases.read_dir().unwrap().map(|it| it.unwrap().path());
     let files = folders.filter(|it| it.is_dir()).map(|it| fs::read_to_string(it.join(file)));
-    let pinned: String = files.map(Result::unwrap).collect();
+    let own = fs::read_to_string(releases.join(file)).ok();
+    let pinned: String = files.map(Result::unwrap).chain(own).collect();
     assert!(!pinned.is_empty());
     for (hex, then) in pinned.lines().map(|it| it.split_once(' ').unwrap()) {
         let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
