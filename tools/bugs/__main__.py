@@ -10,12 +10,13 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from textwrap import indent
 
 from . import sandbox
 from .lanes import side_by_side
-from .table import HERE, Case, Outcome, State, failures, last_line, load
+from .table import HERE, Case, Outcome, State, failures, first_fair, last_line, load
 
 
 def arguments() -> argparse.Namespace:
@@ -71,7 +72,7 @@ def main() -> int:
         print(f"{report}\n{indent(said, '    ')}\n", end="", flush=True)
         return outcome
 
-    outcomes = side_by_side(cases, sorted(os.sched_getaffinity(0)), run)
+    outcomes = side_by_side(cases, sorted(os.sched_getaffinity(0)), lambda *it: first_fair(partial(run, *it)))
     failed = failures(outcomes, args.strict)
     for case, outcome in outcomes.items():
         if not case.expects(outcome):

@@ -2,11 +2,13 @@
 
 import re
 import tomllib
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+SET_UPS = 6
 
 
 class State(Enum):
@@ -64,6 +66,11 @@ class Case:
                 return outcome is Outcome.PASSED
 
 
+def first_fair(run: Callable[[], Outcome]) -> Outcome:
+    """Sets a case up again if it has lost its race. Any other outcome is final."""
+    return next((it for it in (run() for _ in range(SET_UPS)) if it is not Outcome.UNLUCKY), Outcome.UNLUCKY)
+
+
 def last_line(output: str) -> str:
     return output.strip().rpartition("\n")[2]
 
@@ -76,15 +83,10 @@ def load() -> list[Case]:
 def failures(outcomes: dict[Case, Outcome], is_strict: bool) -> list[Case]:
     """The cases that fail the run.
 
-    A mended case must pass, unless its set-up lost a race that its row names. An open one can lose a race in any way.
-    Those are misses. More than one in five of either kind means that the drivers or the table are out of date.
+    A mended case must pass. An open one can lose a race in any way, which is a miss. More than one in five means that
+    the drivers or the table are out of date.
     """
-    failed = []
-    for is_mended in (True, False):
-        cases = [it for it in outcomes if (it.state is State.MENDED) == is_mended]
-        unexpected = [it for it in cases if not it.expects(outcomes[it])]
-        if is_strict or len(unexpected) > len(cases) // 5:
-            failed += unexpected
-        elif is_mended:
-            failed += [it for it in unexpected if outcomes[it] is not Outcome.UNLUCKY]
-    return failed
+    unexpected = [it for it in outcomes if not it.expects(outcomes[it])]
+    misses = [it for it in unexpected if it.state is not State.MENDED]
+    allowed = 0 if is_strict else sum(it.state is not State.MENDED for it in outcomes) // 5
+    return [it for it in unexpected if it not in misses or len(misses) > allowed]

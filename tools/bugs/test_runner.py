@@ -12,7 +12,7 @@ from pathlib import Path
 
 from . import sandbox
 from .lanes import CAPACITY, side_by_side
-from .table import HERE, Case, Outcome, State, failures, load
+from .table import HERE, Case, Outcome, State, failures, first_fair, load
 
 
 def case(state: State, name: str = "case", weight: int = 1) -> Case:
@@ -42,7 +42,13 @@ class Verdicts(unittest.TestCase):
         mended = case(State.MENDED)
         others = {case(State.MENDED, str(number)): Outcome.PASSED for number in range(100)}
         failing = [it for it in Outcome if failures({**others, mended: it}, is_strict=False)]
-        self.assertEqual(failing, [Outcome.SHOWED, Outcome.NOT_REACHED])
+        self.assertEqual(failing, [Outcome.SHOWED, Outcome.NOT_REACHED, Outcome.UNLUCKY])
+
+    def test_only_a_lost_race_is_run_again_and_not_for_ever(self) -> None:
+        for outcome in Outcome:
+            runs = iter([Outcome.UNLUCKY, outcome, Outcome.PASSED])
+            self.assertIs(first_fair(runs.__next__), Outcome.PASSED if outcome is Outcome.UNLUCKY else outcome)
+        self.assertIs(first_fair(lambda: Outcome.UNLUCKY), Outcome.UNLUCKY)
 
     def test_a_bug_that_shows_sometimes_need_only_be_reached(self) -> None:
         failing = [it for it in Outcome if failures({case(State.SOMETIMES): it}, is_strict=True)]

@@ -4,7 +4,7 @@ Ada's node, one of five stores, is cut off just as she removes Cy. The removal a
 and she gets 503. Her node believes them, and a minute later stops following the room's old topic: it reads that once
 more, as the partition ends, and never again. The others hear of the removal a second or two after that, and until
 then Bob's messages go to the old topic. Ada's whole pages and `updates` lack them.
-Round trips of 300 ms make it easy to hit the moment between the removal's read and its publish.
+Round trips take 300 ms and the rooms' removals begin within 600 ms, so the cut falls between the read and the publish of some.
 
 --control: the partition begins a second before the removal, which fails in the same way.
 """
@@ -28,12 +28,16 @@ with network() as net:
     time.sleep(8)
     cursor = ada.do("me")["cursor"]
 
-    threading.Timer(0.15, cut, (net, [stores[4]], "to ")).start()  # what is on its way still arrives
-    threading.Timer(0.6, cut, (net, [stores[4]])).start()
-    time.sleep(1 if CONTROL else 0)
-    tries = each(lambda room: ada.call("remove", room=room, who=cy.id)[0], rooms)
-    need(set(tries) == {503}, f"set-up: the removals got {tries}")
-    believed = sum(len(ada.do("members", room=room)["members"]) == 2 for room in rooms)
+    threading.Timer(0.6, cut, (net, [stores[4]], "to ")).start()  # what is on its way still arrives
+    threading.Timer(1.05, cut, (net, [stores[4]])).start()
+    time.sleep(2 if CONTROL else 0)
+
+    def remove(room):
+        time.sleep(0.6 * rooms.index(room) / ROOMS)
+        return ada.call("remove", room=room, who=cy.id)[0]
+
+    failed = [room for room, status in zip(rooms, each(remove, rooms)) if status == 503]
+    believed = sum(len(ada.do("members", room=room)["members"]) == 2 for room in failed)
     need(CONTROL or believed, "set-up: no removal reached Ada's own disk")
 
     over = threading.Event()
