@@ -11,3 +11,5 @@
 **Tests.** `a_start_needs_no_room_for_a_second_copy`, and the script.
 
 **Cost.** None.
+
+**Wrong guess.** That this was all. The script still failed, since each start saved a cursor for each of 1,200 inboxes, and that filled the disk. An inbox's cursor is now saved only with a message.

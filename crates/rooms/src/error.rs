@@ -35,6 +35,8 @@ pub enum Error<E> {
     Role,
     #[error("too many void removals of that account are in the way; retry when they have expired")]
     Overruled,
+    #[error("a moderator's removal or purge has voided that message")]
+    Void,
     #[error("make somebody else an owner first")]
     LastOwner,
     #[error("the room shows nothing from this node, which is uninvited or revoked")]

@@ -133,6 +133,11 @@ impl Person {
         self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
+    /// That of one of their grants, held or ended.
+    pub fn rank_under(&self, grant: Option<RecordId>) -> Option<Rank> {
+        self.grants.iter().find(|it| it.id == grant).map(|it| it.rank)
+    }
+
     pub fn beaten(&self) -> &Ids {
         &self.beaten
     }
@@ -258,11 +263,12 @@ impl Roster {
         self.people.iter().filter_map(|(id, person)| Some((*id, person.role()?)))
     }
 
-    /// Whether they are a member, or were one and left of their own will.
+    /// Whether they are a member, or were one and left of their own will. Only grants decide, since the
+    /// lifting of a ban may be sealed under a key that takes their word to get.
     pub fn is_in_good_standing(&self, id: AccountId) -> bool {
         let person = self.person(id);
-        let was_member = person.grants.iter().any(|it| it.rank.role != Role::Link);
-        self.has_member(id) || (was_member && person.expulsions().is_empty())
+        let is_own = |end| person.removals[end].by.is_none();
+        person.grants.iter().any(|it| it.rank.role != Role::Link && it.ends.iter().all(is_own))
     }
 
     pub fn has_member(&self, id: AccountId) -> bool {

@@ -111,6 +111,8 @@ pub struct Ticket {
     /// No two of one driver are equal.
     pub number: u64,
     pub(crate) source: Source,
+    /// Who pays for a read that a call has begun.
+    pub(crate) caller: Option<AccountId>,
 }
 
 impl Ticket {

@@ -9,7 +9,7 @@ use super::Cx;
 use super::api::Source;
 use crate::crypto::Secret;
 use crate::packet::{self, Item};
-use crate::record::{Act, Change, Ids, Presence, Signed};
+use crate::record::{Act, Change, Ids, Post, Presence, Signed};
 use crate::roster::Roster;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Room};
 
@@ -66,6 +66,8 @@ pub(super) struct Draft<'a, E> {
     pub first: Vec<Publish>,
     pub last: Vec<Publish>,
     pub first_round: Option<FirstRound>,
+    /// A message that goes out before the log has been read for it.
+    pub unverified: Option<Box<Signed<Post>>>,
 }
 
 impl Room {
@@ -91,6 +93,7 @@ impl<'a, E> Draft<'a, E> {
             first,
             last,
             first_round: None,
+            unverified: None,
         }
     }
 

@@ -6,6 +6,7 @@ use base::{Instant, Now, Topic};
 
 use super::api::{Output, Page, Source, Ticket};
 use super::{Cx, Slot};
+use crate::AccountId;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u32 = 3;
@@ -29,6 +30,7 @@ pub(super) enum Need {
 struct Start {
     number: u64,
     at: Now,
+    caller: Option<AccountId>,
 }
 
 pub(super) struct Feed<E> {
@@ -41,6 +43,8 @@ pub(super) struct Feed<E> {
     whole: Option<Start>,
     /// The last failure, numbered among tickets and requests.
     failure: Option<(u64, E)>,
+    /// The same for a read that its payer could not afford, which fails nobody else's request.
+    unpaid: Option<(u64, E, Option<AccountId>)>,
     /// Why its first read, or the start of its stream, keeps failing.
     pub hold_up: Option<E>,
     failures: u32,
@@ -51,7 +55,19 @@ impl<E: Clone> Feed<E> {
     pub fn new(source: Source, topic: Topic) -> Self {
         let (cursor, read, stream, whole, failure, hold_up, failures, retry_at) =
             Default::default();
-        Self { source, topic, cursor, read, stream, whole, failure, hold_up, failures, retry_at }
+        Self {
+            source,
+            topic,
+            unpaid: None,
+            cursor,
+            read,
+            stream,
+            whole,
+            failure,
+            hold_up,
+            failures,
+            retry_at,
+        }
     }
 
     pub fn has_been_read(&self) -> bool {
@@ -60,7 +76,7 @@ impl<E: Clone> Feed<E> {
 
     /// Whether its first read has yet to end or to fail.
     pub fn is_catching_up(&self) -> bool {
-        self.whole.is_none() && self.failure.is_none()
+        self.whole.is_none() && self.failure.is_none() && self.unpaid.is_none()
     }
 
     /// Whether `ticket` is of its stream, or of a read that goes on from a cursor.
@@ -89,7 +105,7 @@ impl<E: Clone> Feed<E> {
     pub fn freshen(&mut self, cx: &mut Cx<E>, age: Duration) -> bool {
         let is_fresh = self.was_read_within(cx, age);
         if !is_fresh && cx.now.instant >= self.retry_at {
-            self.begin(cx);
+            self.begin(cx, None);
         }
         is_fresh
     }
@@ -107,12 +123,21 @@ impl<E: Clone> Feed<E> {
 
     /// Whether `need` is met for the request with this `number`. If not, it starts a read. A read that
     /// has failed since the request came fails the request.
-    pub fn require(&mut self, cx: &mut Cx<E>, number: u64, need: Need) -> Result<bool, E> {
+    pub fn require(
+        &mut self,
+        cx: &mut Cx<E>,
+        caller: Option<AccountId>,
+        number: u64,
+        need: Need,
+    ) -> Result<bool, E> {
         let is_met = self.meets(cx, number, need);
-        match &self.failure {
+        match (&self.failure, &self.unpaid) {
             _ if is_met => {}
-            Some((failed, error)) if *failed > number => return Err(error.clone()),
-            _ => self.begin(cx),
+            (Some((failed, error)), _) if *failed > number => return Err(error.clone()),
+            (_, Some((failed, error, payer))) if *failed > number && *payer == caller => {
+                return Err(error.clone());
+            }
+            _ => self.begin(cx, caller),
         }
         Ok(is_met)
     }
@@ -123,7 +148,7 @@ impl<E: Clone> Feed<E> {
             return;
         }
         match &self.cursor {
-            _ if self.whole.is_none() => self.begin(cx),
+            _ if self.whole.is_none() => self.begin(cx, None),
             Some(after) if is_live && self.stream.is_none() => {
                 let ticket = *self.stream.insert(cx.ticket(self.source));
                 cx.push(Output::Follow { ticket, topic: self.topic.clone(), after: after.clone() });
@@ -135,8 +160,22 @@ impl<E: Clone> Feed<E> {
 
     /// Ends the stream. If it is driven again, it first reads what that had not brought.
     pub fn stop(&mut self, cx: &mut Cx<E>) {
-        cx.outputs.extend(self.stream.take().map(Output::Unfollow));
+        self.unfollow(cx);
         (self.read, self.whole) = (None, None);
+    }
+
+    pub fn unfollow(&mut self, cx: &mut Cx<E>) {
+        cx.outputs.extend(self.stream.take().map(Output::Unfollow));
+    }
+
+    pub fn on_unpaid(&mut self, cx: &mut Cx<E>, ticket: Ticket, error: E) {
+        if self.read.take_if(|it| it.0 == ticket).is_none() {
+            return;
+        }
+        if ticket.caller.is_none() {
+            self.pause(cx);
+        }
+        self.unpaid = Some((cx.number(), error, ticket.caller));
     }
 
     /// Goes back to the start of history.
@@ -196,15 +235,15 @@ impl<E: Clone> Feed<E> {
         cx.save(Slot::Cursor(self.source), self.cursor.clone().map(String::into_bytes));
     }
 
-    fn begin(&mut self, cx: &mut Cx<E>) {
+    fn begin(&mut self, cx: &mut Cx<E>, caller: Option<AccountId>) {
         if self.read.is_none() {
-            let start = Start { number: cx.number(), at: cx.now };
+            let start = Start { number: cx.number(), at: cx.now, caller };
             self.ask(cx, start);
         }
     }
 
     fn ask(&mut self, cx: &mut Cx<E>, start: Start) {
-        let ticket = cx.ticket(self.source);
+        let ticket = Ticket { caller: start.caller, ..cx.ticket(self.source) };
         self.read = Some((ticket, start));
         cx.push(Output::Read {
             ticket,

@@ -14,18 +14,20 @@ use super::api::{Action, Done, Output, Source, Ticket};
 use super::draft::{Draft, FirstRound, Publish, Stored};
 use super::feed::Need;
 use super::plan::{Listed, Next, Outcome};
-use super::space::Space;
+use super::space::{LINGER, Space};
 use super::{Accounts, Cx, FRESH};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
-use crate::record::{About, Ids};
+use crate::record::{About, Ids, Post, Signed};
 use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
-/// A private send starts the next read so long before the last one lapses, so a busy room never waits.
+/// A send starts the next read so long before the last one lapses, so a busy room never waits.
 pub(super) const READ_AHEAD: Duration = Duration::from_secs(1);
+/// What a join had read when it ran out of time is kept so long for its retry.
+const RETRY_WITHIN: Duration = Duration::from_secs(300);
 /// Of one account in one room.
 const MAX_JOBS: usize = 256;
 
@@ -38,6 +40,8 @@ pub(super) enum Task {
     Upkeep,
     /// Sees to it that these records are stored, and then gives this answer.
     Confirm(Ids, Done),
+    /// Answers a published message, once the log shows whether it stands.
+    Verify(Box<Signed<Post>>),
 }
 
 pub(super) struct Job<E> {
@@ -102,7 +106,9 @@ impl Side {
 impl<E> Job<E> {
     fn side(&self) -> Option<Side> {
         match self.task {
-            Task::Act(Action::Send { .. }) | Task::Confirm(_, Done::Sent(_)) => Some(Side::Sending),
+            Task::Act(Action::Send { .. }) | Task::Verify(_) | Task::Confirm(_, Done::Sent(_)) => {
+                Some(Side::Sending)
+            }
             Task::Act(Action::Leave) => Some(Side::Resigning),
             Task::Act(Action::SetRole(who, _)) if who == self.account => Some(Side::Resigning),
             _ => None,
@@ -139,7 +145,8 @@ impl<E> Job<E> {
         match (&self.task, &self.stage) {
             (_, Stage::Publishing(.., Next::PlanAgain)) => true,
             (
-                Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh),
+                Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh)
+                | Task::Verify(_),
                 _,
             ) => false,
             (_, Stage::Waiting) => self.first_round.is_some() && !self.is_half_joined(),
@@ -206,10 +213,8 @@ impl<E: Clone> Space<E> {
             Ok(all) => {
                 // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
                 let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
-                let posts = all
-                    .iter()
-                    .map(|it| &it.post)
-                    .filter(|post| takes_all || self.room.allows(post));
+                let posts = all.iter().map(|it| &it.post);
+                let posts = posts.filter(|post| takes_all || !self.room.defies_ban(post));
                 Stage::Listed(posts.map(|post| (post.id, post.author)).collect())
             }
             Err(error) => Stage::Over(Err(Error::Network(error))),
@@ -219,8 +224,12 @@ impl<E: Clone> Space<E> {
     /// What this node has published counts here once it is acknowledged, like anything that is read.
     pub fn on_published(&mut self, cx: &mut Cx<E>, ticket: Ticket, sent_at: Result<Stamp, E>) {
         let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Publishing(Some(it), ..) if it == ticket);
-        let Some(Job { stage, account, .. }) = self.jobs.iter_mut().find(awaits) else { return };
-        match (sent_at, stage, *account) {
+        let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
+        // The room may have moved meanwhile, and others may have read its old topic for the last time.
+        let is_late =
+            job.side() == Some(Side::Sending) && cx.now.instant > job.deadline + LINGER / 2;
+        match (sent_at, &mut job.stage, job.account) {
+            (Ok(_), stage, _) if is_late => *stage = Stage::Over(Err(Error::Unconfirmed)),
             (Ok(sent_at), Stage::Publishing(awaited, rest, _), payer) => {
                 let Publish { source, payload, completes, .. } =
                     rest.pop().expect("one was under way");
@@ -269,8 +278,15 @@ impl<E: Clone> Space<E> {
         for job in jobs {
             match job {
                 Job { call, account, task, stage: Stage::Over(mut result), .. } => {
-                    if matches!(task, Task::Confirm(..)) {
+                    if matches!(task, Task::Confirm(..) | Task::Verify(_))
+                        && !matches!(result, Err(Error::Void))
+                    {
                         result = result.or(Err(Error::Unconfirmed));
+                    }
+                    if self.log.cursor.is_some()
+                        && matches!(result, Err(Error::Stale | Error::Network(_)))
+                    {
+                        self.kept_until = cx.now.instant + RETRY_WITHIN;
                     }
                     finished.push(Finished { call, account, result });
                 }
@@ -340,6 +356,10 @@ impl<E: Clone> Space<E> {
                             job.task = Task::Confirm(basis, done);
                             job.begin_round(cx)
                         }
+                        Next::Verify(post) => {
+                            job.task = Task::Verify(post);
+                            job.begin_round(cx)
+                        }
                         Next::Conclude(outcome) => Stage::Over(Ok(outcome)),
                     },
                 },
@@ -366,7 +386,9 @@ impl<E: Clone> Space<E> {
     fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {
         match job.task {
             Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
-            Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) => false,
+            Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Verify(_) => {
+                false
+            }
             Task::Confirm(ref basis, _) => self.room.only_read(basis).next().is_some(),
             _ => true,
         }
@@ -379,7 +401,8 @@ impl<E: Clone> Space<E> {
         job: &Job<E>,
         account: &Account,
     ) -> Result<bool, Error<E>> {
-        let is_private = self.room.address.kind == Kind::Private;
+        let is_moderated = self.room.address.kind != Kind::Direct;
+        let caller = job.call.map(|_| job.account);
         let if_listing = |need| job.scope(&self.room).map(|_| need);
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
@@ -389,20 +412,20 @@ impl<E: Clone> Space<E> {
             {
                 return Ok(false);
             }
-            Task::Act(Action::Send { .. }) if is_private => {
+            Task::Act(Action::Send { .. }) if self.room.address.kind == Kind::Private => {
                 (Need::Within(FRESH), if_listing(Need::Any))
             }
-            Task::Act(Action::Typing) if is_private => (Need::Within(FRESH / 2), None),
+            Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, if_listing(Need::Any)),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) => (Need::New, Some(Need::New)),
-            Task::Upkeep => (Need::Within(FRESH), None),
+            Task::Upkeep | Task::Verify(_) => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
         };
-        let mut is_read = self.log.require(cx, job.since, log).map_err(Error::Network)?;
-        if is_read && is_private && matches!(job.task, Task::Act(Action::Send { .. })) {
-            _ = self.log.require(cx, job.number, Need::Within(FRESH - READ_AHEAD));
+        let mut is_read = self.log.require(cx, caller, job.since, log).map_err(Error::Network)?;
+        if is_read && is_moderated && matches!(job.task, Task::Act(Action::Send { .. })) {
+            _ = self.log.require(cx, caller, job.number, Need::Within(FRESH - READ_AHEAD));
         }
         if let Some(need) =
             messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
@@ -415,7 +438,8 @@ impl<E: Clone> Space<E> {
             };
             for topic in self.topics.values_mut() {
                 let need = if topic.open_until.is_some() { need } else { now_and_then };
-                is_read &= topic.feed.require(cx, job.number, need).map_err(Error::Network)?;
+                is_read &=
+                    topic.feed.require(cx, caller, job.number, need).map_err(Error::Network)?;
             }
         }
         Ok(is_read)

@@ -96,7 +96,7 @@ impl<E> Cx<E> {
     }
 
     fn ticket(&mut self, source: Source) -> Ticket {
-        Ticket { number: self.number(), source }
+        Ticket { number: self.number(), source, caller: None }
     }
 
     fn push(&mut self, output: Output<E>) {
@@ -295,23 +295,26 @@ impl<E: Clone> Driver<E> {
     }
 
     /// Starts a read of a private room's log. If a send would wait for that, and the last one failed, says why.
-    pub fn probe(&mut self, room: RoomId) -> Option<E> {
+    pub fn probe(&mut self, caller: AccountId, room: RoomId) -> Option<E> {
         let space =
             self.spaces.get_mut(&room).filter(|it| it.room.address.kind == Kind::Private)?;
         let (log, number) = (&mut space.log, self.cx.number());
-        _ = log.require(&mut self.cx, number, Need::New);
-        let is_fresh = log.require(&mut self.cx, number, Need::Within(FRESH)).ok()?;
+        _ = log.require(&mut self.cx, Some(caller), number, Need::New);
+        let is_fresh = log.require(&mut self.cx, Some(caller), number, Need::Within(FRESH)).ok()?;
         log.last_failure().filter(|_| !is_fresh).cloned()
     }
 
     /// The accounts for whom the topic of `ticket` is read.
     pub fn readers(&self, ticket: Ticket) -> Vec<AccountId> {
         match ticket.source {
+            _ if let Some(caller) = ticket.caller => vec![caller],
             Source::Inbox(account) | Source::Backup(account) => vec![account],
             Source::Log(room) | Source::Messages(room, _) => {
                 let (members, removed): (Vec<_>, _) =
                     self.joined(room).partition(|it| self.room(*it, room).is_ok());
-                if members.is_empty() { removed } else { members }
+                let jobs = self.spaces.get(&room).into_iter().flat_map(|it| &it.jobs);
+                let joining = jobs.filter(|it| it.is_half_joined()).map(|it| it.account);
+                joining.chain(if members.is_empty() { removed } else { members }).collect()
             }
         }
     }
@@ -399,6 +402,14 @@ impl<E: Clone> Driver<E> {
         self.receive(ticket.source, &messages);
     }
 
+    /// A read was not made, since none of its [readers](Self::readers) can pay for it.
+    pub fn on_unpaid(&mut self, ticket: Ticket, refusal: E) {
+        if let Some((feed, cx)) = self.feed(ticket.source) {
+            feed.on_unpaid(cx, ticket, refusal.clone());
+        }
+        self.on_page(ticket, Err(refusal));
+    }
+
     /// Messages after the cursor of this stream may have expired unread.
     pub fn on_expired(&mut self, ticket: Ticket) {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source)
@@ -446,7 +457,7 @@ impl<E: Clone> Driver<E> {
         while let Some(room) = self.touched.pop_first() {
             let Some(space) = self.spaces.get_mut(&room) else { continue };
             let finished = space.drive(&mut self.cx, &self.accounts);
-            if finished.is_empty() && space.is_deserted() {
+            if finished.is_empty() && space.is_deserted() && now.instant >= space.kept_until {
                 self.spaces.remove(&room).expect("it is there").close(&mut self.cx);
             }
             finished.into_iter().for_each(|job| self.finish(room, job));
@@ -459,8 +470,13 @@ impl<E: Clone> Driver<E> {
     }
 
     fn receive(&mut self, source: Source, messages: &[base::Message]) {
-        // A backup is short, and is read whole at each start.
-        self.moved.extend((!matches!(source, Source::Backup(_))).then_some(source));
+        match source {
+            // A backup is short, and is read whole at each start.
+            Source::Backup(_) => {}
+            // Each start would otherwise write a row for every account.
+            Source::Inbox(_) if messages.is_empty() => {}
+            _ => _ = self.moved.insert(source),
+        }
         let messages = messages.iter().filter(|it| it.verified);
         if let Source::Inbox(id) = source {
             let Some(account) = self.accounts.get_mut(&id) else { return };

@@ -2,6 +2,7 @@
 //! their own in the roster.
 
 mod links;
+mod undo;
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,8 @@ pub(super) enum Next {
     PlanAgain,
     /// The answer waits until these records, which it was planned on, are stored too.
     Confirm(Ids, Done),
+    /// It waits for a read of the log, which may show that this message is void.
+    Verify(Box<Signed<Post>>),
     Conclude(Outcome),
 }
 
@@ -49,9 +52,14 @@ impl<'a, E> Draft<'a, E> {
     /// No write is answered while a record that it was planned on has only been read.
     pub fn plan(&mut self, task: &Task, listed: &Listed) -> Result<Next, Error<E>> {
         let (basis, outcome) = (&self.room.unconfirmed, self.carry_out(task, listed)?);
+        if let Some(post) = self.unverified.take() {
+            return Ok(Next::Verify(post));
+        }
         match (task, &outcome) {
             // A message does not wait for a turn at the log, or a run of changes would starve it.
-            (Task::Act(_), Some(Outcome::Done(done @ Done::Sent(_)))) if !basis.is_empty() => {
+            (Task::Act(_) | Task::Verify(_), Some(Outcome::Done(done @ Done::Sent(_))))
+                if !basis.is_empty() =>
+            {
                 return Ok(Next::Confirm(basis.clone(), done.clone()));
             }
             (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh), _) => {}
@@ -75,6 +83,8 @@ impl<'a, E> Draft<'a, E> {
                 self.enter(&About::default())?
             }
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
+            Task::Verify(post) if self.room.could_send(post) => Outcome::Done(Done::Sent(post.id)),
+            Task::Verify(_) => return Err(Error::Void),
             Task::Act(Action::Leave) if !is_in => {
                 // Their removal may yet be undone.
                 self.presence(false, &Ids::new(), true);
@@ -102,7 +112,9 @@ impl<'a, E> Draft<'a, E> {
             Action::CatchUp | Action::Refresh | Action::Leave => true,
             Action::Purge(who) => who == me,
             Action::Delete(id) => listed.get(&id) == Some(&me),
-            Action::Describe { open, .. } => open == Some(true),
+            Action::Describe { open, .. } => {
+                open == Some(true) && self.cx.network.credential.is_none()
+            }
             _ => false,
         };
         self.check_heard(is_own_affair || self.room.is_open())?;
@@ -133,12 +145,18 @@ impl<'a, E> Draft<'a, E> {
             Action::SetRole(who, role) => self.set_role(who, role, listed)?,
             Action::Remove { who, ban, undo, .. } => {
                 self.outrank(who)?;
+                if undo {
+                    self.check_undo(who)?;
+                }
                 // They may know a link, and a link gets the room's keys.
                 if !self.close_links(false)? {
                     return Ok(None);
                 }
                 self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
                 self.keep_links_closed();
+                if undo {
+                    self.restore_settings()?;
+                }
             }
             Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
             Action::Purge(who) => {
@@ -181,6 +199,8 @@ impl<'a, E> Draft<'a, E> {
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
             self.publish(&post, key.is_some());
+            let is_in_doubt = room.address.kind.is_public() && room.could_send(&post);
+            self.unverified = is_in_doubt.then(|| post.clone().into());
         }
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;

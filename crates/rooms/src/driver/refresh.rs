@@ -54,7 +54,7 @@ impl<E: Clone> Driver<E> {
     fn read_for(&mut self, refresh: &mut Refresh) -> Result<(), E> {
         for source in mem::take(&mut refresh.unread) {
             if let Some((feed, cx)) = self.feed(source)
-                && !feed.require(cx, refresh.number, Need::New)?
+                && !feed.require(cx, Some(refresh.account), refresh.number, Need::New)?
             {
                 refresh.unread.push(source);
             }

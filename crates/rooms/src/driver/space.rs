@@ -16,7 +16,7 @@ use crate::room::Carrier;
 use crate::{AccountId, KeyId, Kind, Message, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
-const LINGER: Duration = Duration::from_secs(60);
+pub(super) const LINGER: Duration = Duration::from_secs(60);
 /// How often a node looks for what it should publish unasked, unless the retention is very short.
 const UPKEEP: Duration = Duration::from_secs(20);
 
@@ -40,6 +40,8 @@ pub(super) struct Space<E> {
     pub has_read: bool,
     /// As its users were last told.
     is_held_up: bool,
+    /// It stays until then, though nobody is in it.
+    pub kept_until: Instant,
 }
 
 pub(super) struct MessageTopic<E> {
@@ -60,6 +62,7 @@ impl<E: Clone> Space<E> {
             expiry: Expiry::default(),
             has_read: false,
             is_held_up: false,
+            kept_until: Instant(0),
             room,
         };
         space.add_topics(cx);
@@ -142,7 +145,11 @@ impl<E: Clone> Space<E> {
             self.upkeep(cx, accounts);
         }
         let finished = self.run_jobs(cx, accounts);
-        self.log.drive(cx, !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined));
+        if !self.accounts.is_empty() || self.jobs.iter().any(Job::is_half_joined) {
+            self.log.drive(cx, true);
+        } else if finished.is_empty() {
+            self.log.unfollow(cx);
+        }
         // The log goes first, so that nothing which it has deleted is ever shown.
         if self.log.has_been_read() && !self.accounts.is_empty() {
             self.log.watch_retention(cx, self.room.retention(&cx.network));

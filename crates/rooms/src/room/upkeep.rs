@@ -20,6 +20,13 @@ impl Room {
         let current = self.keyring.current.map(|it| it.id());
         let lasts = move |record: &&Signed<Change>| match &record.body.act {
             Act::Key(key) => Some(key.id) == current && self.roster.has_member(record.author),
+            // What a fast clock has sealed under an old key outlives the list that has that key.
+            Act::OldKeys { under, keys } => {
+                let copied = self.records[&record.id].1.sent_at;
+                Some(*under) == current
+                    && self.roster.has_member(record.author)
+                    && keys.iter().any(|(_, used)| *used > copied)
+            }
             _ => self.roster.lasting.contains(&record.id),
         };
         self.records().filter(move |it| !self.is_stored_since(it.id, due)).filter(lasts)

@@ -62,6 +62,13 @@ pub struct Member {
     pub name: Option<String>,
 }
 
+impl Kind {
+    /// Whether anybody with its link can read it.
+    pub fn is_public(self) -> bool {
+        matches!(self, Self::Public | Self::Announcements)
+    }
+}
+
 impl Room {
     /// `None` for a direct room, and until the log has been read.
     pub fn about(&self) -> Option<&About> {
@@ -123,8 +130,8 @@ impl Room {
     /// The role that `account` has, or would have by joining.
     pub(crate) fn role(&self, account: AccountId) -> Option<Role> {
         let person = self.roster.person(account);
-        let is_public = matches!(self.address.kind, Kind::Public | Kind::Announcements);
-        let anybodys = (is_public && !person.is_banned()).then_some(Role::Member);
+        let anybodys =
+            (self.address.kind.is_public() && !person.is_banned()).then_some(Role::Member);
         person.role().filter(|role| *role != Role::Link).or(anybodys)
     }
 
@@ -138,13 +145,19 @@ impl Room {
     }
 
     pub fn shows(&self, message: &Message) -> bool {
-        self.hears(&message.origin) && self.allows(&message.post)
+        self.hears(&message.origin)
+            && self.could_send(&message.post)
+            && !self.is_deleted(&message.post)
     }
 
-    /// Whether it stands, whichever node it came through.
-    pub(crate) fn allows(&self, post: &Signed<Post>) -> bool {
+    pub(crate) fn could_send(&self, post: &Signed<Post>) -> bool {
         self.roster.person(post.author).could_send(post, self.role_to_send())
-            && !self.is_deleted(post)
+    }
+
+    /// Whether its author knew of a ban that still holds. A removal that let it stay would show it.
+    pub(crate) fn defies_ban(&self, post: &Signed<Post>) -> bool {
+        !self.could_send(post)
+            && !self.roster.person(post.author).bans().is_disjoint(&post.body.after)
     }
 
     pub(crate) fn is_deleted(&self, post: &Signed<Post>) -> bool {

@@ -118,3 +118,30 @@ fn a_flood_brings_back_no_deleted_message_and_takes_none_that_a_removal_let_stay
         world.all_see(&[ada, di], room, &["stays"]);
     }
 }
+
+#[test]
+fn a_calls_reads_are_paid_by_its_caller_alone() {
+    let (mut world, [ada, eve]) = World::of(["Ada", "Eve"]);
+    let (room, bob) = (world.room(Kind::Public, &[ada]), world.add_account(eve.node, "Bob"));
+    let (join, refused) = (Request::Join(world.link(ada, room)), Err(Error::Network("over quota")));
+    world.run(SECOND);
+    world.broke.insert(eve.id);
+    assert_eq!(world.ask(eve, join.clone()), refused);
+    world.broke.clear();
+    world.enter(eve, join.clone());
+    world.broke.insert(eve.id);
+    world.start(eve, Request::In(room, Action::Refresh));
+    world.enter(bob, join);
+    assert_eq!(world.try_to(eve, room, Action::Refresh), refused);
+}
+
+#[test]
+fn the_retry_of_a_join_goes_on_with_what_the_last_try_has_read() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &[ada]);
+    let link = world.link(ada, room);
+    let log = link.address.log(world.network());
+    (0..10_000).for_each(|_| world.inject(ada.node, &log, "junk".into(), SECOND));
+    let answers = [(); 4].map(|()| world.ask(bob, Request::Join(link)));
+    assert_eq!([&answers[0], &answers[3]], [&Err(Error::Stale), &Ok(Done::Joined(room))]);
+}

@@ -115,7 +115,7 @@ fn a_private_room_holds_1000_members_and_moves_in_two_publishes() {
 }
 
 #[test]
-fn a_message_is_one_publish_and_only_a_quiet_private_room_reads_first() {
+fn a_message_is_one_publish_and_only_a_quiet_moderated_room_takes_a_read() {
     for kind in [Kind::Public, Kind::Direct, Kind::Private] {
         let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
         let room = match kind {
@@ -135,7 +135,7 @@ fn a_message_is_one_publish_and_only_a_quiet_private_room_reads_first() {
                 world.nodes[ada.node].reads - reads,
             )
         };
-        assert_eq!(cost(false), (1, 117, usize::from(kind == Kind::Private)));
+        assert_eq!(cost(false), (1, 117, usize::from(kind != Kind::Direct)));
         assert_eq!(cost(true), (1, 117, 0));
     }
 }
@@ -211,4 +211,41 @@ fn a_page_brings_a_message_that_was_imported_long_after_the_room_had_moved() {
     world.topics.get_mut(&topic).unwrap().extend(apart);
     world.act(bob, room, Action::CatchUp);
     assert_eq!(world.texts(bob, room), ["apart"]);
+}
+
+#[test]
+fn a_message_that_a_pause_has_kept_past_a_move_is_published_again_by_its_retry() {
+    let (mut world, all @ [ada, bob, eve]) = World::of(["Ada", "Bob", "Eve"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(bob, room, Action::Refresh);
+    world.nodes[bob.node].stall = 75 * SECOND;
+    let first_try = world.start(bob, Request::In(room, keyed("late")));
+    world.act(ada, room, remove(eve));
+    if world.finish(first_try).is_err() {
+        world.act(bob, room, keyed("late"));
+    }
+    world.all_see(&[ada], room, &["late"]);
+}
+
+#[test]
+fn a_newcomer_gets_the_old_keys_from_one_who_was_once_put_out() {
+    for (sanction, leaves) in [(remove as fn(_) -> _, true), (ban, false), (ban, true)] {
+        let (mut world, [ada, bob, cy, dan]) = World::of(["Ada", "Bob", "Cy", "Dan"]);
+        let room = world.room(Kind::Private, &[ada, bob, cy]);
+        world.say(ada, room, "history");
+        world.act(ada, room, sanction(bob));
+        world.act(ada, room, Action::Unban(bob.id));
+        world.admit(ada, room, bob);
+        world.act(cy, room, Action::Leave);
+        world.run(FRESH);
+        world.say(bob, room, "moved");
+        if leaves {
+            world.act(ada, room, Action::Invite(dan.id));
+            world.act(bob, room, Action::Leave);
+            world.accept(dan).unwrap();
+        } else {
+            world.admit(ada, room, dan);
+        }
+        world.all_see(&[dan], room, &["history", "moved"]);
+    }
 }

@@ -164,3 +164,72 @@ fn undoing_a_moderator_does_not_change_which_links_were_closed_last() {
         assert_eq!(world.names(ada, room), ["Ada", "Cy"], "{his}");
     }
 }
+
+#[test]
+fn an_undone_purge_gives_back_the_messages_of_one_who_has_gone_since() {
+    for leaves in [true, false] {
+        let (mut world, all @ [ada, cy, mal]) = World::of(["Ada", "Cy", "Mal"]);
+        let room = world.room(Kind::Private, &all);
+        world.act(ada, room, appoint(mal, Role::Moderator));
+        world.say(cy, room, "hers");
+        world.act(mal, room, Action::Purge(cy.id));
+        let (by, action) = if leaves { (cy, Action::Leave) } else { (ada, remove(cy)) };
+        world.act(by, room, action);
+        world.all_see(&[ada], room, &[]);
+        world.act(ada, room, undo(mal));
+        world.all_see(&[ada], room, &["hers"]);
+    }
+}
+
+#[test]
+fn an_undo_of_what_a_former_equal_did_is_refused() {
+    let (mut world, all @ [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    [cy, mal].into_iter().for_each(|who| _ = world.act(ada, room, appoint(who, Role::Moderator)));
+    world.act(mal, room, ban(bob));
+    world.act(mal, room, Action::Leave);
+    assert_eq!(world.try_to(cy, room, undo(mal)), Err(Error::Role));
+    world.act(cy, room, ban(mal));
+    world.act(ada, room, undo(mal));
+    world.run(FRESH);
+    assert_eq!(world.role(bob, room), Some(Role::Member));
+}
+
+#[test]
+fn an_undo_takes_back_the_settings_that_a_later_change_only_repeated() {
+    let (mut world, all @ [ada, mal]) = World::of(["Ada", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Owner));
+    let spam = || Some("spam".to_owned());
+    world.act(mal, room, Action::Describe { name: spam(), description: spam(), open: Some(true) });
+    let name = "the yard".to_owned();
+    world.act(
+        ada,
+        room,
+        Action::Describe { name: Some(name.clone()), description: None, open: None },
+    );
+    world.act(ada, room, undo(mal));
+    let about = world.nodes[ada.node].driver.room(ada.id, room).unwrap().about();
+    assert_eq!(about, Some(&record::About { name, ..Default::default() }));
+}
+
+#[test]
+fn an_owner_on_a_revoked_node_cannot_open_the_room_to_it() {
+    let (mut world, all @ [_, mal]) = World::of(["Ada", "Mal"]);
+    let room = world.room(Kind::Public, &[mal, all[0]]);
+    world.revoke(mal.node);
+    let open = Action::Describe { name: None, description: None, open: Some(true) };
+    assert_eq!(world.try_to(mal, room, open), Err(Error::Uninvited));
+}
+
+#[test]
+fn a_node_whose_stream_is_late_acknowledges_no_message_that_an_earlier_purge_voids() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.nodes[bob.node].lag = 60 * SECOND;
+    world.act(ada, room, Action::Purge(bob.id));
+    world.run(FRESH);
+    assert_eq!(world.try_to(bob, room, send("void")), Err(Error::Void));
+    world.say(bob, room, "later");
+    world.all_see(&[ada], room, &["later"]);
+}

@@ -265,3 +265,17 @@ fn a_newcomer_is_not_shown_a_message_that_a_fast_clock_dated_after_its_deletion(
         world.all_see(&[bob], room, &[]);
     }
 }
+
+#[test]
+fn a_private_room_admits_people_though_its_records_were_renewed_while_all_clocks_were_ahead() {
+    let (mut world, [ada, bob, eve]) = World::of(["Ada", "Bob", "Eve"]);
+    let (room, right) = (world.room(Kind::Private, &[ada, eve]), world.nodes[ada.node].clock);
+    set_clocks(&mut world, right + 40 * RETENTION);
+    world.run(60 * SECOND);
+    set_clocks(&mut world, right);
+    world.act(ada, room, remove(eve));
+    world.run(RETENTION * 3 / 2);
+    world.admit(ada, room, bob);
+    world.say(ada, room, "welcome");
+    world.all_see(&[bob], room, &["welcome"]);
+}

@@ -41,6 +41,8 @@ pub struct Node {
     pub is_cut_off: bool,
     /// How late its streams are.
     pub lag: Duration,
+    /// How long its next publish waits before it leaves.
+    pub stall: Duration,
     pub reads: usize,
     pub mishap: Option<Mishap>,
 }
@@ -82,6 +84,8 @@ pub struct World {
     pub is_stormy: bool,
     /// What pages say.
     pub told_retention: Duration,
+    /// The accounts that cannot pay for reads.
+    pub broke: BTreeSet<AccountId>,
     pub answers: BTreeMap<u64, (Answer, Instant)>,
     mint: Mint,
     events: BTreeMap<(Instant, u64), (usize, u32, Event)>,
@@ -99,6 +103,7 @@ impl World {
             topics,
             is_stormy,
             told_retention: RETENTION,
+            broke: BTreeSet::new(),
             answers,
             mint,
             events,
@@ -140,6 +145,7 @@ impl World {
             clock: DAWN,
             is_cut_off,
             lag,
+            stall: Duration::ZERO,
             reads,
             mishap: None,
         });
@@ -423,8 +429,8 @@ impl World {
                     return self.plan(index, 2 * STEP, failure);
                 }
                 mishap.iter_mut().for_each(|it| it.after -= 1);
-                let (result, there, back) =
-                    (luck.map(|()| message.key.sent_at), self.delay(), self.delay());
+                let there = std::mem::take(&mut self.nodes[index].stall) + self.delay();
+                let (result, back) = (luck.map(|()| message.key.sent_at), self.delay());
                 if luck.is_ok() || (!self.nodes[index].is_cut_off && self.rng.bool()) {
                     let late = SECOND * if luck.is_ok() { 0 } else { self.rng.u32(..20) };
                     self.plan(index, there + late, Event::Store(topic.id(), message));
@@ -432,6 +438,10 @@ impl World {
                 self.plan(index, there + back, Event::Acknowledge(ticket, result));
             }
             Output::Read { ticket, topic, after, first_only } => {
+                let readers = driver.readers(ticket);
+                if !readers.is_empty() && readers.iter().all(|it| self.broke.contains(it)) {
+                    return driver.on_unpaid(ticket, "over quota");
+                }
                 *reads += 1;
                 let (from, delay) = (after.map_or(0, |it| it.parse().unwrap()), self.delay());
                 self.plan(index, delay, Event::Read(ticket, topic.id(), from, first_only));

@@ -66,7 +66,7 @@ impl From<Error<Refusal>> for Failure {
         let code = match error {
             Network(refusal) => return refusal.into(),
             NoAccount | NoRoom | NoMember | NoInvitation | NoMessage => Code::NotFound,
-            NotMember | Closed | Banned | Role | Overruled | NotAuthor | Uninvited => {
+            NotMember | Closed | Banned | Role | Overruled | Void | NotAuthor | Uninvited => {
                 Code::Forbidden
             }
             AccountExists | LastOwner | Target | Name | Description | Full | TooMany => {
@@ -111,11 +111,18 @@ impl Engine {
             Err(Failure::Missing(read, _)) if !is_fresh => (*read, true),
             Err(failure) => return self.answer(reply, Err(failure)),
         };
+        // A public message leaves before the read that it takes could be refused.
+        if let Request::In(room, Action::Send { .. }) = request
+            && self.driver.room(asker.account, room).is_ok_and(|it| it.address.kind.is_public())
+            && let Err(refusal) = asker.may_read()
+        {
+            return self.answer(reply, Err(refusal.into()));
+        }
         // A node that is cut off would otherwise take a read's whole deadline to refuse each message.
         if let Request::In(room, Action::Send { .. }) = request
             && self.uplink.hold_up(room).is_some()
             && self.driver.room(asker.account, room).is_ok()
-            && let Some(refusal) = self.driver.probe(room)
+            && let Some(refusal) = self.driver.probe(asker.account, room)
         {
             return self.answer(reply, Err(refusal.into()));
         }

@@ -324,6 +324,7 @@ impl Engine {
         let joined = |id| Some(self.driver.account(id)?.rooms.get(&room)?.at);
         self.driver.joined(room).filter_map(joined).any(|at| match is_shown {
             true => at <= message.published + mesh::MAX_AHEAD,
+            false if !self.timeline.room(room).has_history => at < self.started,
             false => at < self.started && message.sent_at <= self.started + mesh::MAX_AHEAD,
         })
     }
@@ -382,7 +383,7 @@ impl Engine {
                 if let Err(refusal) =
                     self.uplink.read(ticket, &readers, topic, after.as_deref(), first_only)
                 {
-                    self.driver.on_page(ticket, Err(refusal));
+                    self.driver.on_unpaid(ticket, refusal);
                 }
             }
             Output::Follow { ticket, topic, after } => {

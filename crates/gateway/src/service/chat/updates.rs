@@ -79,8 +79,13 @@ impl Engine {
                 continue;
             }
             let joined = self.account(asker).rooms[&room].at;
-            let closed = self.timeline.arrival(room, asker.account, joined).map(|it| it.closed);
-            updates.rebuilt |= number != kept.number && Some(kept.number) <= closed;
+            let arrival = self.timeline.arrival(room, asker.account, joined);
+            updates.rebuilt |=
+                number != kept.number && arrival.is_some_and(|it| kept.number <= it.closed);
+            // The last of a lost file's history has numbers of this one.
+            updates.rebuilt |= after != 0
+                && self.timeline.room(room).is_inherited
+                && arrival.is_none_or(|it| kept.number <= it.number);
             bytes += self.tell(asker, after, &kept, login.is_some(), &mut told, &mut updates)?;
             if bytes >= MAX_BYTES {
                 updates.cursor = number;

@@ -80,6 +80,8 @@ impl Image {
         {
             return Ok((image, memory));
         }
+        let remedy = "it is empty; restore a backup, or remove it if the node never had accounts";
+        ensure!(file.metadata()?.len() > 0, remedy);
         let remedy = "it is left as it is; if it is damaged or a torn copy, restore another backup";
         let memory = image.read(&mut file, schema).context(remedy)?;
         Ok((image, memory))

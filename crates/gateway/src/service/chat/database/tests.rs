@@ -136,3 +136,8 @@ fn a_link_whose_file_is_away_is_no_missing_file() {
     std::os::unix::fs::symlink(folder.path().join("away"), &path).unwrap();
     assert!(Database::open_image(&path, "").is_err());
 }
+
+#[test]
+fn an_empty_file_is_no_missing_file() {
+    assert!(format!("{:#}", rows_in(&[]).unwrap_err()).contains("it is empty"));
+}

@@ -12,6 +12,7 @@ use rooms::{AccountId, Mark, RecordId, RoomId};
 use rusqlite::Row;
 
 use super::{Timeline, integer, number, unsigned};
+use crate::service::clock;
 
 /// A mark names so many messages. Then the export of an account in the most rooms still fits a call.
 const NAMED: usize = 32;
@@ -42,6 +43,8 @@ impl Timeline {
         let read = self.rows(room).all(sql, (key, at, NAMED as i64 + 1), tagged)?;
         // No message stands before its time, so those that are not named were all sent before this.
         let named = read.get(NAMED).map_or(0, |(position, _)| position + 1);
+        // Positions stay ahead after fast clocks, and the digests must reach what is sent from now on.
+        let named = named.min(clock::wall_clock().0);
         let sql = "SELECT min(sent_at) FROM posts INDEXED BY displaced
             WHERE room = ? AND position > ? AND position > sent_at AND author != ? AND target IS NULL";
         let late =

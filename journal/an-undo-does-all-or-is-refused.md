@@ -1,0 +1,13 @@
+# An `undo` takes all back, or is refused
+
+**Found by** a tester, a model (`undo_loses_leavers_messages`, `undo_succeeds_and_undoes_nothing`, `undo_leaves_room_open`).
+
+**How it showed.** Purged messages stayed gone if their author had left since. An `undo` of a former equal got `200` and undid nothing. A rogue's `open` stayed if the founder had first put the name right.
+
+**Cause.** A leave or a removal listed only the messages that were shown just then. The check of rank looked at today's grant. Each description repeats all fields.
+
+**Fix.** The list has every message that does not defy a ban. The check takes the rank under which each change was made. The `undo` works out which fields the standing descriptions really changed, and publishes that first.
+
+**Tests.** Three in `overruled.rs`, from `an_undone_purge…` on, which failed before.
+
+**Cost.** Longer lists after a purge, and at most one more record in an `undo`.
