@@ -34,3 +34,5 @@ A keeper gives a retry no new arrival within 5 s of the first try. One who subsc
 It costs one more request after a failed try that may be kept. A strained node sends none, and any node at most 32 a second.
 The miss remains if the origin restarts in those seconds, has over 4 MiB of such messages waiting, or fails three times more.
 `a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry` fails without it (K6).
+
+That gave the message to streams which began after the acknowledgement, and [the second option](a-retry-waits-to-arrive-anew.md) has replaced it.

@@ -13,6 +13,8 @@ use crate::wire::cursor::Cursor;
 
 /// A publish or a read is answered within this time.
 pub const DEADLINE: Duration = Duration::from_secs(8);
+/// A stream that has heard from its keepers within this time counts as [caught up](Command::CatchUp).
+pub(crate) const CURRENT: Duration = Duration::from_secs(1);
 /// Keepers refuse a message that is stamped further ahead of their clock than this.
 pub const MAX_AHEAD: Duration = Duration::from_secs(15 * 60);
 /// The same for one that is behind it.
@@ -72,6 +74,9 @@ pub enum Command {
     /// Subscribes from now on, for users who have no cursor. Where another stream would end with
     /// [`Refusal::TooLate`], this one gives the message.
     Listen { topic: Topic },
+    /// Has the live subscription with the same [`Call`] give all that has been acknowledged so far.
+    /// Answered by [`Reply::CaughtUp`], unless the subscription ends. Further ones before that share it.
+    CatchUp,
     /// Ends the subscription that was made with the same [`Call`]. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::Status`].
@@ -124,6 +129,9 @@ pub enum Reply {
         event: Box<Event>,
         since: u32,
     },
+    /// Those who join the stream here get nothing from before the [`Command::CatchUp`]. It goes on after
+    /// a refusal too.
+    CaughtUp(Result<(), Refusal>),
     Notice(Notice),
     Status(Box<Status>),
     Peers(Vec<ledger::PeerReport>),

@@ -58,6 +58,8 @@ pub struct Core {
     pub last_answered_page: Option<usize>,
     /// These are stored just before the next backward read, by their times.
     pub meanwhile: Vec<(&'static base::Identity, &'static str, u64)>,
+    /// The topics and texts of messages that reach no stream until one catches up.
+    pub undelivered: Vec<(&'static str, &'static str)>,
     subscribers: HashMap<TopicId, (Topic, Vec<Call>)>,
     subscribed: HashMap<Call, TopicId>,
     backlogs: HashMap<Call, (Topic, Cursor, bool)>,
@@ -170,6 +172,13 @@ impl Core {
                 }
                 Reply::Page(Ok(Page { complete: !self.is_thin, ..page }.into()))
             }
+            Command::CatchUp if self.subscribed.contains_key(&call) => {
+                for (topic, text) in std::mem::take(&mut self.undelivered) {
+                    self.plant(&IDENTITY, topic, 0, text);
+                }
+                Reply::CaughtUp(verdict)
+            }
+            Command::CatchUp => return,
             Command::Unsubscribe => {
                 self.backlogs.remove(&call);
                 if let Some(topic) = self.subscribed.remove(&call) {

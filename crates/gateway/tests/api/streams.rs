@@ -26,6 +26,21 @@ async fn fresh_subscribers_share_one_subscription_until_the_last_leaves() {
 }
 
 #[tokio::test]
+async fn a_fresh_subscriber_joins_a_shared_stream_only_once_that_has_caught_up() {
+    let node = Node::start();
+    let mut first = Events::open(node.get(EVENTS)).await;
+    node.core().refusal = Some(base::Refusal::Isolated);
+    assert_eq!(node.get(EVENTS).send().await.unwrap().status(), 503);
+
+    node.core().refusal = None;
+    node.core().undelivered.push(("general", "old"));
+    let mut second = Events::open(node.get(EVENTS)).await;
+    node.client().await.publish("general", "new").await.unwrap();
+    assert_eq!(second.next().await.unwrap()["text"], "new");
+    assert_eq!(first.next().await.unwrap()["text"], "old");
+}
+
+#[tokio::test]
 async fn a_stream_resumes_from_its_opening_id_while_messages_keep_coming() {
     let node = Node::start();
     let client = node.client().await;

@@ -114,8 +114,7 @@ impl Spanning {
         book: &Book,
         result: Result<Page, Refusal>,
     ) -> Option<Result<Page, Refusal>> {
-        let is_early = self.contents.is_some_and(|it| it.is_early)
-            || self.parts.values().any(|it| it.signs.is_early);
+        let is_early = self.is_early();
         match (result, self.fallback.take()) {
             // One tick is for the reads, and one for noticing that they have failed.
             (Ok(page), None) if is_early && self.request.deadline - now > 2 * TICK => {
@@ -133,6 +132,12 @@ impl Spanning {
             self.on_contents(contents);
         }
         None
+    }
+
+    /// Whether less than a majority has answered for some part.
+    fn is_early(&self) -> bool {
+        self.contents.is_some_and(|it| it.is_early)
+            || self.parts.values().any(|it| it.signs.is_early)
     }
 
     pub fn has_contents(&self) -> bool {
@@ -394,6 +399,7 @@ impl Spanning {
     fn finish(&self, book: &Book, entries: &[Entry], cut: Option<Key>) -> Page {
         let mut page = Page::empty(self.from.cursor());
         (page.more, page.complete) = (cut.is_some(), self.is_complete());
+        page.signs.is_early = self.is_early();
         let at_end = self.is_complete() && matches!(self.request.start, Start::Latest);
         if self.is_onward() {
             self.finish_onward(book, entries, cut, &mut page);

@@ -9,13 +9,14 @@ use std::time::Duration;
 use base::{COPIES, Instant, Key, Map, Message, Refusal, Set, Topic, TopicId};
 
 use super::book::{Book, MAX_OPEN};
-use super::calls::{Calls, Purpose};
+use super::calls::{Action, Calls, Purpose};
 use super::order::Order;
 use super::page::{Request, is_final};
 use super::read_position::{ReadPosition, edge};
 use crate::api::{
-    Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
+    CURRENT, Call, Command, DEADLINE, Event, MAX_PAGE, MAX_WIDE_PAGE, Notice, Page, Reply, Start,
 };
+use crate::client::Outset;
 use crate::streams::{Given, HELD_UP, Handover, Headway, Novelty};
 use crate::wire::cursor::Cursor;
 
@@ -48,6 +49,12 @@ pub struct Stream {
     headway: Headway,
     /// No leg has brought a message since the home last gave a cursor alone.
     is_quiet: bool,
+    /// Where it began in each part that was open then, if it is from now.
+    outsets: Vec<(TopicId, Outset)>,
+    /// Until then it counts as [caught up](Command::CatchUp), having only just begun.
+    current_until: Instant,
+    /// By when it must say that it is.
+    awaited: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,6 +80,16 @@ struct Leg {
     /// Its replies since one that has overtaken a [predecessor](super::order), and when each came.
     waiting: VecDeque<(Instant, Reply)>,
     waiting_bytes: usize,
+    currency: Currency,
+}
+
+/// Whether a leg has caught up since its stream was last asked to.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Currency {
+    #[default]
+    Unknown,
+    Asked,
+    CaughtUp,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,6 +108,7 @@ impl Stream {
         let stage = if handover.is_paced { Stage::Asked } else { Stage::Due(now) };
         let (place, (legs, finished, told_of_expiry)) =
             (cursor.map(ReadPosition::of), Default::default());
+        let outsets = handover.outset.map(|it| (topic.id(), *it)).into_iter().collect();
         let mut stream = Self {
             call,
             topic,
@@ -108,6 +126,9 @@ impl Stream {
             told_of_expiry,
             headway: Headway::default(),
             is_quiet: true,
+            outsets,
+            current_until: Instant(0),
+            awaited: handover.awaited,
         };
         if handover.owes_page {
             stream.answer(calls);
@@ -118,6 +139,25 @@ impl Stream {
 
     pub fn given_mut(&mut self) -> &mut Given {
         &mut self.given
+    }
+
+    pub fn outset(&self, part: TopicId) -> Option<&Outset> {
+        self.outsets.iter().find(|it| it.0 == part).map(|it| &it.1)
+    }
+
+    /// Its legs are asked as it [advances](Self::advance).
+    pub fn catch_up(&mut self, now: Instant, calls: &mut Calls) {
+        self.awaited = Some(now + DEADLINE);
+        if now < self.current_until {
+            return self.end_wait(calls, Ok(()));
+        }
+        self.legs.values_mut().for_each(|leg| leg.currency = Currency::Unknown);
+    }
+
+    fn end_wait(&mut self, calls: &mut Calls, outcome: Outcome) {
+        if self.awaited.take().is_some() {
+            calls.reply(self.call, Reply::CaughtUp(outcome));
+        }
     }
 
     pub fn end(self, calls: &mut Calls) {
@@ -142,6 +182,9 @@ impl Stream {
         calls: &mut Calls,
         book: &mut Book,
     ) -> Result<Option<Request>, Refusal> {
+        if self.awaited.is_some_and(|until| until <= now) {
+            self.end_wait(calls, Err(self.told.unwrap_or(Refusal::Unreachable)));
+        }
         match self.stage {
             Stage::Due(at) if at <= now => {
                 self.stage = Stage::Reading;
@@ -183,11 +226,7 @@ impl Stream {
             }
         };
         if self.place.is_none() {
-            let place = ReadPosition::of(page.newer).without_rewind();
-            self.order.begin(place.through());
-            (self.place, self.stage) = (Some(place), Stage::Live);
-            self.answer(calls);
-            return Ok(());
+            return self.begin(now, calls, page);
         }
         self.cut_for_order(now, &mut page);
         // On a quiet topic it gets no other cursor, and this one must not grow old.
@@ -243,6 +282,23 @@ impl Stream {
         outcome
     }
 
+    /// Begins after the latest page, unless too few keepers of some part have said where that ends.
+    fn begin(&mut self, now: Instant, calls: &mut Calls, page: Page) -> Outcome {
+        if page.signs.is_early && now + 2 * PAUSE >= self.asked + DEADLINE {
+            return self.refuse(calls, Refusal::Unreachable);
+        } else if page.signs.is_early {
+            self.stage = Stage::Due(now + PAUSE);
+            return Ok(());
+        }
+        let place = ReadPosition::of(page.newer).without_rewind();
+        let read = place.parts().filter(|it| it.marks.len() >= COPIES);
+        self.outsets = read.map(|it| (it.topic, Outset::at(it))).collect();
+        self.order.begin(place.through());
+        (self.place, self.stage, self.current_until) = (Some(place), Stage::Live, now + CURRENT);
+        self.answer(calls);
+        Ok(())
+    }
+
     /// A page's parts are not read at one moment. So it may lack a predecessor, which the next will have.
     fn cut_for_order(&mut self, now: Instant, page: &mut Page) {
         let through = self.place().through();
@@ -296,8 +352,10 @@ impl Stream {
     ) -> Outcome {
         let has_news = matches!(&reply, Reply::Page(Ok(page)) if self.has_news(page));
         let Some(leg) = self.legs.get_mut(&part) else { return Ok(()) };
-        let is_first = leg.asked.take().is_some();
+        let is_first = leg.asked.take_if(|_| !matches!(reply, Reply::CaughtUp(_))).is_some();
         match reply {
+            Reply::CaughtUp(Ok(())) => leg.currency = Currency::CaughtUp,
+            Reply::CaughtUp(Err(reason)) => self.end_wait(calls, Err(reason)),
             Reply::Event(event) if part.is_contents() => {
                 if !book.add(event.message.key, &event.message.payload) {
                     return self.refuse(calls, Refusal::Overloaded);
@@ -328,6 +386,9 @@ impl Stream {
                 let is_blind = !page.complete && page.newer.front().1.len() < COPIES;
                 let trouble = is_stuck.then_some(Refusal::Overloaded);
                 leg.trouble = trouble.or(is_blind.then_some(Refusal::Unreachable));
+                if leg.currency == Currency::Asked && !page.more && !is_blind {
+                    leg.currency = Currency::CaughtUp;
+                }
                 self.on_drained(now, calls, book, *page)?;
             }
             _ => {}
@@ -339,6 +400,9 @@ impl Stream {
     fn tell_of_legs(&mut self, now: Instant, calls: &mut Calls) {
         let troubles = self.legs.values().filter_map(|leg| leg.trouble(now));
         self.tell(calls, troubles.max_by_key(|it| it.is_over_quota()));
+        if self.legs.values().all(|leg| leg.currency == Currency::CaughtUp) {
+            self.end_wait(calls, Ok(()));
+        }
     }
 
     fn on_drained(
@@ -392,9 +456,14 @@ impl Stream {
             let id = after.topic;
             let leg = self.legs.entry(id).or_insert_with(|| Leg::new(now, after.clone()));
             let is_past = book.get(id).is_some_and(|it| it.terms.closes <= book.clock(now));
+            let is_wanted = self.awaited.is_some() && leg.currency == Currency::Unknown;
             match leg.state {
-                State::Due(at) if at <= now => {}
+                State::Due(at) if at <= now || is_wanted => {}
                 State::Following(call) if is_past => calls.cancel(call),
+                State::Following(_) if is_wanted => {
+                    leg.catch_up(calls);
+                    continue;
+                }
                 _ => continue,
             }
             let topic = if id.is_contents() { Topic::contents(id) } else { self.topic.part(id) };
@@ -408,8 +477,14 @@ impl Stream {
                 State::Draining(calls.ask(self.call, purpose, read))
             } else {
                 let subscribe = Command::Subscribe { topic, after: Some(after) };
-                State::Following(calls.ask(self.call, purpose, subscribe))
+                let call = calls.ask(self.call, purpose, subscribe);
+                let outset = self.outsets.iter().filter(|it| it.0 == id);
+                outset.for_each(|it| calls.push(Action::Outset(call, it.1.clone())));
+                State::Following(call)
             };
+            if self.awaited.is_some() && leg.currency != Currency::CaughtUp {
+                leg.catch_up(calls);
+            }
         }
         if has_lost {
             self.tell_of_expiry(now, calls);
@@ -532,8 +607,17 @@ fn size(reply: &Reply) -> usize {
 
 impl Leg {
     fn new(now: Instant, from: Cursor) -> Self {
-        let (asked, trouble, headway, waiting, waiting_bytes) = Default::default();
-        Self { state: State::Due(now), from, asked, trouble, headway, waiting, waiting_bytes }
+        let (asked, trouble, headway, waiting, waiting_bytes, currency) = Default::default();
+        let state = State::Due(now);
+        Self { state, from, asked, trouble, headway, waiting, waiting_bytes, currency }
+    }
+
+    /// One that drains must only just have asked for its page.
+    fn catch_up(&mut self, calls: &mut Calls) {
+        self.currency = Currency::Asked;
+        if let State::Following(call) = self.state {
+            calls.push(Action::Command(call, Command::CatchUp));
+        }
     }
 
     /// Its oldest reply, unless that must wait.

@@ -11,7 +11,7 @@ mod history;
 mod probe;
 mod publish;
 mod quorum;
-mod repeats;
+mod retries;
 mod traces;
 
 use std::collections::VecDeque;
@@ -24,12 +24,12 @@ use ledger::Lane;
 
 use self::errand::{Errand, Task};
 use self::errands::Errands;
-pub use self::history::{Answer, Cut, Memory, Reader};
-use self::history::{History, Outlook, Paging, Recall};
+pub use self::history::{Answer, Cut, Memory, Outset, Reader, Recall};
+use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
 use self::quorum::Whom;
 pub use self::quorum::read_quorum;
-use self::repeats::{Repeat, Repeats};
+use self::retries::{Retries, Retry};
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::{LinkId, Sealed};
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
@@ -40,8 +40,6 @@ use crate::wire::proof::KeyCache;
 
 /// How long keepers are waited for where no user waits.
 const CONSULTATION: Duration = Duration::from_secs(1);
-/// After an outage, all its retries are due to be [repeated](repeats) at once.
-const REPEATS_PER_TICK: usize = 16;
 
 /// What it needs of the rest of the node.
 pub struct Context<'a> {
@@ -122,7 +120,8 @@ enum Purpose {
     Publish(Vec<Call>),
     /// The same, whose errand has heard that no keeper took it.
     Voiding(Vec<Call>, Box<Errand>),
-    Repeat(Repeat),
+    /// A publish that has spent some of its time [waiting](retries), and [`Retry::cut_short`].
+    Retry(Call, u8),
     History(Box<Paging>),
     /// Another part, with its ticket.
     Inquiry(u64),
@@ -134,7 +133,7 @@ pub struct Client {
     rng: fastrand::Rng,
     errands: Errands<Purpose>,
     bundler: Bundler,
-    repeats: Repeats,
+    retries: Retries,
     history: History,
     sessions: Bursts,
     /// The standing queue of our own users' commands.
@@ -143,11 +142,20 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(mut rng: fastrand::Rng) -> Self {
-        let (bundler, repeats, sessions, delay, actions) = Default::default();
+    pub fn new(now: Now, mut rng: fastrand::Rng) -> Self {
+        let (bundler, sessions, delay, actions) = Default::default();
         let errands = Errands::new(rng.u32(..));
         let history = History::new(rng.clone().fork());
-        Self { rng, errands, bundler, repeats, history, sessions, delay, actions }
+        Self {
+            rng,
+            errands,
+            bundler,
+            retries: Retries::new(now),
+            history,
+            sessions,
+            delay,
+            actions,
+        }
     }
 
     pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
@@ -156,9 +164,11 @@ impl Client {
             cx.net.counters.publishes_refused += 1;
             return self.reply(call, Reply::Published(Err(reason)));
         }
+        let deadline = cx.net.now + DEADLINE;
+        let Some(record) = self.retries.admit(cx.net.now, call, record, deadline) else { return };
         let lane = self.lane(cx, record.topic(), Some(call));
         if let Some(full) = self.bundler.add(cx.net.directory, call, record, lane) {
-            self.start_publish(cx, full, cx.net.now + DEADLINE);
+            self.start_publish(cx, full, deadline);
         }
     }
 
@@ -258,10 +268,14 @@ impl Client {
     }
 
     pub fn next_wake(&self, now: Instant) -> Instant {
-        if self.bundler.is_empty() { self.errands.next_wake() } else { now }
+        let next = self.errands.next_wake().min(self.retries.next_wake());
+        if self.bundler.is_empty() { next } else { now }
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
+        while let Some(retry) = self.retries.take_due(cx.net.now) {
+            self.start_retry(cx, retry);
+        }
         for publish in self.bundler.take_all() {
             self.start_publish(cx, publish, cx.net.now + DEADLINE);
         }
@@ -273,14 +287,7 @@ impl Client {
         let now = cx.net.now;
         self.errands.tick(now, cx.transfer.hidden_queue());
         self.history.tick(now);
-        self.repeats.tick(now);
-        // They must not add to the overload that made their first tries fail.
-        for _ in 0..if self.is_strained(now) { 0 } else { REPEATS_PER_TICK } {
-            let Some(repeat) = self.repeats.take_due(now) else { break };
-            let work = Work::Store(repeat.record.clone().into());
-            let task = self.task(cx, work, Whom::Any, now + DEADLINE, None);
-            self.errands.start(cx, Purpose::Repeat(repeat), Task { gated: true, ..task });
-        }
+        self.retries.tick(now);
     }
 
     /// Does one piece of the work that calls have left, and returns whether there was any. `given`
@@ -352,6 +359,16 @@ impl Client {
         self.errands.start(cx, Purpose::Publish(calls), task);
     }
 
+    fn start_retry(&mut self, cx: &mut Context, retry: Retry) {
+        let Retry { call, deadline, cut_short, .. } = retry;
+        if retry.is_hopeless() {
+            cx.net.counters.publishes_refused += 1;
+            return self.reply(call, Reply::Published(Err(Refusal::Unreachable)));
+        }
+        let task = self.task(cx, Work::Store(retry.record.into()), Whom::Any, deadline, Some(call));
+        self.errands.start(cx, Purpose::Retry(call, cut_short), Task { gated: true, ..task });
+    }
+
     fn in_history(&mut self, cx: &Context, call: impl FnOnce(&mut History, &Outlook)) {
         let outlook = Outlook {
             id: cx.id,
@@ -371,6 +388,21 @@ impl Client {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
+        if let (Work::Store(bundle), Err(_)) = (&errand.task.work, result)
+            && errand.traces.may_have_arrived()
+        {
+            let now = Now { instant: cx.net.now, wall: cx.wall };
+            let is_late = now.instant >= errand.task.deadline && errand.traces.awaits_answers();
+            let cut_short = match purpose {
+                Purpose::Retry(_, before) if is_late => before + 1,
+                _ => 0,
+            };
+            bundle.iter().for_each(|it| self.retries.on_failed(now, it.key(), cut_short));
+        }
+        let purpose = match purpose {
+            Purpose::Retry(call, _) => Purpose::Publish(vec![call]),
+            other => other,
+        };
         match purpose {
             Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {
                 self.look_for(cx, calls, errand)
@@ -410,8 +442,7 @@ impl Client {
                 let (findings, is_whole) = (errand.quorum.into_findings(), result.is_ok());
                 self.actions.push_back(Action::Consulted { call, findings, is_whole });
             }
-            Purpose::Repeat(repeat) if result.is_err() => self.repeats.postpone(cx.net.now, repeat),
-            Purpose::Repeat(_) | Purpose::Probe => {}
+            Purpose::Retry(..) | Purpose::Probe => {}
         }
     }
 
@@ -444,13 +475,6 @@ impl Client {
     ) {
         let Work::Store(bundle) = &errand.task.work else { unreachable!("a publish stores") };
         let (now, began) = (cx.net.now, errand.task.deadline - DEADLINE);
-        for (&call, record) in calls.iter().zip(bundle.iter()) {
-            if result.is_ok() {
-                self.repeats.on_acknowledged(now, began, call, record);
-            } else if errand.traces.may_be_kept() {
-                self.repeats.on_failed(now, call, record.key());
-            }
-        }
         if result.is_err() && errand.traces.has_cost() {
             let may_be_kept = errand.traces.may_be_kept();
             self.actions.extend(calls.iter().map(|&call| Action::Tried { call, may_be_kept }));

@@ -12,6 +12,8 @@ pub struct Traces {
     is_under_way: bool,
     /// The slots of the keepers that were asked, and have neither proven nor refused it.
     unanswered: u8,
+    /// A way to some keeper has broken, perhaps behind the request.
+    is_broken_off: bool,
 }
 
 impl Traces {
@@ -24,8 +26,9 @@ impl Traces {
     }
 
     pub fn on_failed(&mut self, failed: Failed) {
-        if !matches!(failed.reason, Refusal::Unreachable | Refusal::Relinking) {
-            self.unanswered &= !failed.slots;
+        match failed.reason {
+            Refusal::Unreachable | Refusal::Relinking => self.is_broken_off = true,
+            _ => self.unanswered &= !failed.slots,
         }
     }
 
@@ -36,7 +39,15 @@ impl Traces {
     }
 
     pub fn may_be_kept(&self) -> bool {
-        self.proven || self.is_under_way || self.unanswered != 0
+        self.proven || self.awaits_answers()
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.is_under_way || self.unanswered != 0
+    }
+
+    pub fn may_have_arrived(&self) -> bool {
+        self.may_be_kept() || self.sent && self.is_broken_off
     }
 
     pub fn has_cost(&self) -> bool {

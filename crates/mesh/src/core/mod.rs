@@ -145,7 +145,7 @@ impl Core {
         let mut transfer =
             Transfer::new(id, setup.credential.is_some(), charter.clone(), rng.fork());
         transfer.resume(saved.take(Shelf::Replays));
-        let client = Client::new(rng.fork());
+        let client = Client::new(now, rng.fork());
         let auditor = Auditor::new(rng.fork());
         let config = crate::overlay::Config {
             id,
@@ -300,6 +300,7 @@ impl Core {
             | Command::Resume { .. }
             | Command::More { .. }
             | Command::Listen { .. }
+            | Command::CatchUp
             | Command::Unsubscribe => self.on_stream_command(call, command),
             Command::Status => self.reply(call, Reply::Status(Box::new(self.status()))),
             Command::Peers => self.reply(call, Reply::Peers(self.peers())),

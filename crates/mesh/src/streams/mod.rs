@@ -73,6 +73,15 @@ impl Streams {
         self.followers.recall(call, key, published)
     }
 
+    /// Where a subscription began, if it is from now.
+    pub fn outset(&self, call: Call) -> Option<&client::Outset> {
+        self.followers.outset(call)
+    }
+
+    pub fn set_outset(&mut self, call: Call, outset: client::Outset) {
+        self.followers.set_outset(call, outset);
+    }
+
     /// The links to a topic's subscribers, if it is faster than anybody must be allowed to publish.
     /// Publishes come over many links and a subscriber has one, so a topic could outrun them all.
     pub fn pressed_links(&self, now: Instant, topic: TopicId) -> impl Iterator<Item = LinkId> {
@@ -98,6 +107,7 @@ impl Streams {
             Command::More { limit, max_bytes } => {
                 self.followers.read_backlog(cx, call, (limit, max_bytes))
             }
+            Command::CatchUp => self.followers.catch_up(cx, call),
             Command::Unsubscribe => self.followers.remove(call),
             _ => debug_assert!(false, "not a command for a stream"),
         }

@@ -216,7 +216,7 @@ impl Users {
                 self.checker.delivered(node.0, number, at, (&event.message).into());
                 self.advance(node, number, event.cursor);
             }
-            Reply::Notice(_) | Reply::Tried { .. } | Reply::Again { .. } => {}
+            Reply::Notice(_) | Reply::Tried { .. } | Reply::Again { .. } | Reply::CaughtUp(_) => {}
             Reply::Status(_)
             | Reply::Peers(_)
             | Reply::Operators(_)

@@ -4,6 +4,7 @@ mod callbacks;
 mod feeds;
 mod fresh;
 mod gaps;
+pub mod joiners;
 mod lateness;
 mod order;
 mod paths;

@@ -1,7 +1,8 @@
 //! Lets the subscribers of a topic share one subscription in the core: a *feed*.
 //!
-//! A fresh subscriber starts where the feed is. One with a cursor [joins](resuming) through the feed's
-//! [tail]. A feed that began at a user's cursor serves nobody without one, as it may be made up.
+//! A fresh subscriber starts where the feed is, once that has caught up. One with a cursor
+//! [joins](resuming) through the feed's [tail]. A feed that began at a user's cursor serves nobody
+//! without one, as it may be made up.
 
 mod resuming;
 mod shown;
@@ -102,8 +103,18 @@ struct Feed {
     listeners: Subscribers,
     /// Those that resume, and have yet to get level with it.
     waiting: Subscribers,
+    /// While it starts, or catches up for them.
+    newcomers: Option<Box<Newcomers>>,
     /// Gathered from one batch of replies, so that each listener's mailbox is locked once.
     unsent: Vec<Arc<Delivery>>,
+}
+
+/// Fresh subscribers that do not listen yet, since the feed may have older messages to come.
+#[derive(Default)]
+struct Newcomers {
+    /// Those that came before the core was asked to catch up, and the rest.
+    due: Subscribers,
+    later: Subscribers,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -157,16 +168,30 @@ impl Hub {
             mailbox.refuse(listener.number, refused(reason));
             return number;
         }
-        let live = feed.tail.end().into_iter().map(|it| Reply::Subscribed(Ok(it.clone().into())));
-        let held_up = feed.interruption.map(|reason| Reply::Notice(Notice::Interrupted(reason)));
-        live.chain(held_up).for_each(|reply| mailbox.pass_on(listener.number, reply));
-        enrol(&mut feed.listeners, listener, mailbox, feed.count);
+        let is_idle = feed.newcomers.is_none() && feed.tail.end().is_some();
+        enrol(&mut feed.newcomers.get_or_insert_default().later, listener, mailbox, 0);
+        if is_idle {
+            self.catch_up(number, feed);
+        }
         number
+    }
+
+    /// Has a feed catch up for the newcomers that it has not been asked to for, if there are any.
+    fn catch_up(&self, number: u64, feed: &mut Feed) {
+        feed.newcomers.take_if(|it| it.later.is_empty());
+        if let Some(newcomers) = &mut feed.newcomers {
+            newcomers.due = std::mem::take(&mut newcomers.later);
+            self.switch.submit([(self.line.call(number), Command::CatchUp)]);
+        }
     }
 
     /// For one that listens to the feed `number`, or waits for it.
     pub fn leave(&self, number: u64, subscriber: Call) {
         let state = &mut *self.state.lock();
+        if let Some(newcomers) = state.feeds.get_mut(&number).and_then(|it| it.newcomers.as_mut()) {
+            newcomers.due.swap_remove(&subscriber);
+            newcomers.later.swap_remove(&subscriber);
+        }
         self.release(state, number, subscriber, |feed| &mut feed.listeners);
         self.release(state, number, subscriber, |feed| &mut feed.waiting);
     }
@@ -186,7 +211,8 @@ impl Hub {
         }
         (feed.waiting, feed.backlog) = Default::default();
         feed.tail.trim(Instant::now());
-        if feed.listeners.is_empty() {
+        let is_awaited = feed.newcomers.iter().any(|it| it.due.len() + it.later.len() > 0);
+        if feed.listeners.is_empty() && !is_awaited {
             state.remove(number);
             self.switch.submit([(self.line.call(number), Command::Unsubscribe)]);
         }
@@ -260,9 +286,17 @@ impl Hub {
                 }
                 Item::Reply(Reply::Subscribed(Ok(cursor))) => {
                     feed.tell(|| Reply::Subscribed(Ok(cursor.clone())));
+                    if feed.tail.end().is_none() {
+                        self.catch_up(number, feed);
+                    }
                     feed.tail.push(now, Cause::Announced, *cursor);
                     touched.push(number);
                 }
+                Item::Reply(Reply::CaughtUp(Ok(()))) => {
+                    feed.welcome();
+                    self.catch_up(number, feed);
+                }
+                Item::Reply(Reply::CaughtUp(Err(reason))) => feed.turn_away(&refused(reason)),
                 Item::Reply(Reply::Notice(notice)) => {
                     match notice {
                         Notice::Interrupted(reason) => feed.interruption = Some(reason),
@@ -308,6 +342,7 @@ impl State {
             count,
             listeners,
             waiting,
+            newcomers: None,
             unsent,
         };
         (self.next_number, self.feeds.entry(self.next_number).or_insert(feed.into()))
@@ -355,7 +390,28 @@ impl Feed {
         self.listeners.iter().for_each(|(it, (mailbox, _))| mailbox.pass_on(it.number, reply()));
     }
 
+    /// It has caught up.
+    fn welcome(&mut self) {
+        self.send();
+        let (Some(newcomers), Some(end)) = (&mut self.newcomers, self.tail.end()) else { return };
+        for (call, (mailbox, _)) in std::mem::take(&mut newcomers.due) {
+            mailbox.pass_on(call.number, Reply::Subscribed(Ok(end.clone().into())));
+            if let Some(reason) = self.interruption {
+                mailbox.pass_on(call.number, Reply::Notice(Notice::Interrupted(reason)));
+            }
+            enrol(&mut self.listeners, call, &mailbox, self.count);
+        }
+    }
+
+    fn turn_away(&mut self, reason: &Refusal) {
+        let Newcomers { due, later } = *self.newcomers.take().unwrap_or_default();
+        for (call, (mailbox, _)) in due.into_iter().chain(later) {
+            mailbox.refuse(call.number, reason.clone());
+        }
+    }
+
     fn end(mut self, reason: &Refusal) {
+        self.turn_away(reason);
         self.send();
         self.listeners
             .iter()

@@ -49,6 +49,10 @@ impl Late {
         Self { listed, vouched: Map::default(), sound, doubted, awaited: Vec::new() }
     }
 
+    pub fn leave_out(&mut self, keys: &Set<Key>) {
+        self.listed.retain(|key, _| !keys.contains(key));
+    }
+
     /// The messages that a reader at `cursor` may have had, and the keepers to ask next.
     pub fn question(&mut self, cursor: &Cursor) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let sound = take(&mut self.sound);

@@ -5,6 +5,7 @@ mod expiry;
 mod late;
 mod merge;
 mod opening;
+mod outset;
 mod paging;
 mod rounds;
 mod wide;
@@ -20,6 +21,7 @@ use store::Direction;
 
 use self::cache::Cache;
 use self::opening::Openings;
+pub use self::outset::Outset;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
 use self::rounds::lone_renewal;
@@ -80,8 +82,13 @@ pub enum Memory {
     Retried,
 }
 
-/// Asks a stream about a message that was last published at that time.
-pub type Recall<'a> = &'a dyn Fn(Call, Key, Stamp) -> Memory;
+/// Asks the stream that a call reads for.
+#[derive(Clone, Copy)]
+pub struct Recall<'a> {
+    /// About a message that was last published at that time.
+    pub memory: &'a dyn Fn(Call, Key, Stamp) -> Memory,
+    pub outset: &'a dyn Fn(Call) -> Option<Outset>,
+}
 
 /// What it needs to know of the rest of the node.
 pub struct Outlook<'a> {
@@ -240,7 +247,7 @@ impl History {
             }
         };
         let deadline = match (&whom, paging.reader) {
-            _ if matches!(question, Question::Locate(_)) => at.now.instant + self.brief_patience(),
+            _ if paging.is_locating() => at.now.instant + self.brief_patience(),
             // Under strain the keepers are only slow, and giving up would waste what they did.
             (Whom::Exactly(_) | Whom::Without(_), _) if at.strained && !paging.keeps_keepers() => {
                 Instant::MAX
@@ -285,7 +292,7 @@ impl History {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
-        if result.is_err() {
+        if result.is_err() || paging.call().and_then(given.outset).is_some() {
             return self.take_findings(at, paging, findings, result, given);
         }
         match self.openings.hand_over(at.now.instant, (paging, findings)) {
@@ -300,7 +307,8 @@ impl History {
             paging.opened.clear();
         }
         paging.opened.extend(messages.into_iter().map(|it| (it.key, it)));
-        self.take_findings(at, paging, findings, Ok(()), &|_, _, _| Memory::None);
+        let nothing = Recall { memory: &|_, _, _| Memory::None, outset: &|_| None };
+        self.take_findings(at, paging, findings, Ok(()), nothing);
     }
 
     fn take_findings(
@@ -379,7 +387,8 @@ impl History {
             }
         }
         let stream = paging.reader.stream();
-        let given = |key, published| stream.map_or(Memory::None, |it| given(it, key, published));
+        let outset = stream.or(paging.call()).and_then(given.outset);
+        let given = |key, at| stream.map_or(Memory::None, |it| (given.memory)(it, key, at));
         let sound = |id: &NodeId| findings.iter().any(|it| it.0 == *id) || !(at.doubts)(id);
         let is_hurried = paging.is_hurried(at.now.instant);
         let may_ask = |id: &NodeId| !is_hurried || findings.iter().any(|it| it.0 == *id);
@@ -413,11 +422,14 @@ impl History {
             if is_unsure && !is_plain { Refusal::Unconfirmed } else { reason }
         };
         let take = |paging: &mut Paging| match paging.judge_expiry(group.len(), &findings) {
-            true => paging.take_scanned(keepers(), &findings, merged, given),
+            true => paging.take_scanned(keepers(), &findings, merged, (given, outset.as_ref())),
             false => Step::Scan,
         };
         let step = match (paging.waiting.take().map(|it| *it), result) {
             (Some(Waiting::Located(round, late)), _) => paging.take_located(round, late, &findings),
+            (Some(Waiting::Dated(round, late, doubtful)), _) => {
+                paging.take_dated((round, late, doubtful), &findings)
+            }
             (Some(Waiting::Missing(round)), _) => paging.take_missing(round, &findings),
             // The group has grown since the keepers were chosen.
             (None, Ok(())) if !has_majority => Step::Scan,

@@ -9,6 +9,7 @@ use store::Direction;
 use super::Reader;
 use super::late::Late;
 use super::merge::Merged;
+use super::outset::Doubtful;
 use crate::api::{DEADLINE, MAX_PAGE, MAX_PAGE_BYTES, MAX_WIDE_PAGE, Start};
 use crate::wire::chapter::Signs;
 use crate::wire::cursor::{self, Cursor, Frontier, Marks};
@@ -104,6 +105,8 @@ pub(super) struct Round {
 pub(super) enum Waiting {
     /// Whether the reader has had its late messages.
     Located(Round, Late),
+    /// Before that: whether some of them are old to a stream.
+    Dated(Round, Late, Doubtful),
     /// Records that were listed, but not sent.
     Missing(Round),
 }

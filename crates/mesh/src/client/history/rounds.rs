@@ -8,6 +8,7 @@ use store::Direction;
 
 use super::late::{Late, published, stale};
 use super::merge::{Bounds, Entry, Merged};
+use super::outset::{Doubtful, Outset};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
 use super::wide::Cut;
 use super::{Memory, PARTIAL_PATIENCE, Reader};
@@ -17,6 +18,8 @@ use crate::wire::frame::{Finding, Found, MAX_ANSWER, Print, Question, Read};
 
 /// While rounds find mostly what the reader has had, each lists this many times as much.
 const LISTING_GROWTH: usize = 16;
+/// Within so many rounds, a page starts again if a keeper has not said how old its messages are.
+const DATING_ROUNDS: u32 = 4;
 
 impl Paging {
     /// Whether no work has gone into it yet.
@@ -188,7 +191,7 @@ impl Paging {
         group: (Vec<NodeId>, Vec<NodeId>),
         findings: &[(NodeId, Finding)],
         mut merged: Merged,
-        given: impl Fn(Key, Stamp) -> Memory,
+        (given, outset): (impl Fn(Key, Stamp) -> Memory, Option<&Outset>),
     ) -> Step {
         if let Some(rewind) = self.from.rewind.take_if(|_| self.complete) {
             let back = Cursor::new(self.from.topic, rewind.key, self.from.marks.clone());
@@ -252,7 +255,34 @@ impl Paging {
         };
         round.merged.entries.retain(|entry| !had(entry.0));
         let is_late = |key| key <= through.min(passed) && !had(key) && memory(key) == Memory::None;
+        let may_be_old = |key: &Key| {
+            *key <= passed
+                && (outset.is_some_and(|it| *key <= it.through) || memory(*key) == Memory::Retried)
+        };
+        let keys = round.merged.entries.iter().map(|entry| entry.0).filter(may_be_old).collect();
+        let sound = group.0.clone();
         let late = Late::new(findings, group, is_late);
+        let Some(doubtful) = Doubtful::among(keys, (&self.from.marks, outset), findings) else {
+            return self.take_located(round, late, &[]);
+        };
+        let keys: Vec<_> = doubtful.keys.iter().copied().collect();
+        self.budget = self.budget.max(Read::room_for_keys(keys.len()));
+        self.waiting = Some(Box::new(Waiting::Dated(round, late, doubtful)));
+        Step::Locate(keys, sound)
+    }
+
+    /// Takes out what is old to a stream.
+    pub(super) fn take_dated(
+        &mut self,
+        (mut round, mut late, doubtful): (Round, Late, Doubtful),
+        findings: &[(NodeId, Finding)],
+    ) -> Step {
+        if findings.len() < doubtful.scanned && self.rounds < DATING_ROUNDS {
+            return Step::Scan;
+        }
+        let old = doubtful.into_old(&self.from.marks, findings);
+        round.merged.entries.retain(|entry| !old.contains(&entry.0));
+        late.leave_out(&old);
         self.take_located(round, late, &[])
     }
 

@@ -9,7 +9,7 @@ use super::sweep::{Cause, Sweep, Turn};
 use super::tally::{Gap, Opened, Tally};
 use super::watch::{GRACE, QUICKEST_CHECK, Verdict, WITNESS_PATIENCE, Watch, longest_interval};
 use super::{Handover, Manner, Queue};
-use crate::api::{Call, DEADLINE, Notice, Page, Reply};
+use crate::api::{CURRENT, Call, DEADLINE, Notice, Page, Reply};
 use crate::client::Cut;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
@@ -65,6 +65,10 @@ pub struct Follower {
     moved: Instant,
     fed: Option<Instant>,
     suspicion: Option<Box<Suspicion>>,
+    /// Until then it counts as [caught up](crate::Command::CatchUp), having just heard from the keepers.
+    current_until: Instant,
+    /// By when it must say that it is, or else [`Instant::MAX`].
+    awaited: Instant,
 }
 
 pub enum Stage {
@@ -117,6 +121,8 @@ impl Follower {
             moved: cx.now,
             fed: None,
             suspicion: None,
+            current_until: Instant(0),
+            awaited: Instant::MAX,
         })
     }
 
@@ -126,8 +132,11 @@ impl Follower {
 
     /// Takes out what it needs to go on elsewhere. In its backlog, that is as a page comes.
     pub fn hand_over(&mut self) -> Handover {
-        let fresh =
-            Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned());
+        let fresh = Handover {
+            outset: self.tally.as_mut().and_then(|it| it.outset.take()),
+            awaited: Some(self.awaited).filter(|it| *it < Instant::MAX),
+            ..Handover::new(self.asked, self.call, self.topic.clone(), self.cursor().cloned())
+        };
         let mut given =
             self.tally.as_mut().map(|it| std::mem::take(&mut it.given)).unwrap_or_default();
         given.join();
@@ -173,7 +182,11 @@ impl Follower {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
             Stage::Sweeping(_) => Some((Cause::Move, false)),
-            _ => (tally.fill(cx.now, missed).err()).map(|gap| (Cause::Move, gap == Gap::Certain)),
+            _ if tally.lacks_straggler_of_gap(missed) => Some((Cause::Move, true)),
+            _ => {
+                let gap = tally.fill(cx.now, &tally.screen(missed)).err();
+                gap.map(|gap| (Cause::Move, gap == Gap::Certain))
+            }
         };
         // The source will not send these, and the keepers that are read now may have yet to get them.
         let (arrived, due) = (Stamp::MAX, cx.now + ARRIVAL_SPREAD);
@@ -185,6 +198,8 @@ impl Follower {
         if matches!(self.stage, Stage::Waiting { .. }) {
             self.began = start.reports.iter().map(|report| report.to).min().unwrap_or_default();
             self.stage = Stage::Live;
+            let age = start.reports.iter().map(|report| start.clock - report.to).min();
+            self.current_until = cx.now + CURRENT.saturating_sub(age.unwrap_or(CURRENT));
         }
         self.answer(cx, cursor);
         self.watch.on_start();
@@ -209,11 +224,15 @@ impl Follower {
         }
         let Some(tally) = &mut self.tally else { return Ok(()) };
         self.watch.on_batch(batch);
-        if matches!(self.stage, Stage::Live) {
+        let batch = &*tally.screen(batch);
+        if matches!(self.stage, Stage::Live) && tally.lacks_straggler(batch) {
+            self.sweep(cx.now, queue, Cause::Move, true);
+        } else if matches!(self.stage, Stage::Live) {
             if let Some(arrived) = tally.next_arrival(batch) {
                 tally.on_live(arrived, cx.host.now().wall);
             }
             if tally.take(cx.now, batch, false).is_ok() {
+                self.current_until = cx.now + CURRENT;
                 if self.watch.lacks_witnesses(cx.now, &tally.cursor.marks) {
                     let (arrived, due) = (Stamp::MAX, cx.now);
                     self.suspect(Lack { print: None, arrived, due, is_certain: false });
@@ -229,6 +248,25 @@ impl Follower {
             }
         }
         self.give(cx)
+    }
+
+    /// A source that says nothing may be cut off, so only a read shows that nothing is missing.
+    pub fn catch_up(&mut self, cx: &mut Cx, queue: &mut Queue) {
+        self.awaited = cx.now + DEADLINE;
+        if self.is_live() && cx.now < self.current_until {
+            return self.end_wait(cx, Ok(()));
+        }
+        self.sweep(cx.now, queue, Cause::Check, true);
+        if let Stage::Sweeping(sweep) = &mut self.stage {
+            sweep.prolong();
+            queue.awaited.push_back(self.call);
+        }
+    }
+
+    fn end_wait(&mut self, cx: &mut Cx, outcome: Outcome) {
+        if std::mem::replace(&mut self.awaited, Instant::MAX) < Instant::MAX {
+            cx.out.reply(self.call, Reply::CaughtUp(outcome));
+        }
     }
 
     /// Returns whether it does lack that.
@@ -256,7 +294,8 @@ impl Follower {
     }
 
     pub fn set_timer(&mut self, timers: &mut Timers<Call>) {
-        let routine = Instant(self.watch.due.min(self.deadline()).0.next_multiple_of(TOGETHER_US));
+        let routine = self.watch.due.min(self.deadline()).min(self.awaited);
+        let routine = Instant(routine.0.next_multiple_of(TOGETHER_US));
         let mut due = self.suspicion.as_ref().map_or(routine, |it| it.due().min(routine));
         if let Stage::Sweeping(sweep) = &self.stage {
             due = due.min(sweep.due());
@@ -274,8 +313,11 @@ impl Follower {
     }
 
     pub fn on_timer(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
+        let cause = self.outage.map(|it| it.0).or(self.told).unwrap_or(Refusal::Unreachable);
         if self.deadline() <= cx.now {
-            return Err(self.outage.map_or(Refusal::Unreachable, |it| it.0));
+            return Err(cause);
+        } else if self.awaited <= cx.now {
+            self.end_wait(cx, Err(cause));
         }
         let Stage::Sweeping(sweep) = &mut self.stage else { return Ok(()) };
         if matches!(sweep.turn, Turn::Failed(until) if until <= cx.now) {
@@ -383,7 +425,9 @@ impl Follower {
             && let Some(cursor) = sweep.before.take()
         {
             tally.cursor = cursor;
-            return self.go_live(cx, queue);
+            self.go_live(cx, queue)?;
+            self.end_wait(cx, page.map(drop));
+            return Ok(());
         }
         let (page, is_last) = match page {
             Ok((page, cut)) => {
@@ -423,6 +467,7 @@ impl Follower {
             return self.give(cx);
         }
         self.go_live(cx, queue)?;
+        self.end_wait(cx, Ok(()));
         reach.into_iter().for_each(|reach| self.renew_cursor(cx, reach.age, is_spent));
         Ok(())
     }
@@ -516,9 +561,12 @@ impl Follower {
     fn go_live(&mut self, cx: &mut Cx, queue: &mut Queue) -> Outcome {
         if let (Stage::Sweeping(sweep), Some(tally)) =
             (std::mem::replace(&mut self.stage, Stage::Live), &mut self.tally)
-            && sweep.finish(cx.now, tally)
         {
-            self.sweep(cx.now, queue, Cause::Skip, true);
+            let (is_short, early) = sweep.finish(cx.now, tally);
+            if is_short {
+                self.sweep(cx.now, queue, Cause::Skip, true);
+            }
+            early.iter().try_for_each(|batch| self.on_batch(cx, queue, batch))?;
         }
         self.watch.on_live(cx.now);
         self.tell(cx, self.outage.map(|(reason, _)| reason));

@@ -22,7 +22,7 @@ use super::Archivist;
 use super::billing::Parcel;
 use super::host::{Action, Cx, Reading, Widening};
 use crate::api::{self, Call, MAX_PAGE, MAX_WIDE_PAGE, Page, Reply};
-use crate::client::{Answer, Memory, Reader};
+use crate::client::{Answer, Memory, Outset, Reader};
 use crate::machine::LinkId;
 use crate::timers::Timers;
 use crate::wire::cursor::{Cursor, Marks};
@@ -30,6 +30,8 @@ use crate::wire::frame::{Latest, Position, Print, Report, Start};
 
 /// Reads that fill gaps at one time. A lost relay can open thousands of gaps at once.
 const MAX_SWEEPS: usize = 64;
+/// The same, if users wait for them.
+const MAX_AWAITED_SWEEPS: usize = 1024;
 /// One that has proved large counts as this many, which keeps what they reserve within our credit.
 const LARGE_SWEEP: usize = 32;
 /// Under strain they would add to the queues that make them slow. One that is large goes on.
@@ -78,6 +80,8 @@ pub struct Followers {
 pub struct Queue {
     /// The urgent, and the rest.
     waiting: [VecDeque<Call>; 2],
+    /// Those of them that a user waits for. Like pages, they are read however strained the node is.
+    awaited: VecDeque<Call>,
     held: usize,
     strained: Bucket,
 }
@@ -101,6 +105,16 @@ impl Followers {
     pub fn recall(&self, call: Call, key: Key, published: Stamp) -> Memory {
         let tally = self.all.get(&call).and_then(|it| it.tally.as_ref());
         tally.map_or(Memory::None, |tally| tally.recall(key, published))
+    }
+
+    pub fn outset(&self, call: Call) -> Option<&Outset> {
+        self.all.get(&call)?.tally.as_ref()?.outset.as_deref()
+    }
+
+    pub fn set_outset(&mut self, call: Call, outset: Outset) {
+        if let Some(tally) = self.all.get_mut(&call).and_then(|it| it.tally.as_mut()) {
+            tally.outset = Some(Box::new(outset));
+        }
     }
 
     /// Where one stands that has read its backlog.
@@ -142,6 +156,13 @@ impl Followers {
     pub fn end(&mut self, cx: &mut Cx, call: Call, reason: Refusal) {
         self.remove(call);
         cx.out.reply(call, Reply::Subscribed(Err(reason)));
+    }
+
+    pub fn catch_up(&mut self, cx: &mut Cx, call: Call) {
+        self.update(cx, call, |cx, follower, queue| {
+            follower.catch_up(cx, queue);
+            Ok(())
+        });
     }
 
     /// The user is ready for the next page of its backlog.
@@ -201,7 +222,9 @@ impl Followers {
         let opener = &self.all[&audience[0]].topic;
         let opened = opener.open_all(parcels.iter().map(|it| &it.record));
         let prints = parcels.iter().map(|it| Print::of(it.record.key()));
-        let batch = Opened { reports, messages: prints.zip(opened).collect() };
+        let named = |it: &Parcel| Some((Print::of(it.record.key()), it.record.straggler()?));
+        let stragglers = parcels.iter().filter_map(named).collect();
+        let batch = Opened { reports, messages: prints.zip(opened).collect(), stragglers };
         let bills: Map<_, _> =
             parcels.iter().filter_map(|it| Some((Print::of(it.record.key()), it.bill?))).collect();
         for (arrived, print) in batch.reports.iter().flat_map(|report| &report.arrivals) {
@@ -256,12 +279,15 @@ impl Followers {
 
     /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
     pub fn step(&mut self, cx: &mut Cx, keepers: impl Fn(TopicId) -> Option<Marks>) -> bool {
-        let Some(waiting) = self.queue.waiting.iter_mut().find(|it| !it.is_empty()) else {
-            return false;
-        };
+        let is_awaited = !self.queue.awaited.is_empty();
+        let mut queues = std::iter::once(&mut self.queue.awaited).chain(&mut self.queue.waiting);
+        let Some(waiting) = queues.find(|it| !it.is_empty()) else { return false };
         let is_due = self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0;
-        let room =
-            if cx.host.is_strained() { LARGE_SWEEP * usize::from(is_due) } else { MAX_SWEEPS };
+        let room = match cx.host.is_strained() {
+            _ if is_awaited => MAX_AWAITED_SWEEPS,
+            true => LARGE_SWEEP * usize::from(is_due),
+            false => MAX_SWEEPS,
+        };
         let has_room = self.reading.values().sum::<usize>() < room;
         let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
         if let Some(follower) = self.all.get_mut(&call)

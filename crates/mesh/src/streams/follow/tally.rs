@@ -4,15 +4,16 @@
 //! user has had. So whatever a relay does, a cursor never skips a message. And what the marks cover
 //! moves only as far as enough keepers have reported to show up any one that lies.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Stamp};
+use base::{COPIES, GROUP, Instant, Key, Map, Message, Refusal, Set, Stamp};
 use membership::Group;
 use store::REARRIVAL;
 
 use super::suspicion::Lack;
 use crate::api::{Event, Reply};
-use crate::client::{Memory, read_quorum};
+use crate::client::{Memory, Outset, read_quorum};
 use crate::streams::given::{Given, Novelty};
 use crate::streams::recent::Recent;
 use crate::wire::arrival::ARRIVAL_SPREAD;
@@ -30,6 +31,8 @@ pub struct Opened {
     pub reports: Vec<Report>,
     /// `None` was sealed by somebody who lacks the topic's name, or has been given out of turn.
     pub messages: Map<Print, Option<Message>>,
+    /// Those that name a [straggler](base::Record::straggler), until history has been read for that.
+    pub stragglers: Vec<(Print, Key)>,
 }
 
 /// Why a report cannot be followed.
@@ -45,8 +48,9 @@ pub struct Tally {
     /// Everything behind it has been given.
     pub cursor: Cursor,
     had: Recent,
-    /// Where a stream from now began at each keeper, while a read could look back past that.
-    outset: Option<Box<Marks>>,
+    pub outset: Option<Box<Outset>>,
+    /// The cursor may take marks from there, since all those keepers are still in the group.
+    has_first_keepers: bool,
     panel: Panel,
     /// Keepers whose marks have been left behind, and how far back and on the reports of each have joined up.
     joining: Vec<(Name, Stamp, Stamp)>,
@@ -63,7 +67,19 @@ impl Tally {
     pub fn resume(cursor: Cursor, salt: u32, may_repeat: bool) -> Self {
         let (outset, panel, joining, given, paged, events, is_too_late) = Default::default();
         let had = Recent::salted(salt);
-        Self { cursor, had, outset, panel, joining, given, may_repeat, paged, events, is_too_late }
+        Self {
+            cursor,
+            had,
+            outset,
+            has_first_keepers: false,
+            panel,
+            joining,
+            given,
+            may_repeat,
+            paged,
+            events,
+            is_too_late,
+        }
     }
 
     /// For one who wants only what comes after `start`.
@@ -74,7 +90,7 @@ impl Tally {
         // A relay can name only messages that were published already.
         tally.had.add_passed(start, newest);
         tally.cursor.lone = tally.had.lone;
-        tally.outset = Some(Box::new(tally.cursor.marks.clone()));
+        (tally.outset, tally.has_first_keepers) = (Some(Outset::at(&tally.cursor).into()), true);
         tally
     }
 
@@ -99,11 +115,59 @@ impl Tally {
         listed.filter(|it| batch.messages.contains_key(&it.1)).map(|it| it.0).min()
     }
 
+    /// `batch` without the messages that only seem new, since a further keeper has them now. If one has
+    /// not been given, that leaves a gap, and a sweep [asks the keepers](Outset).
+    pub fn screen<'a>(&self, batch: &'a Opened) -> Cow<'a, Opened> {
+        let outset = self.outset.as_deref();
+        let listed = |are_published: bool| {
+            batch.reports.iter().flat_map(move |report| {
+                let fits =
+                    move |at| Outset::is_publish_since(outset, report.keeper, at) == are_published;
+                report.arrivals.iter().filter(move |it| fits(it.0)).map(|it| it.1)
+            })
+        };
+        let mut doubtful: Set<_> =
+            listed(false).filter(|it| batch.messages.contains_key(it)).collect();
+        let mut screened = Cow::Borrowed(batch);
+        if !doubtful.is_empty() {
+            listed(true).for_each(|print| _ = doubtful.swap_remove(&print));
+        }
+        for print in doubtful {
+            let Some(Message { key, .. }) = batch.messages[&print] else { continue };
+            if self.given.has(key) {
+                screened.to_mut().messages[&print] = None;
+            } else if outset.is_some_and(|it| key <= it.through) {
+                screened.to_mut().messages.shift_remove(&print);
+            }
+        }
+        screened
+    }
+
+    /// Whether a message of `batch` has overtaken its sender's last.
+    pub fn lacks_straggler(&self, batch: &Opened) -> bool {
+        let place = |print| batch.messages.get_index_of(&print).unwrap_or(usize::MAX);
+        self.unheard_stragglers(batch).any(|(message, straggler)| place(message) < place(straggler))
+    }
+
+    /// The same for what a new source [starts with](Self::fill).
+    pub fn lacks_straggler_of_gap(&self, start: &Opened) -> bool {
+        self.unheard_stragglers(start).any(|it| !start.messages.contains_key(&it.1))
+    }
+
+    /// Each after the new message that names it.
+    fn unheard_stragglers(&self, batch: &Opened) -> impl Iterator<Item = (Print, Print)> {
+        batch.stragglers.iter().filter_map(|&(print, straggler)| {
+            let key = batch.messages.get(&print)?.as_ref()?.key;
+            (!self.has(key) && !self.has(straggler)).then_some((print, Print::of(straggler)))
+        })
+    }
+
     /// Reports come from this group from now on.
     pub fn regroup(&mut self, group: &Group) {
         self.panel = Panel::of(&group.keepers);
         let has_left = |name| group.keepers.iter().all(|keeper| Name::from(keeper) != name);
-        self.outset.take_if(|outset| outset.iter().any(|it| has_left(it.0)));
+        let first = self.outset.iter().flat_map(|outset| outset.marks.iter());
+        self.has_first_keepers &= !first.map(|it| it.0).any(has_left);
         self.note_if_among_few();
     }
 
@@ -392,8 +456,9 @@ impl Tally {
     /// and show what came before the stream.
     fn keep_outset(&mut self) {
         let Cursor { marks, lap: None, .. } = &mut self.cursor else { return };
-        self.outset.take_if(|outset| outset.newest() <= marks.covered() - LOOK_BACK);
-        for (keeper, mark) in self.outset.iter().flat_map(|outset| outset.iter()) {
+        let first = self.outset.as_ref().map(|it| &it.marks).filter(|_| self.has_first_keepers);
+        let first = first.filter(|first| first.newest() > marks.covered() - LOOK_BACK);
+        for (keeper, mark) in first.into_iter().flat_map(Marks::iter) {
             if marks.get(keeper).is_none() && (COPIES..GROUP).contains(&marks.len()) {
                 marks.set(keeper, mark);
             }

@@ -14,6 +14,7 @@ use super::readers::{newcomer, point, read_on};
 use super::{Busy, small_chapters};
 use crate::member::Member;
 use crate::readers::partial_page;
+use crate::streams::joiners::{catch_up, share};
 use crate::streams::pairs;
 use crate::{SECOND, ids, lossy, topic};
 
@@ -102,14 +103,12 @@ fn a_new_stream_gives_no_old_message_after_two_keepers_of_its_chapter_return() {
 
 /// It goes on from a page's cursor, which has no marks for them, and so reads their last 13 s.
 #[test]
-#[should_panic(expected = "old messages")]
 fn a_new_stream_gives_no_old_message_though_two_keepers_of_its_chapter_have_only_just_failed() {
     assert_nothing_old_after_their_return(5, 5);
 }
 
 /// Their copies of the last 16 s are too young to be dated back.
 #[test]
-#[should_panic(expected = "old messages")]
 fn a_new_stream_gives_no_old_message_though_two_keepers_of_its_chapter_return_at_once() {
     assert_nothing_old_after_their_return(30, 5);
 }
@@ -195,6 +194,29 @@ fn a_failed_publish_that_left_no_copy_in_its_chapter_never_appears() {
     busy.world.heal(cut);
     busy.run_for(60 * SECOND);
     assert_eq!((busy.refused, busy.history(reader)), (1, busy.expected()));
+}
+
+#[test]
+fn a_stream_neither_begins_nor_catches_up_while_its_open_chapter_is_cut_off() {
+    let mut busy =
+        Busy::new(Settings { stores: 30, largest_chapter: u64::MAX, ..small_chapters(43) });
+    let reader = busy.world.relays()[0];
+    let far = name_a_chapter(&mut busy);
+    for _ in 0..3 {
+        busy.world.publish(far[0], &topic(0), b"hello").unwrap();
+        busy.run_for(SECOND);
+    }
+    let world = &mut busy.world;
+    share(world, reader);
+    world.run_for(2 * SECOND);
+    assert_eq!(catch_up(world, reader), Ok(0));
+    let cut = world.partition(&far, Blocks::Both);
+    world.publish(far[0], &topic(0), b"over there").unwrap();
+    assert!(world.subscribe(reader, &topic(0), None).is_err());
+    assert_eq!(catch_up(world, reader), Err(0));
+    world.heal(cut);
+    world.run_for(5 * SECOND);
+    assert_eq!(catch_up(world, reader), Ok(1));
 }
 
 /// The two keepers on its side answer a partial page, and lack what the other three have taken.

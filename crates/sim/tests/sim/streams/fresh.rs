@@ -1,6 +1,7 @@
 //! A stream from now gives no message from before it, whichever clock is wrong or keeper is down.
 
-use sim::{Node, World};
+use mesh::{Command, Reply};
+use sim::{Blocks, Disk, Node, World};
 
 use super::callbacks::keepers;
 use super::{chat, pairs};
@@ -103,4 +104,55 @@ fn a_fresh_stream_does_not_give_what_a_restarted_home_copies_of_its_outage() {
 #[test]
 fn a_fresh_stream_does_not_give_what_a_spare_copies_in_a_dead_homes_place() {
     assert_nothing_old_after_a_homes_outage(World::power_cut, 5);
+}
+
+/// A burst has more messages than a start or a report can name. The keepers of these `ranks` then
+/// die, a stream begins, and they are back after so many seconds.
+fn assert_nothing_old_after_a_burst(ranks: &[usize], away_s: u32) {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+    for _ in 0..30 {
+        let calls = [(); 50].map(|()| world.send(writer, &topic(0), b"old").0);
+        assert!(calls.iter().all(|&it| matches!(world.wait(it), Reply::Published(Ok(_)))));
+    }
+    ranks.iter().for_each(|&rank| world.kill(keepers[rank]));
+    world.run_for(3 * SECOND);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let mut sent = chat(&mut world, &[writer], away_s);
+    ranks.iter().for_each(|&rank| world.start(keepers[rank]));
+    sent.extend(chat(&mut world, &[writer], 5));
+    world.run_for(40 * SECOND);
+    let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+    let old = given.iter().filter(|it| !sent.contains(it)).count();
+    assert_eq!((old, given.len()), (0, sent.len()), "old messages beside {ranks:?}, {away_s} s");
+}
+
+#[test]
+fn a_fresh_stream_gives_nothing_of_a_burst_that_came_just_before_keepers_died() {
+    for (ranks, away_s) in [(&[0, 3][..], 30), (&[1, 4], 2), (&[2, 3], 8), (&[1], 30)] {
+        assert_nothing_old_after_a_burst(ranks, away_s);
+    }
+}
+
+/// Its time lies before the stream's start, and only copies of it are left.
+#[test]
+fn a_fresh_stream_that_was_cut_off_gives_a_late_message_whose_first_holders_lost_their_disks() {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+    let record = world.seal(writer, world.now(), &topic(0), b"late");
+    world.run_for(5 * SECOND);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let cut = world.partition(&[reader], Blocks::Both);
+    let publish = world.command(writer, Command::Publish(record.clone()));
+    assert!(matches!(world.wait(publish), Reply::Published(Ok(_))));
+    for keeper in keepers {
+        world.kill(keeper);
+        world.swap_disk(keeper, Disk::default());
+        world.start(keeper);
+        world.run_for(30 * SECOND);
+    }
+    world.heal(cut);
+    world.run_for(40 * SECOND);
+    let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+    assert_eq!(given, [record.key()]);
 }

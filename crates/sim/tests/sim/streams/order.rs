@@ -75,10 +75,8 @@ fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare()
     assert_in_order_though_a_spare_is(3 * SECOND);
 }
 
-/// A root cannot tell a straggler that is late from one that a member has made up, and the next test
-/// demands that it stop waiting for those. Whatever the wait, a straggler can be later.
+/// The subscriber then reads it from history.
 #[test]
-#[should_panic(expected = "they are swapped")]
 fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
     assert_in_order_though_a_spare_is(6 * SECOND);
 }

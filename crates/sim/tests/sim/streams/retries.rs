@@ -1,7 +1,8 @@
 //! A retry reaches those who have subscribed since the first try.
 
+use base::Record;
 use mesh::{Call, Command, Input, Reply};
-use sim::{Blocks, SHARED, World};
+use sim::{Blocks, Node, SHARED, World};
 
 use crate::readers::keepers;
 use crate::{SECOND, lossy, topic};
@@ -42,22 +43,27 @@ fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
     }
 }
 
-/// Three keepers refuse the first try for its time. The two that took it give the retry no new arrival.
-fn assert_that_a_stream_between_two_tries_gets_the_retry(pause_s: u32) {
-    for takers in [[0, 1], [0, 4], [3, 4]] {
-        let mut world = World::running(lossy(1, 5, 2));
-        let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
-        let others = (0..5).filter(|rank| !takers.contains(rank));
-        others.for_each(|rank| world.set_clock(keepers[rank], -3_600_000));
-        let record = world.seal(writer, world.now(), &topic(0), b"twice");
-        let first = world.command(writer, Command::Publish(record.clone()));
-        assert!(matches!(world.wait(first), Reply::Published(Err(_))));
-        keepers.into_iter().for_each(|keeper| world.set_clock(keeper, 0));
-        world.run_for(SECOND / 2);
-        assert!(takers.iter().all(|&it| world.disk(keepers[it]).messages().contains(&record.id())));
+/// The first relay's publish fails, since all keepers but the `takers` refuse it for its time.
+fn after_a_failed_publish(takers: [usize; 2]) -> (World, Record) {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, keepers) = (world.relays()[0], keepers(&world));
+    let others = (0..5).filter(|rank| !takers.contains(rank));
+    others.for_each(|rank| world.set_clock(keepers[rank], -3_600_000));
+    let record = world.seal(writer, world.now(), &topic(0), b"twice");
+    let first = world.command(writer, Command::Publish(record.clone()));
+    assert!(matches!(world.wait(first), Reply::Published(Err(_))));
+    keepers.into_iter().for_each(|keeper| world.set_clock(keeper, 0));
+    world.run_for(SECOND / 2);
+    assert!(takers.iter().all(|&it| world.disk(keepers[it]).messages().contains(&record.id())));
+    (world, record)
+}
 
+fn assert_that_a_stream_between_two_tries_gets_the_retry(meanwhile: fn(&mut World, Node)) {
+    for takers in [[0, 1], [0, 4], [3, 4]] {
+        let (mut world, record) = after_a_failed_publish(takers);
+        let (writer, reader) = (world.relays()[0], world.relays()[1]);
         let stream = world.subscribe(reader, &topic(0), None).unwrap();
-        world.run_for(pause_s * SECOND);
+        meanwhile(&mut world, writer);
         let retry = world.command(writer, Command::Publish(record));
         assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
         world.run_for(90 * SECOND);
@@ -67,10 +73,48 @@ fn assert_that_a_stream_between_two_tries_gets_the_retry(pause_s: u32) {
 
 #[test]
 fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_six_seconds_later() {
-    assert_that_a_stream_between_two_tries_gets_the_retry(6);
+    assert_that_a_stream_between_two_tries_gets_the_retry(|world, _| world.run_for(6 * SECOND));
 }
 
 #[test]
 fn a_stream_that_begins_after_a_failed_publish_gets_its_prompt_retry() {
-    assert_that_a_stream_between_two_tries_gets_the_retry(0);
+    assert_that_a_stream_between_two_tries_gets_the_retry(|_, _| {});
+}
+
+#[test]
+fn a_stream_that_begins_after_a_failed_publish_gets_its_retry_though_the_origin_restarts() {
+    assert_that_a_stream_between_two_tries_gets_the_retry(|world, writer| {
+        world.kill(writer);
+        world.start(writer);
+        world.run_for(SECOND);
+    });
+}
+
+#[test]
+fn a_stream_that_begins_after_an_acknowledged_retry_does_not_give_it() {
+    let (mut world, record) = after_a_failed_publish([0, 1]);
+    let retry = world.command(world.relays()[0], Command::Publish(record));
+    assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+    world.run_for(SECOND);
+    let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
+    world.run_for(90 * SECOND);
+    assert!(world.events(stream).is_empty());
+}
+
+/// On a slow line, one that has waited has too little left.
+#[test]
+fn one_of_four_prompt_retries_has_all_its_time() {
+    let (mut world, record) = after_a_failed_publish([0, 1]);
+    let (writer, keepers) = (world.relays()[0], keepers(&world));
+    keepers.iter().for_each(|&keeper| world.hang_disk(keeper, true));
+    let took = [(); 4].map(|()| {
+        let began = world.now();
+        let retry = world.command(writer, Command::Publish(record.clone()));
+        let is_refused = matches!(world.wait(retry), Reply::Published(Err(_)));
+        if is_refused && world.now() - began < 6 * SECOND {
+            keepers.iter().for_each(|&keeper| world.hang_disk(keeper, false));
+        }
+        (is_refused, (world.now() - began).as_secs())
+    });
+    assert!(matches!(took, [.., (true, 5), (false, ..4)]), "{took:?}");
 }

@@ -1,0 +1,97 @@
+//! A retry waits until it can arrive anew.
+//!
+//! Keepers and streams take tries within [`REARRIVAL`] for one. A stream that began between a failed
+//! try and such a retry would never get the message.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use base::{Instant, Key, Now, Record};
+use hashlink::LinkedHashMap;
+use store::REARRIVAL;
+
+use crate::api::Call;
+
+/// Keepers' arrival clocks differ a little.
+const PAUSE: Duration = REARRIVAL.saturating_add(Duration::from_millis(500));
+const MAX_FAILED: usize = 1 << 16;
+
+pub struct Retry {
+    pub call: Call,
+    pub record: Record,
+    pub deadline: Instant,
+    /// How many tries in a row before it have waited too, and then run out of time.
+    pub cut_short: u8,
+}
+
+impl Retry {
+    /// Whether it is to be refused, so that the next try need not wait, and has all its time.
+    pub fn is_hopeless(&self) -> bool {
+        self.cut_short >= 2
+    }
+}
+
+pub struct Retries {
+    /// The tries that have failed lately and may have arrived, oldest first.
+    failed: LinkedHashMap<Key, Failure>,
+    /// Messages that were sent before this may have failed unnoted until then, as in an earlier run.
+    unnoted: Now,
+    /// By when they are due.
+    waiting: BTreeMap<(Instant, Call), Retry>,
+}
+
+struct Failure {
+    at: Instant,
+    cut_short: u8,
+}
+
+impl Retries {
+    pub fn new(now: Now) -> Self {
+        Self { failed: LinkedHashMap::new(), unnoted: now, waiting: BTreeMap::new() }
+    }
+
+    pub fn on_failed(&mut self, now: Now, key: Key, cut_short: u8) {
+        self.failed.insert(key, Failure { at: now.instant, cut_short });
+        if self.failed.len() > MAX_FAILED
+            && let Some((key, Failure { at, .. })) = self.failed.pop_front()
+        {
+            let sent_by = (key.sent_at + Duration::from_micros(1)).max(self.unnoted.wall);
+            self.unnoted = Now { instant: at, wall: sent_by.min(now.wall) };
+        }
+    }
+
+    /// Gives `record` back, unless it must wait.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        call: Call,
+        record: Record,
+        deadline: Instant,
+    ) -> Option<Record> {
+        let failure = self.failed.get(&record.key());
+        let unnoted = (record.sent_at() < self.unnoted.wall).then_some(self.unnoted.instant);
+        let Some(at) = failure.map(|it| it.at).or(unnoted).filter(|at| now - *at < PAUSE) else {
+            return Some(record);
+        };
+        let cut_short = failure.map_or(0, |it| it.cut_short);
+        self.waiting.insert((at + PAUSE, call), Retry { call, record, deadline, cut_short });
+        None
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.waiting.first_key_value().map_or(Instant::MAX, |it| it.0.0)
+    }
+
+    pub fn take_due(&mut self, now: Instant) -> Option<Retry> {
+        self.waiting.first_entry().filter(|it| it.key().0 <= now).map(|it| it.remove())
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        while self.failed.front().is_some_and(|it| now - it.1.at > PAUSE) {
+            self.failed.pop_front();
+        }
+        if self.failed.is_empty() {
+            self.failed.shrink_to_fit();
+        }
+    }
+}

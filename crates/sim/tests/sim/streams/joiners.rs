@@ -1,0 +1,76 @@
+//! Those who join a shared stream get nothing from before they came.
+
+use mesh::{Call, Command, Input, Reply};
+use sim::{Blocks, Node, SHARED, World};
+
+use super::callbacks::keepers;
+use super::chat;
+use crate::{SECOND, lossy, topic};
+
+const CALL: Call = Call { session: SHARED, number: 1 };
+
+pub fn share(world: &mut World, reader: Node) {
+    let command = Command::Subscribe { topic: topic(0), after: None };
+    world.inject(reader, world.now(), Input::Command { call: CALL, command });
+    assert!(matches!(world.wait(CALL), Reply::Subscribed(Ok(_))));
+}
+
+/// How many messages the stream gives before it has caught up, or refuses.
+pub fn catch_up(world: &mut World, reader: Node) -> Result<usize, usize> {
+    let (asked, mut given) = (world.now(), 0);
+    world.inject(reader, asked, Input::Command { call: CALL, command: Command::CatchUp });
+    loop {
+        match world.wait(CALL) {
+            Reply::CaughtUp(outcome) => {
+                assert!(world.now() - asked < 9 * SECOND);
+                return outcome.map(|()| given).map_err(|_| given);
+            }
+            reply => given += usize::from(matches!(reply, Reply::Event(_))),
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_is_cut_off_unnoticed_has_caught_up_only_after_all_that_it_missed() {
+    for company in [&[][..], &[0], &[1, 3], &[2, 4]] {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+        share(&mut world, reader);
+        world.run_for(20 * SECOND);
+        assert_eq!(catch_up(&mut world, reader), Ok(0));
+        let side: Vec<_> = company.iter().map(|&rank| keepers[rank]).chain([reader]).collect();
+        let cut = world.partition(&side, Blocks::Both);
+        (0..3).for_each(|_| _ = world.publish(writer, &topic(0), b"old").unwrap());
+        assert_eq!(catch_up(&mut world, reader), Err(0), "beside {company:?}");
+        world.heal(cut);
+        // Its links may take the time of one try.
+        let first = catch_up(&mut world, reader);
+        let given = first.or_else(|some| catch_up(&mut world, reader).map(|rest| some + rest));
+        assert_eq!(given, Ok(3), "beside {company:?}");
+    }
+}
+
+/// A repeat would go to all who have joined since.
+#[test]
+fn a_shared_stream_takes_no_copy_for_a_retry() {
+    for (rank, away_s) in [(0, 25), (1, 25), (2, 25), (0, 60), (1, 60), (2, 60)] {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (writer, reader, keepers) = (world.relays()[0], world.relays()[1], keepers(&world));
+        share(&mut world, reader);
+        world.kill(keepers[3]);
+        world.kill(keepers[4]);
+        chat(&mut world, &[writer], 20);
+        world.kill(keepers[rank]);
+        world.run_for(away_s * SECOND);
+        keepers[3..].iter().for_each(|&spare| world.start(spare));
+        chat(&mut world, &[writer], 40);
+        world.start(keepers[rank]);
+        world.run_for(40 * SECOND);
+        let is_old = |reply: &Reply| match reply {
+            Reply::Again { since, .. } => *since > 0,
+            _ => false,
+        };
+        let repeats = world.replies().iter().filter(|it| is_old(&it.reply)).count();
+        assert_eq!(repeats, 0, "home {rank}, {away_s} s");
+    }
+}
