@@ -1,0 +1,31 @@
+"""An `accounts.db` that is cut to nothing passes for a new one: every user silently becomes a stranger, and the file is overwritten.
+
+A restore leaves such a file if the disk is full, or if the power fails just after the copy. The manual says of a damaged `accounts.db`
+that the log says so, that calls get 503, and that the node leaves it as it is. That holds if one page is left, and not if none is.
+
+--control leaves the first page.
+"""
+
+import os
+import sys
+
+from operator_rooms import User, need, stores, verdict
+from ops import network, within
+
+with network() as net:
+    a, _, _ = stores(net)
+    ada = User(a, "ada")
+    ada.do("create", name="Garden")
+    account, file = ada.caught_up()["account"], a.home / "accounts.db"
+    a.stop()
+    size = 4096 if "--control" in sys.argv else 0
+    os.truncate(file, size)
+    a.start()
+    need(within(30, a.ready), "the node is not ready")
+    status, me = ada.ask("me")
+    is_other = status == 200 and me["account"] != account
+    verdict(
+        is_other or file.stat().st_size != size,
+        f"`me` gets {status}{' as another account' * is_other}; the file has {file.stat().st_size} bytes;"
+        f" the log names it {a.log().count('accounts.db')} times; health: {a.health()[1]}",
+    )
