@@ -89,6 +89,25 @@ class Talking(TwoPeople):
         self.ada.close()
         self.assertEqual(take(heard, 1), [])
 
+    def test_following_gives_each_edit_once_across_a_lost_timeline(self) -> None:
+        heard = (
+            (kind, it.text)
+            for update in self.ada.follow()
+            for kind, messages in (("edit", update.edited), ("new", update.messages))
+            for it in messages
+        )
+        place, time = (self.bob.send(self.room, text).id for text in ("here", "at 5"))
+        self.assertEqual(take(heard, 2), [("new", "here"), ("new", "at 5")])
+        self.bob.edit(self.room, place, "there")
+        self.assertEqual(take(heard, 1), [("edit", "there")])
+        with relay.killed():
+            for file in Path(relay.data).glob("rooms.db*"):
+                file.unlink()
+            self.bob.edit(self.room, time, "at 7")
+            for text in "see above", "please":
+                self.bob.send(self.room, text)
+        self.assertEqual(take(heard, 2), [("edit", "at 7"), ("new", "see above")])
+
 
 class Moderation(TwoPeople):
     def test_a_ban_purges_and_silences_until_it_is_lifted(self) -> None:

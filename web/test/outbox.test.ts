@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Clock, steadyTime } from "../src/client/clock.ts";
-import { LedgerpostError, wasUnsent } from "../src/client/error.ts";
+import { disconnected, LedgerpostError, wasUnsent } from "../src/client/error.ts";
 import type { Link } from "../src/client/link.ts";
 import { Outbox } from "../src/client/outbox.ts";
 import type { Stamp } from "../src/client/types.ts";
@@ -87,4 +87,79 @@ test("messages that are behind an acknowledged one are stamped after it, in thei
   await Promise.all(["1", "2", "3"].map(publish));
   const leads = stored.map(({ base64, stamp }) => `${base64}: ${stamp.sent_at - acknowledged}`);
   assert.deepEqual(leads, ["1: 1", "2: 2", "3: 3"]);
+});
+
+interface Try {
+  base64: string;
+  stamp: Stamp;
+  first_try: boolean;
+}
+
+/** `answer` gets what makes each try, and returns the try if it is stored. */
+function scripted(answer: (send: () => Try) => Promise<Try>) {
+  const [clock, stored] = [new Clock(), new Map<number, string>()];
+  clock.set(3.6e9, steadyTime());
+  const link = {
+    clock,
+    rest: () => setImmediate(),
+    async attemptStamped(send: () => Try) {
+      const { stamp, base64 } = await answer(send);
+      stored.set(stamp.sent_at, base64);
+    },
+  };
+  const outbox = new Outbox(link as unknown as Link, "topic", () => undefined);
+  const history = () => [...stored].sort(([a], [b]) => a - b).map(([, text]) => text);
+  return { outbox, history };
+}
+
+const behind = () => new LedgerpostError("invalid", "behind", 3.6e9 + 7e6);
+
+test("a message that is told the time is not given up for an outage that is over", async (t) => {
+  const now = performance.now.bind(performance);
+  let tries = 0;
+  const { outbox, history } = scripted(async (send) => {
+    await setImmediate();
+    if (++tries === 1) throw disconnected();
+    const message = send();
+    if (!message.first_try) return message;
+    t.mock.method(performance, "now", () => now() + 60_000);
+    throw behind();
+  });
+  await outbox.publish("1", now() + 30_000, {});
+  assert.deepEqual(history(), ["1"]);
+});
+
+test("a message that is told the time keeps its stamp if a later one may be stored", async () => {
+  const failures = [behind(), disconnected()];
+  const { outbox, history } = scripted(async (send) => {
+    const [message, failure] = [send(), failures.shift()];
+    await setImmediate();
+    if (failure) throw failure;
+    return message;
+  });
+  await Promise.all(["1", "2"].map((text) => outbox.publish(text, Infinity, {})));
+  assert.deepEqual(history(), ["1", "2"]);
+});
+
+test("a message that finds the connection back does not pass one that found it down", async () => {
+  let tries = 0;
+  const { outbox, history } = scripted(async (send) => {
+    await setImmediate();
+    if (++tries === 1) throw disconnected();
+    return send();
+  });
+  await Promise.all(["1", "2"].map((text) => outbox.publish(text, Infinity, {})));
+  assert.deepEqual(history(), ["1", "2"]);
+});
+
+test("when patience ends, only a message that has left is unconfirmed", async () => {
+  let tries = 0;
+  const { outbox } = scripted(async (send) => {
+    if (++tries === 1) send();
+    await setImmediate();
+    throw disconnected();
+  });
+  const fails = (code: string) =>
+    assert.rejects(outbox.publish("", performance.now() + 100, {}), { code, temporary: true });
+  await Promise.all([fails("unconfirmed"), fails("disconnected")]);
 });

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures_util::{FutureExt, TryFutureExt};
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, HOST};
 use hyper::{Method, Request};
@@ -246,6 +247,17 @@ impl Endpoint {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Bytes, Error> {
+        self.call_or(method, path, body, |lost| lost).await
+    }
+
+    /// `lost` rewords a failure that came after the request may have left, and is not the node's answer.
+    pub(crate) async fn call_or(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        lost: impl FnOnce(Error) -> Error,
+    ) -> Result<Bytes, Error> {
         let request = Request::builder()
             .method(method)
             .uri([&self.prefix, path].concat())
@@ -253,17 +265,28 @@ impl Endpoint {
             .header(AUTHORIZATION, &self.authorization)
             .body(Full::new(Bytes::from(body)))
             .map_err(|error| Error::Endpoint(error.to_string()))?;
-        in_time(async {
-            let stream = TokioIo::new(self.dial().await?);
+        let stream = TokioIo::new(in_time(self.dial()).await?);
+        let exchange = async {
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(stream).await.map_err(Error::connection)?;
             tokio::spawn(connection);
-            let response = sender.send_request(request).await.map_err(Error::connection)?;
-            let status = response.status();
-            let body = response.into_body().collect().await.map_err(Error::connection)?.to_bytes();
-            if status.is_success() { Ok(body) } else { Err(Error::from_response(status, &body)) }
-        })
-        .await
+            let mut response =
+                in_time(sender.send_request(request).map_err(Error::connection)).await?;
+            // On a slow line an answer takes as long as it must, while its bytes keep coming.
+            let mut body = Vec::new();
+            while let Some(frame) = in_time(response.frame().map(Ok)).await? {
+                body.extend_from_slice(
+                    &frame.map_err(Error::connection)?.into_data().unwrap_or_default(),
+                );
+            }
+            match response.status() {
+                status if status.is_success() => Ok(body.into()),
+                status => Err(Error::from_response(status, &body)),
+            }
+        };
+        exchange
+            .await
+            .map_err(|error| if let Error::Refused(_) = error { error } else { lost(error) })
     }
 }
 

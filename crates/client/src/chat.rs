@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,16 +16,39 @@ use crate::{Code, Endpoint, Error};
 
 const PIECE: usize = 64_000;
 const PIECES_AT_ONCE: usize = 16;
+/// Another goes along only once a piece has taken less than this, which spares a slow line.
+const QUICK: Duration = Duration::from_secs(2);
+/// The calls that change nothing that anybody sees.
+const HARMLESS: &[&str] = &[
+    "me",
+    "upload",
+    "download",
+    "preview",
+    "typing",
+    "messages",
+    "search",
+    "updates",
+    "members",
+    "push_key",
+    "subscriptions",
+    "devices",
+    "export",
+    "recover",
+];
 /// How long a file's calls are retried while none of them succeeds.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Endpoint {
     /// Makes one of the calls in `docs/rooms.md`: an object with its fields, and its name as `type`.
+    /// After an error a write has had no effect, unless [`Error::may_have_stored`].
     pub async fn chat<T: DeserializeOwned>(&self, call: &impl Serialize) -> Result<T, Error> {
         let call = serde_json::to_value(call).map_err(Error::protocol)?;
-        let path = format!("/v1/chat/{}", call["type"].as_str().unwrap_or_default());
-        let body = self.call(Method::POST, &path, call.to_string().into()).await?;
-        serde_json::from_slice(&body).map_err(Error::protocol)
+        let name = call["type"].as_str().unwrap_or_default();
+        let lost =
+            |error: Error| if HARMLESS.contains(&name) { error } else { error.unconfirmed() };
+        let path = format!("/v1/chat/{name}");
+        let body = self.call_or(Method::POST, &path, call.to_string().into(), lost).await?;
+        serde_json::from_slice(&body).map_err(Error::protocol).map_err(lost)
     }
 
     /// Sends a file with a `text`, and returns its message. `progress` hears how many bytes are stored.
@@ -43,12 +67,12 @@ impl Endpoint {
                 json!({ "type": "upload", "room": room, "name": name, "size": size, "data": data });
             self.insist(call, &answered)
         };
-        let mut answers =
-            stream::iter((0..size).step_by(PIECE)).map(upload).buffered(PIECES_AT_ONCE);
-        while let Some(answer) = answers.next().await {
-            pieces.push(answer?["piece"].clone());
+        in_order((0..size).step_by(PIECE).map(upload), |answer| {
+            pieces.push(answer["piece"].clone());
             progress(size.min(pieces.len() * PIECE));
-        }
+            Ok(())
+        })
+        .await?;
         let key = fastrand::u128(..).to_string();
         let call = json!({
             "type": "send_file", "room": room, "name": name, "pieces": pieces, "text": text, "key": key
@@ -76,29 +100,57 @@ impl Endpoint {
             let call = json!({ "type": "download", "room": room, "message": id, "piece": piece });
             self.insist(call, &answered)
         };
-        let mut answers = stream::iter(0..count).map(download).buffered(PIECES_AT_ONCE);
-        while let Some(answer) = answers.next().await.transpose()? {
+        in_order((0..count).map(download), |answer| {
             let piece = answer["data"].as_str().ok_or(Error::protocol("a piece has no data"))?;
             BASE64_STANDARD.decode_vec(piece, &mut data).map_err(Error::protocol)?;
             progress(data.len());
-        }
+            Ok(())
+        })
+        .await?;
         Ok(data)
     }
 
     /// Retries what is refused for now. A quota does not pass so soon. A file's calls share `answered`.
     async fn insist(&self, call: Value, answered: &AtomicUsize) -> Result<Value, Error> {
         let (mut start, mut seen, mut backoff) = (Instant::now(), 0, Backoff::default());
+        let mut is_in_doubt = false;
         loop {
             if std::mem::replace(&mut seen, answered.load(Relaxed)) < seen {
                 start = Instant::now();
             }
-            match self.chat(&call).await {
-                Err(Error::Refused(it)) if it.code == Code::OverQuota => return Err(it.into()),
-                Err(error) if error.is_temporary() && start.elapsed() < PATIENCE => {
-                    backoff.pause().await
-                }
-                result => return result.inspect(|_| _ = answered.fetch_add(1, Relaxed)),
+            let error = match self.chat(&call).await {
+                Err(error) => error,
+                answer => return answer.inspect(|_| _ = answered.fetch_add(1, Relaxed)),
+            };
+            let is_over_quota = matches!(&error, Error::Refused(it) if it.code == Code::OverQuota);
+            if is_over_quota || !error.is_temporary() || start.elapsed() >= PATIENCE {
+                return Err(if is_in_doubt && !error.may_have_stored() {
+                    error.unconfirmed()
+                } else {
+                    error
+                });
             }
+            is_in_doubt |= error.may_have_stored();
+            backoff.pause().await;
         }
+    }
+}
+
+/// Makes the `calls` for a file's pieces, as many at once as the line carries quickly.
+async fn in_order(
+    mut calls: impl Iterator<Item: Future<Output = Result<Value, Error>>>,
+    mut take: impl FnMut(Value) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (mut running, mut width) = (FuturesOrdered::new(), 1);
+    loop {
+        while running.len() < width
+            && let Some(call) = calls.next()
+        {
+            let start = Instant::now();
+            running.push_back(async move { (call.await, start.elapsed()) });
+        }
+        let Some((answer, took)) = running.next().await else { return Ok(()) };
+        width = if took < QUICK { width + 1 } else { width - 1 }.clamp(1, PIECES_AT_ONCE);
+        take(answer?)?;
     }
 }

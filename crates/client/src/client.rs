@@ -46,7 +46,7 @@ impl Client {
     }
 
     /// Returns once three stores hold the message. However often it is retried, it is stored once.
-    /// After a temporary error it may or may not be stored. After any other it is not.
+    /// After an error it is not stored, unless [`Error::may_have_stored`].
     ///
     /// A topic's messages are stored in the order in which the calls are first polled. They need
     /// not wait for each other.
@@ -105,12 +105,9 @@ impl Client {
             place.failed(error);
         };
         Err(match error {
-            _ if !place.may_be_stored() => error,
-            _ if !error.is_temporary() => {
-                let message = format!("it may have been stored; the last try got {error}");
-                Refusal::new(Code::Unavailable, message).into()
-            }
-            Error::Refused(refusal) => refusal.doubtful().into(),
+            _ if place.may_be_stored() => error.unconfirmed(),
+            // It may be the failure of an earlier message, which this one has waited for.
+            Error::Refused(refusal) => refusal.unsent().into(),
             other => other,
         })
     }

@@ -78,12 +78,6 @@ impl Refusal {
         self
     }
 
-    /// Takes that back, for a publish of which another try may have been stored.
-    pub(crate) fn doubtful(self) -> Self {
-        let message = self.message.strip_suffix(UNSENT).unwrap_or(&self.message).to_owned();
-        Self { message: message.into(), ..self }
-    }
-
     /// Whether the try at a publish that got this refusal may have stored the message.
     pub fn may_have_stored(&self) -> bool {
         self.code.is_temporary() && !self.message.ends_with(UNSENT)
@@ -116,6 +110,21 @@ impl Error {
             Self::Connection(_) => true,
             Self::Protocol(_) | Self::Endpoint(_) => false,
         }
+    }
+
+    /// Whether the publish, or the write in a room, that failed so may have taken effect.
+    pub fn may_have_stored(&self) -> bool {
+        matches!(self, Self::Refused(refusal) if refusal.may_have_stored())
+    }
+
+    /// The end of a write that may have taken effect, and whose last try failed so.
+    pub(crate) fn unconfirmed(self) -> Self {
+        let code = match &self {
+            Self::Refused(refusal) if refusal.code.is_temporary() => refusal.code,
+            _ => Code::Unavailable,
+        };
+        let last = self.to_string().replace(UNSENT, "");
+        Refusal::new(code, format!("it may have been stored; the last try got {last}")).into()
     }
 
     pub(crate) fn connection(cause: impl fmt::Display) -> Self {

@@ -10,25 +10,44 @@ from ._http import Http
 from ._retries import backoff
 from ._seen import Seen
 from .errors import LedgerpostError, TemporaryError
-from .types import Updates
+from .types import RoomMessage, Updates
 
 # A node holds a poll for up to so many seconds.
 LONGEST_WAIT = 8
 
 
 def follow(http: Http, first: Updates) -> Iterator[Updates]:
-    """Drops what a node repeats once it has `rebuilt` its timeline. A deleted message that is shown again is news."""
     seen = Seen()
-    deleted: set[str] = set()
     update: Updates | None = first
     while update:
-        update.messages = [it for it in update.messages if seen.add(it.id, it.sent_at) or it.id in deleted]
-        deleted.difference_update(it.id for it in update.messages)
-        if update.deleted:
-            deleted = {id for id in deleted.union(it.id for it in update.deleted) if id in seen}
+        _drop_repeats(update, seen)
         if _has_news(update):
             yield update
         update = _poll(http, update.cursor)
+
+
+def _drop_repeats(update: Updates, seen: Seen) -> None:
+    """A node repeats messages once it has `rebuilt` its timeline, each as it is now.
+
+    One that was deleted and is shown again is news, and one with another text is an edit.
+    """
+    messages, edited = [], []
+    for message in update.messages:
+        seen.add(message.id, message.sent_at)
+        given = seen.revise(message.id, _version(message))
+        if given is None:
+            messages.append(message)
+        elif given != _version(message):
+            edited.append(message)
+    for message in update.edited:
+        seen.revise(message.id, _version(message))
+    for deleted in update.deleted:
+        seen.revise(deleted.id, None)
+    update.messages, update.edited = messages, edited + update.edited
+
+
+def _version(message: RoomMessage) -> int:
+    return hash((message.text, message.edited))
 
 
 def _has_news(it: Updates) -> bool:

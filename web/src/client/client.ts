@@ -49,7 +49,7 @@ export class Client {
   }
 
   /**
-   * Resolves once three stores hold the message. After a temporary error, or `unconfirmed`, they still may.
+   * Resolves once three stores hold the message. After `unconfirmed` or an abort, they still may.
    * A topic's messages are stored in the order of the calls, which need not wait for each other.
    */
   async publish(

@@ -135,11 +135,9 @@ export class Connection {
     try {
       return await answers.next<T>();
     } catch (error) {
-      // The connection's end says nothing of a publish, unless the node has answered those first.
+      // The connection's end says nothing of a write, unless the node has answered those first.
       const isCutShort = error === this.failure && !hasCode(error, "unauthorized");
-      throw request.type === "publish" && isCutShort && !isTemporary(error)
-        ? disconnected()
-        : error;
+      throw isCutShort && !isTemporary(error) ? disconnected() : error;
     } finally {
       clearTimeout(overdue);
       answers.end();

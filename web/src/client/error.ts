@@ -3,8 +3,8 @@ const LASTING = ["invalid", "unauthorized", "forbidden", "not_found", "too_large
 const UNSENT = " (this try was not sent)";
 
 /**
- * The API's codes, `disconnected` when the node gave no answer, and `unconfirmed` for a message that
- * may be stored and can no longer be retried.
+ * The API's codes, `disconnected` when the node gave no answer, and `unconfirmed` for a write that
+ * was not acknowledged and may have taken effect.
  */
 export type ErrorCode = (typeof TEMPORARY)[number] | (typeof LASTING)[number] | "unconfirmed";
 
@@ -29,7 +29,7 @@ export class LedgerpostError extends Error {
 
   /** Whether the same request may succeed later. */
   get temporary(): boolean {
-    return TEMPORARY.some((code) => code === this.code);
+    return TEMPORARY.some((code) => code === this.code) || isTemporary(this.cause);
   }
 }
 
@@ -45,14 +45,25 @@ export const disconnected = () => new LedgerpostError("disconnected", "the node 
 export const hasCode = (error: unknown, code: ErrorCode): error is LedgerpostError =>
   error instanceof LedgerpostError && error.code === code;
 
-/** Whether the node says of a refused publish that this try never left it. */
+/** Whether this try never left the client, or the node says that it never left there. */
 export const wasUnsent = ({ message }: LedgerpostError) => message.endsWith(UNSENT);
 
-/** Takes that back, for a publish of which another try may have been stored. */
-export const doubtful = (error: LedgerpostError) =>
-  wasUnsent(error)
-    ? new LedgerpostError(error.code, error.message.slice(0, -UNSENT.length))
-    : error;
+/** Says so, which a lasting refusal does anyway. */
+export const unsent = (error: LedgerpostError) =>
+  leavesDoubt(error) ? new LedgerpostError(error.code, error.message + UNSENT) : error;
+
+/** Whether the try at a write that failed so may have taken effect. */
+export const leavesDoubt = (error: LedgerpostError) => error.temporary && !wasUnsent(error);
+
+/** The cause, without a word on whether its try was sent. */
+export const causeOf = (error: LedgerpostError): string =>
+  error.cause instanceof LedgerpostError ? causeOf(error.cause) : error.message.replace(UNSENT, "");
+
+/** The end of a write that may have taken effect. It is as temporary as its last failure. */
+export function unconfirmed(last: LedgerpostError, why = causeOf(last)): LedgerpostError {
+  const message = `it was not acknowledged, and ${why}; it may still appear`;
+  return Object.assign(new LedgerpostError("unconfirmed", message), { cause: last });
+}
 
 export const isTemporary = (error: unknown): error is LedgerpostError =>
   error instanceof LedgerpostError && error.temporary;

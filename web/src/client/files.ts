@@ -1,7 +1,7 @@
 // Sends and fetches the files of rooms, a few pieces at a time.
 
 import { Client } from "./client.ts";
-import { isTemporary, LedgerpostError } from "./error.ts";
+import { isTemporary, leavesDoubt, LedgerpostError, unconfirmed } from "./error.ts";
 import { toBase64 } from "./http.ts";
 import { pause } from "./link.ts";
 import type { RoomMessage, Rooms } from "./rooms.ts";
@@ -56,8 +56,16 @@ export async function uploadFile(
   });
   const preview = options.preview && (await upload(options.preview));
   const key = Client.freshKey();
+  let mayBeStored = false;
+  const send = () =>
+    rooms.call("send_file", { room, name, pieces, preview, text, key }).catch((error: unknown) => {
+      mayBeStored ||= error instanceof LedgerpostError && leavesDoubt(error);
+      throw error;
+    });
   return () =>
-    insist(() => rooms.call("send_file", { room, name, pieces, preview, text, key }), signal);
+    insist(send, signal).catch((error: unknown) => {
+      throw mayBeStored && error instanceof LedgerpostError ? unconfirmed(error) : error;
+    });
 }
 
 /** Its type is one that no browser shows as a page, whatever it holds. */

@@ -2,7 +2,7 @@
 
 import { Clock, steadyTime } from "./clock.ts";
 import { Connection, type Answers, type Request } from "./connection.ts";
-import { LedgerpostError } from "./error.ts";
+import { LedgerpostError, unsent } from "./error.ts";
 import type { Endpoint, Hello } from "./types.ts";
 
 const FIRST_PAUSE_MS = 200;
@@ -70,7 +70,7 @@ export class Link {
     if (this.clock.needsGreeting) this.timed = connection.greet();
     await this.timed;
     const failure = this.failure ?? connection.failure;
-    if (failure) throw failure;
+    if (failure) throw unsent(failure);
     return use(connection);
   }
 

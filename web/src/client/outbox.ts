@@ -8,9 +8,17 @@
 //
 // Any other message does if the node says that it is behind one which has been acknowledged, perhaps to
 // the same sender on another client. The node says so once for each publish at most.
+// But one that a later message has passed keeps its stamp, until the node refuses that.
 
 import { timeOf } from "./clock.ts";
-import { doubtful, hasCode, isTemporary, LedgerpostError, wasUnsent } from "./error.ts";
+import {
+  hasCode,
+  isTemporary,
+  leavesDoubt,
+  LedgerpostError,
+  unconfirmed,
+  unsent,
+} from "./error.ts";
 import type { Link } from "./link.ts";
 import type { Receipt, Stamp } from "./types.ts";
 
@@ -37,6 +45,8 @@ interface Item extends PublishOptions {
   deadline: number;
   stamp?: Stamp;
   mayBeStored?: boolean;
+  /** Whether its stamp has been found to lie before the topic's time. */
+  isBehind?: boolean;
   /** The last stamp that was given up to keep the order. */
   dropped?: Stamp;
   refusedStamps: number;
@@ -48,8 +58,9 @@ export class Outbox {
   /** Oldest first, except after a failure. */
   private waiting: Item[] = [];
   private count = 0;
-  /** Items from this number on go as first tries: none of them may be stored, or has been told the time. */
-  private firstTries = 0;
+  /** The last item that may be stored, and the last that has been told the topic's time. */
+  private passed = -1;
+  private told = -1;
   private inFlight = 0;
   /** The most that may be in flight. None from a failure until `recover` is done. */
   private window = Infinity;
@@ -100,12 +111,12 @@ export class Outbox {
     this.inFlight++;
     try {
       const receipt = await link.attemptStamped<Receipt>(() => {
+        if (this.trouble && this.wouldOvertake(item)) throw unsent(this.trouble);
         const stamp = this.stampOf(item);
-        if (item.mayBeStored) this.settle(item);
-        const first_try = item.number >= this.firstTries;
+        const first_try = item.number > Math.max(this.passed, this.told);
         return { type: "publish", topic, base64, key, stamp, first_try };
       });
-      this.settle(item);
+      this.fixStamp(item);
       void link.clock.pass(this.stampOf(item)).then(() => item.resolve(receipt));
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
@@ -118,17 +129,18 @@ export class Outbox {
 
   private onFailure(item: Item, error: unknown): void {
     const isLasting = error instanceof LedgerpostError && !error.temporary;
-    if (isLasting && (item.mayBeStored || (!item.stamp && earlierStamp(item)))) {
-      return item.reject(unconfirmed(error));
+    if (isLasting && isInDoubt(item)) {
+      const why = error.code === "invalid" ? "it is too late to retry" : undefined;
+      return item.reject(unconfirmed(error, why));
     }
+    // The node answers again, so nothing is given up for what went before.
+    if (isLasting && this.window > 0) [this.failures, this.trouble] = [0, undefined];
     if (isTemporary(error)) {
       this.trouble = error;
-      item.mayBeStored ||= !!item.stamp && !wasUnsent(error);
-      if (item.mayBeStored) this.settle(item);
+      if (item.stamp && leavesDoubt(error)) this.fixStamp(item);
     } else if (isLasting && error.topicTime !== undefined) {
       this.link.clock.adopt({ sent_at: error.topicTime, salt: 0 }, this.topic);
-      this.settle(item);
-      [item.dropped, item.stamp] = [item.stamp, undefined];
+      [this.told, item.isBehind] = [Math.max(this.told, item.number), true];
     } else if (hasCode(error, "invalid") && item.refusedStamps++ < MAX_NEW_STAMPS) {
       this.link.clock.doubt();
       item.stamp = undefined;
@@ -139,9 +151,14 @@ export class Outbox {
     this.waiting.push(item);
   }
 
-  /** Neither `item` nor any before it is a first try from now on. */
-  private settle({ number }: Item): void {
-    this.firstTries = Math.max(this.firstTries, number + 1);
+  /** Notes that a try may have stored it. */
+  private fixStamp(item: Item): void {
+    [item.mayBeStored, this.passed] = [true, Math.max(this.passed, item.number)];
+  }
+
+  /** Whether it would be stamped before an earlier one, which found no connection. */
+  private wouldOvertake({ stamp, number }: Item): boolean {
+    return !stamp && this.waiting.some((other) => !other.stamp && other.number < number);
   }
 
   private stampOf(item: Item): Stamp {
@@ -150,7 +167,7 @@ export class Outbox {
       item.signal?.throwIfAborted();
       const { clock } = this.link;
       item.stamp = saved ? clock.adopt(saved, this.topic) : clock.stamp(this.topic);
-      item.mayBeStored = !!saved;
+      if (saved) this.fixStamp(item);
       item.onStamp?.(timeOf(item.stamp), item.stamp);
     }
     return item.stamp;
@@ -171,12 +188,13 @@ export class Outbox {
     this.advance();
   }
 
-  /** A message that has no stamp will get a later one than those behind it have. */
+  /** A message that needs a stamp will get a later one than those behind it have. */
   private dropOvertakenStamps(): void {
     let isOvertaken = false;
     for (const item of this.waiting) {
-      if (!item.stamp) isOvertaken = true;
-      else if (isOvertaken && !item.mayBeStored)
+      if (!item.stamp || (item.isBehind && item.number > this.passed)) isOvertaken = true;
+      item.isBehind = false;
+      if (isOvertaken && item.stamp && !item.mayBeStored)
         [item.dropped, item.stamp] = [item.stamp, undefined];
     }
   }
@@ -184,7 +202,8 @@ export class Outbox {
   private report(trouble: LedgerpostError): void {
     const now = performance.now();
     for (const item of this.waiting) {
-      if (now >= item.deadline) item.reject(item.mayBeStored ? doubtful(trouble) : trouble);
+      if (now >= item.deadline)
+        item.reject(isInDoubt(item) ? unconfirmed(trouble) : unsent(trouble));
     }
     this.waiting = this.waiting.filter((item) => now < item.deadline && !item.signal?.aborted);
     for (const item of [...this.waiting]) item.onRetry?.(trouble);
@@ -196,10 +215,4 @@ function earlierStamp({ refusedStamps, savedStamp, dropped }: Item): Stamp | und
   return saved?.sent_at === dropped?.sent_at && saved?.salt === dropped?.salt ? undefined : saved;
 }
 
-function unconfirmed({ code, message }: LedgerpostError): LedgerpostError {
-  const cause = code === "invalid" ? "it is too late to retry" : message;
-  return new LedgerpostError(
-    "unconfirmed",
-    `it was not acknowledged, and ${cause}; it may still appear`,
-  );
-}
+const isInDoubt = (item: Item) => item.mayBeStored || (!item.stamp && !!earlierStamp(item));

@@ -1,5 +1,6 @@
 // Accounts and rooms, as docs/rooms.md describes them.
 
+import { hasCode, unconfirmed, wasUnsent } from "./error.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import type { Endpoint } from "./types.ts";
 
@@ -238,6 +239,24 @@ export interface Calls {
   recover: [{ user: string }, { accounts: string[] }];
 }
 
+/** The calls that change nothing that anybody sees. */
+const HARMLESS: (keyof Calls)[] = [
+  "me",
+  "upload",
+  "download",
+  "preview",
+  "typing",
+  "messages",
+  "search",
+  "updates",
+  "members",
+  "push_key",
+  "subscriptions",
+  "devices",
+  "export",
+  "recover",
+];
+
 /** A connection for these calls. It reconnects by itself, and retries no call. */
 export class Rooms {
   private constructor(private readonly link: Link) {}
@@ -246,8 +265,17 @@ export class Rooms {
     return new Rooms(await Link.open({ ...endpoint, socket: "chat" }, onLink));
   }
 
-  call<Type extends keyof Calls>(type: Type, fields: Calls[Type][0]): Promise<Calls[Type][1]> {
-    return this.link.attempt(() => ({ type, ...(fields as object) }));
+  /** A write whose answer is lost fails with `unconfirmed`. */
+  async call<Type extends keyof Calls>(
+    type: Type,
+    fields: Calls[Type][0],
+  ): Promise<Calls[Type][1]> {
+    try {
+      return await this.link.attempt(() => ({ type, ...(fields as object) }));
+    } catch (error) {
+      const isLost = hasCode(error, "disconnected") && !wasUnsent(error);
+      throw isLost && !HARMLESS.includes(type) ? unconfirmed(error) : error;
+    }
   }
 
   close(): void {

@@ -1,3 +1,4 @@
+import { causeOf, hasCode } from "../client/error.ts";
 import { h } from "./dom.ts";
 
 const whole = new Intl.NumberFormat();
@@ -21,6 +22,7 @@ export const nodeId = (id: string) => h("code", { title: `Node ${id}` }, shortId
 
 /** An error's message as a sentence. */
 export function sentence(error: unknown): string {
+  if (hasCode(error, "disconnected")) return sentence(causeOf(error));
   const text = error instanceof Error ? error.message : String(error);
   return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }

@@ -256,6 +256,40 @@ async fn a_message_that_may_be_stored_is_not_called_unsent_because_its_last_try_
 }
 
 #[tokio::test]
+async fn a_message_whose_node_is_lost_before_it_answers_is_not_called_unsent() {
+    let mut node = Node::start();
+    let client = node.client().await.retry_for(Duration::from_secs(1));
+    node.core().black_hole = Some(base::Topic::new("a").unwrap().id());
+    let stop = async {
+        eventually(async || node.core().publishes == 1).await;
+        node.stop();
+    };
+    let error = tokio::join!(client.publish("a", "doubtful"), stop).0.unwrap_err();
+    assert!(
+        error.may_have_stored() && error.to_string().contains("may have been stored"),
+        "{error}"
+    );
+    assert!(!client.publish("a", "never sent").await.unwrap_err().may_have_stored());
+}
+
+#[tokio::test]
+async fn a_rooms_write_whose_answer_is_lost_is_not_called_unsent() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint =
+        Endpoint::new(&format!("http://{}", listener.local_addr().unwrap()), TOKEN).unwrap();
+    let is_in_doubt = async |name| {
+        let call = serde_json::json!({ "type": name });
+        endpoint.chat::<()>(&call).await.unwrap_err().may_have_stored()
+    };
+    for (name, expected) in [("send", true), ("messages", false)] {
+        let hang_up = async { listener.accept().await.unwrap().0.read_u8().await };
+        assert_eq!(tokio::join!(is_in_doubt(name), hang_up).0, expected, "{name}");
+    }
+    drop(listener);
+    assert!(!is_in_doubt("send").await);
+}
+
+#[tokio::test]
 async fn a_message_whose_answer_makes_no_sense_is_not_called_refused() {
     const NONSENSE: [u8; 3] = [0x82, 1, 0xff];
     let node = Node::start();
