@@ -68,3 +68,13 @@ export async function startNetwork(...flags: string[]) {
 
   return { cluster, relay, store, person, pair };
 }
+
+export async function beginReply(page: Page) {
+  await page.getByRole("button", { name: "Actions" }).click();
+  await press(page, "Reply");
+  await page.getByText("Replying to").waitFor();
+}
+
+export const me = (api: Rooms) => api.call("me", {});
+export const invitationOf = (api: Rooms) =>
+  eventually(async () => (await me(api)).invitations[0]?.id ?? assert.fail("none has come"));

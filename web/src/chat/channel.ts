@@ -11,8 +11,9 @@ import {
 } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 import { History, mayPass } from "./history.ts";
+import { Publisher } from "./publisher.ts";
 import type { Saved } from "./saved.ts";
-import { Sender, type Outgoing } from "./sender.ts";
+import type { Outgoing, Sender } from "./sender.ts";
 import { Unread } from "./unread.ts";
 
 /** Past this many messages, the older ones are let go, to be fetched again by scrolling back. */
@@ -57,7 +58,7 @@ export class Channel {
     private readonly changed: () => void,
   ) {
     const onStored = (text: string, receipt: Receipt) => this.addStored(text, receipt);
-    this.sender = new Sender(client, saved, topic, onStored, changed);
+    this.sender = new Publisher(client, saved, topic, onStored, changed);
     this.history = new History(client, this, changed);
     this.unread = new Unread(saved, topic);
     this.opened = new Promise<void>((resolve) => void this.follow(resolve).then(resolve));

@@ -18,7 +18,7 @@ export class Channels {
     private readonly changed: () => void,
   ) {
     // A channel that was left in another tab may still have messages to send.
-    const owed = saved.allUnsent.map(({ topic }) => topic);
+    const owed = saved.allUnsent.flatMap(({ topic }) => topic ?? []);
     if (owed.length > 0) saved.changeTopics((topics) => [...new Set([...topics, ...owed])]);
     this.load(saved.open);
     saved.watchUnsent((key) => this.all.forEach(({ sender }) => sender.discard(key)));

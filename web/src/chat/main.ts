@@ -18,7 +18,9 @@ import { showAddRoom } from "../rooms/settings.ts";
 import { signUp } from "../rooms/sign-up.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
+import { unsentBadge } from "./rows.ts";
 import { Saved } from "./saved.ts";
+import { LEAVE_UNSENT } from "./sender.ts";
 import { Transcript } from "./transcript.ts";
 
 const PUBLIC =
@@ -229,12 +231,8 @@ function badge(some: Channel[]): Child {
 }
 
 function entry(channel: Channel): Element {
-  const { topic, unsent } = channel;
-  const label = [
-    name(channel),
-    unsent.some(({ problem }) => problem) && h("span", "badge refused", "unsent"),
-    badge([channel]),
-  ];
+  const { topic, sender } = channel;
+  const label = [name(channel), sender.hasProblem && unsentBadge(), badge([channel])];
   const open = () => {
     account.open();
     channels.open(channel);
@@ -265,7 +263,7 @@ function leave({ detail: clicks }: MouseEvent): void {
   // The second of a double click would land on the next channel.
   if (clicks > 1) return;
   const unsent = channels.current.unsent.length > 0;
-  if (!unsent || confirm("Some messages here are not stored yet. Leave all the same?")) {
+  if (!unsent || confirm(LEAVE_UNSENT)) {
     channels.leaveCurrent();
   }
 }

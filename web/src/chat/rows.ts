@@ -1,10 +1,11 @@
 // A channel's messages as elements.
 
+import { causeOf } from "../client/error.ts";
 import type { Hello, Message } from "../client/index.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { bytes, nodeId, sentence, shortId, timeOfDay } from "../page/format.ts";
 import type { Channel } from "./channel.ts";
-import type { Outgoing } from "./sender.ts";
+import type { Outgoing, Sender } from "./sender.ts";
 import { textOf } from "./text.ts";
 
 /** A sender's messages this close together stand under one heading. */
@@ -62,11 +63,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
   const unconfirmed = channel.unsent.map((outgoing) => {
     const said = { sender: me.user, origin: me.node, verified: true, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
-    const state = outgoing.problem?.temporary === false ? "refused" : "sending";
-    return row(`unsent ${outgoing.unsent.key}`, state, head, [
-      textOf(outgoing.unsent.text, outgoing),
-      progress(channel, outgoing, echoes.has(outgoing)),
-    ]);
+    return unsentRow(channel.sender, outgoing, head, echoes.has(outgoing));
   });
   return [
     channel.history.older === null && channel.gaps.has(null) && gap("start"),
@@ -74,6 +71,21 @@ export function rows(channel: Channel, me: Hello): Child[] {
     unconfirmed,
   ];
 }
+
+export function unsentRow(
+  sender: Sender,
+  outgoing: Outgoing,
+  head?: Child,
+  hasEcho = false,
+): Element {
+  const state = outgoing.problem?.temporary === false ? "refused" : "sending";
+  return row(`unsent ${outgoing.unsent.key}`, state, head, [
+    textOf(outgoing.unsent.text, outgoing),
+    progress(sender, outgoing, hasEcho),
+  ]);
+}
+
+export const unsentBadge = () => h("span", "badge refused", "unsent");
 
 function unreadStretch(): Element {
   const text = "Messages from before this point are still to be loaded";
@@ -135,15 +147,16 @@ function storedOn(copies: string[]): Element {
   return h("p", { class: "state stored", title }, `Stored on ${copies.length} nodes`);
 }
 
-function progress({ sender }: Channel, outgoing: Outgoing, hasEcho: boolean): Element {
+function progress(sender: Sender, outgoing: Outgoing, hasEcho: boolean): Element {
   const { problem, unsent } = outgoing;
   if (!problem) return h("p", "state", "Sending…");
   const explain = (tone: string, verdict: string, why: string, ...buttons: Element[]) =>
     h("p", `state explained ${tone}`, h("span", {}, h("strong", {}, verdict), why), buttons);
   const discard = (label: string) => button(label, () => sender.discard(unsent.key));
   if (problem.temporary) {
-    const caution = unsent.stamp ? " It may appear even if you discard it." : "";
-    return explain("warn", "Retrying. ", sentence(problem) + caution, discard("Discard"));
+    const wasTried = !!unsent.stamp || unsent.triedAs !== undefined;
+    const caution = wasTried ? " It may appear even if you discard it." : "";
+    return explain("warn", "Retrying. ", sentence(causeOf(problem)) + caution, discard("Discard"));
   }
   if (problem.code !== "unconfirmed") {
     return explain("bad", "Refused. ", sentence(problem), discard("Discard"));

@@ -23,23 +23,34 @@ export interface Shown {
   from: string;
 }
 
+/** A channel's topic, or else a room's id. */
+export interface Place {
+  topic?: string;
+  room?: string;
+}
+
+export interface Verdict {
+  code: ErrorCode;
+  message: string;
+}
+
 /** A message of ours that is not acknowledged. */
-export interface Unsent {
+export interface Unsent extends Place {
   /** Makes it one message, though two tabs send it. */
   key: string;
-  topic: string;
   text: string;
+  reply_to?: string;
   /** Higher for a later one. */
   number: number;
   /** By the device's clock. */
   typedAt: number;
-  /** From just before its first try. */
+  /** In a channel, from just before its first try. */
   stamp?: Stamp;
+  /** In a room, the account's name at a try that may have stored it. */
+  triedAs?: string;
   /** Why it is no longer tried. */
-  verdict?: { code: ErrorCode; message: string };
+  verdict?: Verdict;
 }
-
-export type UnsentInRoom = Pick<Unsent, "key" | "text"> & { reply_to?: string };
 
 export class Saved {
   constructor(
@@ -47,6 +58,7 @@ export class Saved {
     user: string,
   ) {
     this.adopt(HOME.pathname === "/" ? user : `${user} ${HOME.pathname}`);
+    this.adoptUnsent();
   }
 
   get topics(): string[] {
@@ -98,16 +110,13 @@ export class Saved {
     this.vault.setForTab(`draft ${room}`, text);
   }
 
-  /** This tab's messages to a room that are not acknowledged. */
-  unsentIn(room: string): UnsentInRoom[] {
-    return JSON.parse(sessionStorage.getItem(this.vault.key(UNSENT + room)) ?? "[]") as Unsent[];
+  /** The message that this tab's draft answers. */
+  replyIn(room: string): string | undefined {
+    return sessionStorage.getItem(this.vault.key(`reply ${room}`)) ?? undefined;
   }
 
-  setUnsentIn(room: string, unsent: UnsentInRoom[]): void {
-    this.vault.setForTab(
-      UNSENT + room,
-      unsent.length ? JSON.stringify(unsent, ["key", "text", "reply_to"]) : "",
-    );
+  setReplyIn(room: string, message = ""): void {
+    this.vault.setForTab(`reply ${room}`, message);
   }
 
   /** The cursor up to which a channel has been read. */
@@ -162,6 +171,19 @@ export class Saved {
 
   private get list(): List {
     return JSON.parse(this.vault.get(LIST) ?? '{"topics":[]}') as List;
+  }
+
+  /** Takes over rooms' messages, which earlier releases kept in a list for each tab and room. */
+  private adoptUnsent(): void {
+    const prefix = this.vault.key(UNSENT);
+    for (const [key, list] of Object.entries<string>(sessionStorage)) {
+      if (!key.startsWith(prefix)) continue;
+      const room = key.slice(prefix.length);
+      const isKept = (JSON.parse(list) as Pick<Unsent, "key" | "text">[]).every((it, number) =>
+        this.setUnsent(it.key, { ...it, room, number, typedAt: Date.now() }),
+      );
+      if (isKept) sessionStorage.removeItem(key);
+    }
   }
 
   /** Takes over what earlier releases filed under the user's name. */

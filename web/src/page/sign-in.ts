@@ -14,6 +14,11 @@ const PAGES = ["", "console"];
 const KEY = tokenKey(location.pathname.slice(HOME.pathname.length));
 const FAREWELL_MS = 2000;
 
+// Following a link to the open page changes only the fragment, and loads nothing by itself.
+addEventListener("hashchange", () => location.reload());
+
+export const remembersToken = () => localStorage.getItem(KEY) !== null;
+
 export const brand = (name: string) =>
   h("span", "brand", h("img", { src: "assets/icon.svg", alt: "", width: 22, height: 22 }), name);
 
@@ -24,8 +29,6 @@ export async function signIn<T>(
 ): Promise<T> {
   const linked = new URLSearchParams(location.hash.slice(1)).get("token");
   history.replaceState(null, "", location.pathname);
-  // Following a link to the open page changes only the fragment, and loads nothing by itself.
-  addEventListener("hashchange", () => location.reload());
 
   if (!isSignedIn()) forgetSession();
   let token = linked ?? sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
@@ -50,10 +53,11 @@ export async function signIn<T>(
   }
 }
 
-/** Has the next `signIn` take `token`, as if a link had brought it. */
+/** Has the next `signIn` take `token`, as if a link had brought it, in place of any remembered one. */
 export function offerToken(token: string, remember: boolean): void {
   history.replaceState(null, "", `#token=${token}`);
   if (remember) localStorage.setItem(KEY, token);
+  else localStorage.removeItem(KEY);
 }
 
 /**

@@ -20,9 +20,8 @@ export class Account {
   timeline?: Timeline;
   /** How far that room had been read when it was opened. */
   newAfter = Infinity;
-  /** The message there that a link has led to, and the one that is being answered. */
+  /** The message there that a link has led to. */
   linked?: string;
-  replyTo?: string;
   isLinkDead = false;
   /** The key of the row to scroll to, until that is done. */
   wanted?: string;
@@ -41,13 +40,26 @@ export class Account {
     readonly changed: () => void,
   ) {
     this.ready = new Promise((resolve) => void this.follow(resolve));
+    saved.watchUnsent((key) => this.outboxes.forEach((outbox) => outbox.discard(key)));
   }
 
   get hasUnsent(): boolean {
-    return (
-      this.uploads.isBusy ||
-      [...this.outboxes.values()].some(({ unsent }) => unsent.some(({ id }) => !id))
-    );
+    const isOwed = ({ id }: Room) => this.outboxes.get(id)?.outgoing.length;
+    return this.uploads.isBusy || !!this.me?.rooms.some(isOwed);
+  }
+
+  /** The message in the open room that is being answered. */
+  get replyTo(): string | undefined {
+    return this.current && this.saved.replyIn(this.current.id);
+  }
+
+  set replyTo(message: string | undefined) {
+    if (this.current) this.saved.setReplyIn(this.current.id, message);
+  }
+
+  /** Whether a message or a file of ours has failed to get there. */
+  hasProblemIn(room: string): boolean {
+    return this.outboxes.get(room)?.hasProblem || this.uploads.hasProblemIn(room);
   }
 
   readonly call: Rooms["call"] = async (type, fields) => {
@@ -78,7 +90,7 @@ export class Account {
     this.saved.openRoom = id;
     const room = (this.current = this.me?.rooms.find((room) => room.id === id));
     const isOpen = !!room && this.timeline?.room === id;
-    if (!isOpen) [this.newAfter, this.replyTo] = [room?.unread ? room.read : Infinity, undefined];
+    if (!isOpen) this.newAfter = room?.unread ? room.read : Infinity;
     if (!room) {
       this.timeline = undefined;
     } else if (message) {
@@ -132,8 +144,7 @@ export class Account {
     const ignoresOthers = before?.ignored.join() !== me.ignored.join();
     const open = this.saved.openRoom;
     if (ignoresOthers || isIn(open, before) !== isIn(open, me)) this.reload();
-    // Each may have messages to send from before a reload.
-    me.rooms.forEach(({ id }) => this.outbox(id));
+    for (const { room } of this.saved.allUnsent) if (room) this.outbox(room);
     this.open(open);
     return me;
   }
@@ -169,7 +180,7 @@ export class Account {
   private take(updates: Updates): void {
     this.timeline?.take(updates);
     for (const message of updates.messages) {
-      if (message.account === this.me?.account) this.outbox(message.room).onEcho(message);
+      if (message.account === this.me?.account) this.outboxes.get(message.room)?.onEcho(message);
     }
     for (const { room, ...counts } of updates.unread) {
       Object.assign(this.me?.rooms.find(({ id }) => id === room) ?? {}, counts);

@@ -1,5 +1,6 @@
 // The account's invitations and rooms, beside the channels.
 
+import { unsentBadge } from "../chat/rows.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { count } from "../page/format.ts";
@@ -51,7 +52,11 @@ export function roomList(account: Account, opened: () => void): Child {
   const rooms = me.rooms
     .toSorted((a, b) => titleOf(a).localeCompare(titleOf(b)))
     .map((room) => {
-      const label = [name(titleOf(room)), unread.has(room) && badges(room)];
+      const label = [
+        name(titleOf(room)),
+        account.hasProblemIn(room.id) && unsentBadge(),
+        unread.has(room) && badges(room),
+      ];
       return entry(room.id, label, () => account.open(room.id), {
         "aria-current": String(room === current),
       });

@@ -1,8 +1,7 @@
-// Our messages to one room that are not yet stored.
+// Sends a room's messages, one at a time so that they keep their order.
 
-import type { UnsentInRoom } from "../chat/saved.ts";
-import { isTemporary } from "../client/error.ts";
-import { Client } from "../client/index.ts";
+import { Sender, type Outgoing } from "../chat/sender.ts";
+import { leavesDoubt, LedgerpostError, unconfirmed } from "../client/error.ts";
 import { pause } from "../client/link.ts";
 import type { RoomMessage } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
@@ -11,31 +10,30 @@ import type { Account } from "./account.ts";
 const TYPING_MS = 1000;
 /** An acknowledged message waits so long for updates to bring it, after all that stand above it. */
 const ECHO_MS = 1000;
+/** A retry under another name would be another message. */
+const RENAMED = new LedgerpostError("invalid", "your name has changed since");
 
-export interface Unsent extends UnsentInRoom {
-  /** Why it is being retried, or if that is not temporary, why it no longer is. */
-  problem?: unknown;
-  /** Whether a try may have stored it. */
-  wasTried?: boolean;
-  /** Its id, once it is acknowledged. */
-  id?: string;
-  /** The id of a message like it that updates have brought before that. */
-  echo?: string;
-}
-
-export class Outbox {
-  /** Oldest first. */
-  unsent: Unsent[];
-  private sending?: Unsent;
-  private isSending = false;
+export class Outbox extends Sender {
+  /** By their ids, those that are acknowledged and that updates have yet to bring. */
+  private readonly stored = new Map<string, Outgoing>();
+  /** The one that is being tried, and the id of a message like it that updates have brought. */
+  private sending?: { outgoing: Outgoing; echo?: string };
+  private last: Promise<unknown> = Promise.resolve();
   private typedAt = -Infinity;
 
   constructor(
     private readonly account: Account,
     private readonly room: string,
   ) {
-    this.unsent = account.saved.unsentIn(room).map((it) => ({ ...it, wasTried: true }));
-    void this.deliver();
+    super(account.saved, { room }, account.changed);
+    this.takeOver();
+  }
+
+  /** Those that the room's messages do not show yet. */
+  get shown(): Outgoing[] {
+    const echoed = this.sending?.echo && this.sending.outgoing;
+    const waiting = this.outgoing.filter((it) => it !== echoed || it.problem);
+    return [...this.stored.values(), ...waiting];
   }
 
   /** Lets the node start the read that a private send would wait for. */
@@ -45,64 +43,49 @@ export class Outbox {
     this.account.call("typing", { room: this.room }).catch(() => undefined);
   }
 
-  send(text: string, reply_to?: string): void {
-    this.set([...this.unsent, { key: Client.freshKey(), text, reply_to }]);
-    void this.deliver();
-  }
-
-  discard(unsent: Unsent): void {
-    this.set(this.unsent.filter((other) => other !== unsent));
-  }
-
   /** Updates have brought a message of the account's. */
   onEcho({ id, text }: RoomMessage): void {
-    const stored = this.unsent.find((it) => it.id === id);
-    if (stored) this.discard(stored);
-    else if (this.sending?.text === text) this.sending.echo = id;
+    if (!this.stored.delete(id) && this.sending?.outgoing.unsent.text === text)
+      this.sending.echo = id;
   }
 
-  private set(unsent: Unsent[]): void {
-    this.unsent = unsent;
-    this.account.saved.setUnsentIn(
-      this.room,
-      unsent.filter(({ id }) => !id),
-    );
-    this.account.changed();
+  protected store(outgoing: Outgoing): Promise<void> {
+    const done = this.last.then(() => this.insist(outgoing));
+    this.last = done.catch(() => undefined);
+    return done;
   }
 
-  /** Sends one message at a time, so that they keep their order. */
-  private async deliver(): Promise<void> {
-    if (this.isSending) return;
-    this.isSending = true;
-    for (let failures = 0; ;) {
-      const next = this.unsent.find(({ id, problem }) => !id && (!problem || isTemporary(problem)));
-      this.sending = next;
-      if (!next) break;
+  private async insist(outgoing: Outgoing): Promise<void> {
+    const { account, room } = this;
+    this.sending = { outgoing };
+    for (let failures = 0; ; await pause(failures++)) {
+      const [current, name] = [this.current(outgoing), account.me?.name ?? ""];
+      if (!current || outgoing.stop.signal.aborted) return;
+      const { text, key, reply_to, verdict } = current;
+      const triedAs = current.triedAs ?? (outgoing.isLeft ? name : undefined);
+      const wasTried = triedAs !== undefined;
       try {
-        const { text, key, reply_to } = next;
-        this.onStored(
-          next,
-          await this.account.call("send", { room: this.room, text, key, reply_to }),
-        );
-        failures = 0;
+        if (verdict) throw new LedgerpostError(verdict.code, verdict.message);
+        if (wasTried && triedAs !== name) throw RENAMED;
+        this.update(outgoing, { triedAs: name });
+        const message = await account.call("send", { room, text, key, reply_to });
+        // Otherwise updates have brought an earlier try, or will.
+        if (!wasTried && this.sending.echo !== message.id) this.awaitEcho(outgoing, message);
+        return;
       } catch (error) {
-        next.problem = error;
-        next.wasTried ||= isTemporary(error);
-        this.account.changed();
-        await pause(failures++);
+        if (!(error instanceof LedgerpostError)) throw error;
+        this.update(outgoing, { triedAs: leavesDoubt(error) ? name : triedAs });
+        if (error.temporary) this.show(outgoing, error);
+        else throw wasTried && error.code !== "unconfirmed" ? unconfirmed(error) : error;
       }
     }
-    this.isSending = false;
   }
 
-  private onStored(unsent: Unsent, message: RoomMessage): void {
-    // Updates have brought an earlier try, or will.
-    if (unsent.echo === message.id || unsent.wasTried) return this.discard(unsent);
-    [unsent.id, unsent.echo] = [message.id, undefined];
-    this.set(this.unsent);
+  private awaitEcho(outgoing: Outgoing, message: RoomMessage): void {
+    this.stored.set(message.id, Object.assign(outgoing, { problem: undefined }));
     setTimeout(() => {
-      if (this.unsent.includes(unsent)) this.account.timeline?.arrive(message);
-      this.discard(unsent);
+      if (this.stored.delete(message.id)) this.account.timeline?.arrive(message);
+      this.changed();
     }, ECHO_MS);
   }
 }

@@ -57,6 +57,32 @@ export function showPerson(
   { account: who, name, role }: Pick<Person, "account" | "name"> & Partial<Person>,
 ): void {
   const dialog = new Dialog(name ?? "Not joined");
+  offerActions(dialog, account, room, who, role);
+  if (role !== undefined || !moderates(room)) return;
+  isBanned(account, room.id, who).then(
+    (banned) => banned && offerActions(dialog, account, room, who, null),
+    () => undefined,
+  );
+}
+
+async function isBanned(
+  account: Account,
+  room: string,
+  who: string,
+  after?: string,
+): Promise<boolean> {
+  const { members, next } = await account.call("members", { room, after });
+  const person = members.find((it) => it.account === who);
+  return person || !next ? person?.role === null : isBanned(account, room, who, next);
+}
+
+function offerActions(
+  dialog: Dialog,
+  account: Account,
+  room: Room,
+  who: string,
+  role?: Role | null,
+): void {
   const { call, me } = account;
   const [target, isMe] = [{ room: room.id, who }, who === me?.account];
   const closing = (action: () => Promise<unknown>) => () => action().then(() => dialog.close());

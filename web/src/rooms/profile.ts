@@ -16,6 +16,10 @@ const LIVES: [string, string][] = [
   ["30d", "A month"],
 ];
 
+const REPLACE =
+  "Another account replaces this one, and you lose its invitations, its requests and its list of " +
+  "ignored people. Import all the same?";
+
 export function showProfile(account: Account, me: Me): void {
   const dialog = new Dialog("Your account");
   const name = h("input", { required: true, dir: "auto", value: me.name });
@@ -106,7 +110,13 @@ function move(dialog: Dialog, { call }: Account): void {
       "Whoever has this text is you, for good. Import it on your new node, and show it to nobody.";
     dialog.show(h("p", "warn", warning), copyable("Your exported account", account));
   };
-  const take = () => call("import", { account: pasted.value }).then(() => dialog.close());
+  const take = async () => {
+    // The node itself refuses to replace an account that is in rooms.
+    const { rooms, invitations, ignored } = await call("me", {});
+    if (rooms.length === 0 && invitations.length + ignored.length > 0 && !confirm(REPLACE)) return;
+    await call("import", { account: pasted.value });
+    dialog.close();
+  };
   dialog.show(
     dialog.button("Export", show),
     dialog.form("Import", take, field("An exported account", pasted)),

@@ -1,15 +1,13 @@
 // A room's messages as elements.
 
-import { avatar, clock, day, RUN_MS } from "../chat/rows.ts";
+import { avatar, clock, day, RUN_MS, unsentRow } from "../chat/rows.ts";
 import { textOf } from "../chat/text.ts";
-import { isTemporary } from "../client/error.ts";
 import type { Quote, Reaction, Room } from "../client/rooms.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
-import { count, sentence } from "../page/format.ts";
+import { count } from "../page/format.ts";
 import type { Account } from "./account.ts";
 import { react, showActions } from "./actions.ts";
 import { attachment } from "./files.ts";
-import type { Outbox, Unsent } from "./outbox.ts";
 import { accountId, showPerson } from "./people.ts";
 import type { Row, Timeline } from "./timeline.ts";
 
@@ -52,11 +50,10 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
         : row(account, room, message, continues),
     ];
   });
-  const unsent = outbox.unsent.filter(({ echo, problem }) => !echo || problem);
   render(
     list,
     rows,
-    unsent.map((it) => unsentRow(outbox, it)),
+    outbox.shown.map((it) => unsentRow(outbox, it)),
   );
   for (const [key, element] of elements()) {
     const form = key && built.get(key);
@@ -122,26 +119,4 @@ function chip(account: Account, room: Room, message: Row, it: Reaction): Element
     title: it.names.join(", ") + (others > 0 ? ` and ${count(others)} more` : ""),
     disabled: !account.mayWrite(room),
   });
-}
-
-function unsentRow(outbox: Outbox, unsent: Unsent): Element {
-  const { problem, wasTried } = unsent;
-  const isOver = !!problem && !isTemporary(problem);
-  const verdict = !isOver ? "Retrying. " : wasTried ? "Unconfirmed. " : "Refused. ";
-  const state = problem
-    ? h(
-        "p",
-        `state explained ${isOver ? "bad" : "warn"}`,
-        h(
-          "span",
-          {},
-          h("strong", {}, verdict),
-          sentence(problem),
-          wasTried && " It may appear even if you discard it.",
-        ),
-        button("Discard", () => outbox.discard(unsent)),
-      )
-    : h("p", "state", "Sending…");
-  const attributes = { class: `message ${isOver ? "refused" : "sending"}`, "data-key": unsent.key };
-  return h("article", attributes, h("div", {}, textOf(unsent.text, unsent), state));
 }

@@ -59,6 +59,8 @@ export function showSearch(account: Account): void {
     if (account.openLink(words.value.trim())) return dialog.close();
     const room = isHere.checked ? current?.id : undefined;
     query = { text: words.value, room, mentions: isForMe.checked, limit: PAGE };
+    found = undefined;
+    draw();
     await load();
   };
   // What is deleted or edited meanwhile must not stay on the screen.

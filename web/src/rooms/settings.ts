@@ -1,5 +1,6 @@
 // The dialogs for getting into a room, and for changing or leaving one.
 
+import { LEAVE_UNSENT } from "../chat/sender.ts";
 import type { Invitation, Room, RoomKind } from "../client/rooms.ts";
 import { check, checkbox, copyable, Dialog, field, select } from "../page/dialog.ts";
 import { h } from "../page/dom.ts";
@@ -68,14 +69,22 @@ export function showRoom(account: Account, room: Room): void {
   const name = h("input", { required: true, dir: "auto", value: room.name });
   const description = h("textarea", { dir: "auto" }, room.description);
   const open = checkbox(room.open);
+  const about = () =>
+    Object.entries({ name: name.value, description: description.value, open: open.checked });
+  const shown = new Map(about());
   const save = async () => {
-    const about = { name: name.value, description: description.value, open: open.checked };
-    await account.call("describe", { room: room.id, ...about });
+    // Somebody else may have changed the other fields since.
+    const changed = about().filter(([field, value]) => value !== shown.get(field));
+    if (changed.length > 0)
+      await account.call("describe", { room: room.id, ...Object.fromEntries(changed) });
     dialog.close();
   };
   const leave = async () => {
-    if (room.role && !confirm("Leave this room?")) return;
+    const outbox = account.outbox(room.id);
+    const question = outbox.outgoing.length > 0 ? LEAVE_UNSENT : room.role && "Leave this room?";
+    if (question && !confirm(question)) return;
     await account.call("leave", { room: room.id });
+    outbox.outgoing.forEach(({ unsent }) => outbox.discard(unsent.key));
     dialog.close();
   };
   const goTo = (label: string, show: typeof showMembers) =>

@@ -5,13 +5,15 @@ import { check, checkbox, copyable } from "../page/dialog.ts";
 import { h, render, submitted, type Child } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
 import { HOME } from "../page/session.ts";
-import { brand, offerToken } from "../page/sign-in.ts";
+import { brand, offerToken, remembersToken } from "../page/sign-in.ts";
 
 /** Resolves once the sign-in that follows has a token to use. */
 export async function signUp(code: string): Promise<void> {
   const name = h("input", { id: "name", required: true, dir: "auto" });
   const alert = h("p", { class: "bad", role: "alert" });
-  let token: string | undefined;
+  // The link is used up once the node has answered, so a reload must find the token.
+  const key = `ledgerpost.signed-up ${HOME.pathname} ${code}`;
+  let token = sessionStorage.getItem(key) ?? undefined;
   while (!token) {
     const trust = h(
       "p",
@@ -26,14 +28,17 @@ export async function signUp(code: string): Promise<void> {
       .then((answer) => answer.token)
       .catch((error: unknown) => void render(alert, sentence(error)));
   }
+  sessionStorage.setItem(key, token);
   const remember = checkbox();
   await ask(
     "Continue",
     h("p", {}, "Keep this token. You sign in with it, and it cannot be shown again."),
     copyable("Your token", token),
+    remembersToken() && h("p", "warn", "This device will forget the token that it remembers now."),
     check("Remember on this device", remember),
   );
   offerToken(token, remember.checked);
+  sessionStorage.removeItem(key);
 }
 
 function ask(label: string, ...content: Child[]): Promise<void> {

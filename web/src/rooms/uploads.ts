@@ -27,6 +27,10 @@ export class Uploads {
     return [...this.all].some(({ problem }) => !problem);
   }
 
+  hasProblemIn(room: string): boolean {
+    return [...this.all].some((it) => it.room === room && it.problem);
+  }
+
   add(room: string, file: File): void {
     const upload = { room, file, done: 0, stop: new AbortController() };
     this.all.add(upload);

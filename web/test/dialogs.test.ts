@@ -1,0 +1,70 @@
+// The chat page's dialogs about rooms and accounts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { eventually } from "./cluster.ts";
+import {
+  choose,
+  closed,
+  connect,
+  dialog,
+  input,
+  invitationOf,
+  me,
+  press,
+  say,
+  shows,
+  startNetwork,
+} from "./rooms-page.ts";
+
+const { cluster, relay, store, person, pair } = await startNetwork();
+
+test("an import asks before it replaces an account that has a waiting request", async (t) => {
+  const [ada, bob] = [await person(t, relay, "Ada"), await person(t, store, "Bob")];
+  await ada.api.call("direct", { who: bob.id });
+  await invitationOf(bob.api);
+  const other = await connect(t, await cluster.addUser(relay, { name: "other" }));
+  await choose(bob.page, "Your account");
+  await press(bob.page, "Move to another node");
+  await input(bob.page, "An exported account").fill((await other.call("export", {})).account);
+  // A question would be dismissed.
+  await press(bob.page, "Import");
+  await bob.page.locator("dialog[aria-busy]").waitFor({ state: "detached" });
+  await eventually(async () => assert.equal((await me(bob.api)).account, bob.id));
+});
+
+test("renaming a room keeps a description that was saved meanwhile", async (t) => {
+  const { ada, room } = await pair(t, "public");
+  await ada.page.getByRole("button", { name: "Room", exact: true }).click();
+  await input(ada.page, "Name").fill("Orchard");
+  await ada.api.call("describe", { room, description: "Apples" });
+  await press(ada.page, "Save");
+  await closed(ada.page);
+  await ada.page.getByRole("heading", { name: "Orchard" }).waitFor();
+  await eventually(async () => assert.equal((await me(ada.api)).rooms[0]?.description, "Apples"));
+});
+
+test("a banned sender's dialog offers to unban", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  await say(bob.page, "abuse");
+  await shows(ada.page, ["abuse"]);
+  await ada.api.call("remove", { room, who: bob.id, ban: true });
+  await ada.page.locator("main").getByRole("button", { name: "Bob" }).click();
+  await dialog(ada.page).waitFor();
+  await eventually(async () => assert(await dialog(ada.page).getByText("Unban").isVisible()));
+});
+
+test("a refused search leaves no earlier results", async (t) => {
+  const { page } = (await pair(t, "public")).ada;
+  await say(page, "apples");
+  await shows(page, ["apples"]);
+  await choose(page, "Search");
+  const words = input(page, "Words, or a link to a message");
+  await words.fill("apples");
+  await press(page, "Search");
+  await dialog(page).locator(".text").waitFor();
+  await words.fill("pears ".repeat(1000));
+  await press(page, "Search");
+  await dialog(page).locator("[role=alert]:not(:empty)").waitFor();
+  await eventually(async () => assert.equal(await dialog(page).locator(".text").count(), 0));
+});

@@ -1,0 +1,146 @@
+// A room's unsent messages keep the rules of a channel's.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Endpoint } from "ledgerpost-web";
+import type { Page } from "playwright-core";
+import { composer, join, linkFor, UNAVAILABLE, type Frame } from "./chat-page.ts";
+import { eventually } from "./cluster.ts";
+import { beginReply, choose, say, shows, startNetwork, stored } from "./rooms-page.ts";
+
+const { pair } = await startNetwork();
+
+const hasStored = (page: Page, text: string) =>
+  eventually(async () => assert((await stored(page)).includes(text)));
+
+/** Makes this tab's sends fail on their way to the node, while `isDown` is set. */
+async function outage(page: Page) {
+  const outage = { isDown: true };
+  await page.routeWebSocket(/v1\/chat/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((text) => {
+      const { type, tag } = JSON.parse(String(text)) as Frame;
+      if (type === "send" && outage.isDown) socket.send(JSON.stringify({ tag, ...UNAVAILABLE }));
+      else server.send(text);
+    });
+  });
+  await reload(page);
+  return outage;
+}
+
+async function reload(page: Page) {
+  await page.reload();
+  await page.getByRole("heading", { name: "Garden" }).waitFor();
+}
+
+async function secondTab({ page, user }: { page: Page; user: Endpoint }) {
+  const tab = await page.context().newPage();
+  await tab.goto(linkFor(user));
+  await choose(tab, "Garden");
+  await tab.getByRole("heading", { name: "Garden" }).waitFor();
+  return tab;
+}
+
+test("a sign-out asks before it discards another tab's message to a room", async (t) => {
+  const { ada } = await pair(t, "public");
+  const other = await secondTab(ada);
+  await outage(ada.page);
+  await say(ada.page, "kept");
+  await ada.page.getByText("Retrying.").waitFor();
+  let question = "";
+  other.once("dialog", (dialog) => void ((question = dialog.message()), dialog.accept()));
+  await other.getByRole("button", { name: "Sign out" }).click();
+  await other.getByLabel("Token").waitFor();
+  await eventually(() => assert.match(question, /not stored yet/));
+});
+
+test("a reload does not post a refused message", async (t) => {
+  const { ada, bob, room } = await pair(t, "announcements");
+  await ada.api.call("set_role", { room, who: bob.id, role: "moderator" });
+  await composer(bob.page).fill("refused");
+  await ada.api.call("set_role", { room, who: bob.id, role: "member" });
+  await composer(bob.page).waitFor({ state: "hidden" });
+  // As if he had pressed Enter just before the page heard of it.
+  await bob.page.evaluate(`document.querySelector(".composer").requestSubmit()`);
+  await bob.page.getByText("Refused.").waitFor();
+  await ada.api.call("set_role", { room, who: bob.id, role: "moderator" });
+  await composer(bob.page).waitFor();
+  await reload(bob.page);
+  await say(bob.page, "later");
+  await hasStored(ada.page, "later");
+  const { messages } = await ada.api.call("messages", { room });
+  await eventually(() => assert(!messages.some(({ text }) => text === "refused")));
+});
+
+test("a room's messages from two tabs keep their order across an outage", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  const other = await secondTab(ada);
+  const network = await outage(ada.page);
+  for (const text of ["1", "2"]) await say(ada.page, text);
+  await ada.page.getByText("Retrying.").waitFor();
+  await say(other, "3");
+  await hasStored(bob.page, "3");
+  network.isDown = false;
+  await hasStored(bob.page, "2");
+  await eventually(async () => assert.deepEqual(await stored(bob.page), ["1", "2", "3"]));
+});
+
+test("a room whose message is unsent has a badge", async (t) => {
+  const { page } = (await pair(t, "public")).ada;
+  await outage(page);
+  await say(page, "stuck");
+  await page.getByText("Retrying.").waitFor();
+  await join(page, "lobby");
+  await eventually(async () => assert.equal(await page.locator(".rooms .badge").count(), 1));
+});
+
+test("a reload keeps what a draft replies to", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  await say(bob.page, "question");
+  await beginReply(ada.page);
+  await composer(ada.page).fill("answer");
+  await reload(ada.page);
+  assert.equal(await composer(ada.page).inputValue(), "answer");
+  await eventually(async () => assert(await ada.page.getByText("Replying to").isVisible()));
+});
+
+test("a room whose upload has failed has a badge", async (t) => {
+  const { page } = (await pair(t, "public")).ada;
+  const file = { name: "x".repeat(300), mimeType: "text/plain", buffer: Buffer.from("yes") };
+  await page.locator("input[type=file]").setInputFiles(file);
+  await join(page, "lobby");
+  await page.locator(".rooms .badge", { hasText: "unsent" }).waitFor();
+});
+
+test("the next tab sends what a closed one left in a room", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  await outage(ada.page);
+  for (const text of ["1", "2"]) await say(ada.page, text);
+  await ada.page.getByText("Retrying.").waitFor();
+  await ada.page.close();
+  await say(await secondTab(ada), "3");
+  await shows(bob.page, ["1", "2", "3"]);
+});
+
+test("a message that may be stored is not retried under a new name, until its writer asks", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  const network = await outage(ada.page);
+  await say(ada.page, "once");
+  await ada.page.getByText("Retrying.").waitFor();
+  await ada.api.call("rename", { name: "Lovelace" });
+  await ada.page.getByText(/Unconfirmed.*name has changed/).waitFor();
+  network.isDown = false;
+  await ada.page.getByRole("button", { name: "Send again" }).click();
+  await shows(bob.page, ["once"]);
+});
+
+test("what an earlier release left unsent in the tab is sent", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  await ada.page.evaluate((room) => {
+    const key = Object.keys(sessionStorage).find((it) => it.endsWith(" room")) ?? "";
+    const unsent = ["1", "2"].map((text) => ({ key: text, text }));
+    sessionStorage.setItem(key.replace(/room$/, `unsent ${room}`), JSON.stringify(unsent));
+  }, room);
+  await reload(ada.page);
+  await shows(bob.page, ["1", "2"]);
+});
