@@ -1,6 +1,7 @@
 // What the browser keeps belongs to one account, and not to its name.
 
 import assert from "node:assert/strict";
+import { createCipheriv, createHash, randomBytes } from "node:crypto";
 import { test } from "node:test";
 import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
@@ -49,17 +50,50 @@ test("a new account of the same name gets nothing, though the first never signed
   assert.deepEqual(await joined(page), ["lobby"]);
 });
 
-test("a page that cannot seal the channels asks before it forgets them", async (t) => {
+test("a page that came over plain HTTP seals the channels too", async (t) => {
   const user = await cluster.addUser(relay, { name: "cy" });
   const page = await openChat(t, SECRET, user);
-  await page.addInitScript("Object.defineProperty(window, 'isSecureContext', { value: false })");
+  await page.addInitScript(`Object.defineProperty(window, "isSecureContext", { value: false });
+    delete Crypto.prototype.subtle;`);
   await signIn(page, user);
-  let question = "";
-  page.once("dialog", (dialog) => void ((question = dialog.message()), dialog.accept()));
   await signOut(page);
-  assert.match(question, /forget your channels/);
   assert.doesNotMatch(await storage(page), /private/);
+  await signIn(page, user);
+  assert.deepEqual(await joined(page), ["lobby", SECRET]);
 });
+
+test("a tab that is closed leaves no channel's name in the browser", async (t) => {
+  const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "gus" }));
+  const next = await page.context().newPage();
+  await next.goto(relay.url);
+  await next.getByLabel("Token").waitFor();
+  await page.close();
+  await eventually(async () =>
+    assert(!/private/.test(await next.evaluate(() => JSON.stringify(localStorage)))),
+  );
+});
+
+for (const form of ["own", "sealed"]) {
+  test(`the channels that 0.3.0 left as ${form} are taken over, and nothing of that stays`, async (t) => {
+    const user = await cluster.addUser(relay, { name: form });
+    const mark = Buffer.from(user.token).reduce((sum, byte) => Math.imul(sum, 257) + byte, 0) >>> 0;
+    const list = JSON.stringify({ topics: ["one", SECRET] });
+    const secret = createHash("sha256").update(`ledgerpost vault ${user.token}`).digest();
+    const [nonce, plain] = [randomBytes(12), JSON.stringify([["channels", list]])];
+    const cipher = createCipheriv("aes-256-gcm", secret, nonce);
+    const copy = Buffer.concat([nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag()]);
+    const key = `ledgerpost.${form} / ${mark.toString(36)}`;
+    const entry =
+      form === "own" ? { [`${key} channels`]: list } : { [key]: copy.toString("base64") };
+    const page = await visit(t, relay.url);
+    await page.evaluate((entry) => void Object.assign(localStorage, entry), entry);
+    await signIn(page, user);
+    assert(!(await page.evaluate(() => Object.keys(localStorage).join())).includes(key));
+    await signOut(page);
+    await signIn(page, user);
+    assert.deepEqual(await joined(page), ["one", SECRET]);
+  });
+}
 
 test("a full storage does not keep a user signed in", async (t) => {
   const page = await openChat(t, SECRET, await cluster.addUser(relay, { name: "ed" }));

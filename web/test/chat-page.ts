@@ -89,3 +89,15 @@ export async function intercept(page: Page, filters: { request?: Filter; answer?
 }
 
 export const UNAVAILABLE = { type: "error", error: "unavailable", message: "too few keepers" };
+
+/** The unsent messages that this tab finds in the browser's storage, each as it is sealed. */
+export const savedUnsent = (page: Page) =>
+  page.evaluate(() =>
+    Object.entries<string>(localStorage).flatMap(([key, value]) =>
+      / unsent /.test(key) ? value : [],
+    ),
+  );
+
+/** Another tab's writes take a moment to get here. */
+export const findsUnsent = (page: Page, count: number) =>
+  eventually(async () => assert.equal((await savedUnsent(page)).length, count));

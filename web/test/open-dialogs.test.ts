@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
-import { join } from "./chat-page.ts";
 import { openBug } from "./open-bug.ts";
 import { invitationOf, me, startNetwork } from "./rooms-page.ts";
 
@@ -15,17 +14,6 @@ async function invited(t: TestContext) {
   await ada.api.call("invite", { room, who: bob.id });
   return { ada, bob, room, invitation: await invitationOf(bob.api) };
 }
-
-openBug("a tab that is closed leaves no channel's name in the browser", async (t) => {
-  const { page } = await person(t, store, "Ada");
-  await join(page, "a-private-channel");
-  const next = await page.context().newPage();
-  await next.goto(store.url);
-  await next.getByLabel("Token").waitFor();
-  await page.close();
-  return async () =>
-    assert(!/private/.test(await next.evaluate(() => JSON.stringify(localStorage))));
-});
 
 openBug("one who is unbanned from a private room is no longer told of a ban", async (t) => {
   const { ada, bob, room } = await pair(t, "private");

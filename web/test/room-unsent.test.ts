@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
-import { composer, join, linkFor, UNAVAILABLE, type Frame } from "./chat-page.ts";
+import { composer, findsUnsent, join, linkFor, UNAVAILABLE, type Frame } from "./chat-page.ts";
 import { eventually } from "./cluster.ts";
 import { beginReply, choose, say, shows, startNetwork, stored } from "./rooms-page.ts";
 
@@ -45,8 +45,10 @@ test("a sign-out asks before it discards another tab's message to a room", async
   const { ada } = await pair(t, "public");
   const other = await secondTab(ada);
   await outage(ada.page);
-  await say(ada.page, "kept");
+  await say(ada.page, "kept here");
   await ada.page.getByText("Retrying.").waitFor();
+  await findsUnsent(other, 1);
+  assert.doesNotMatch(await other.evaluate(() => JSON.stringify(localStorage)), /kept here/);
   let question = "";
   other.once("dialog", (dialog) => void ((question = dialog.message()), dialog.accept()));
   await other.getByRole("button", { name: "Sign out" }).click();
@@ -78,6 +80,7 @@ test("a room's messages from two tabs keep their order across an outage", async 
   const network = await outage(ada.page);
   for (const text of ["1", "2"]) await say(ada.page, text);
   await ada.page.getByText("Retrying.").waitFor();
+  await findsUnsent(other, 2);
   await say(other, "3");
   await hasStored(bob.page, "3");
   network.isDown = false;

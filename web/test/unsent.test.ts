@@ -6,10 +6,12 @@ import type { Page } from "playwright-core";
 import {
   composer,
   fillStorage,
+  findsUnsent,
   intercept,
   linkFor,
   openChat,
   reaches,
+  savedUnsent,
   say,
   shows,
   skipAhead,
@@ -94,7 +96,7 @@ test("a tab that was open already sends what a closed one left before its own", 
   await reaches(other, "Live");
   for (const text of numbered(2)) await say(page, text);
   await page.getByText("Retrying.").nth(1).waitFor();
-  await other.waitForFunction(() => JSON.stringify(localStorage).includes("message 1"));
+  await findsUnsent(other, 2);
   await page.close();
   network.isDown = false;
   await say(other, "message 2");
@@ -142,7 +144,7 @@ test("a sign-out asks before it discards messages, in whichever tab", async (t) 
   const network = await outage(page);
   await say(page, "kept");
   await page.getByText("Retrying.").waitFor();
-  await other.waitForFunction(() => JSON.stringify(localStorage).includes("kept"));
+  await findsUnsent(other, 1);
   const questions: string[] = [];
   other.once("dialog", (dialog) => void (questions.push(dialog.message()), dialog.dismiss()));
   await other.getByRole("button", { name: "Sign out" }).click();
@@ -200,11 +202,15 @@ test("a message that only another tab has tried is not called refused", async (t
     await say(page, text);
     await page.getByText("Retrying.").nth(index).waitFor();
   }
+  const before = await savedUnsent(page);
   // A tab that opens tries all that it finds.
   const other = await page.context().newPage();
   await other.goto(linkFor(user));
   await other.getByText("Retrying.").nth(1).waitFor();
-  await page.waitForFunction(() => JSON.stringify(localStorage).match(/sent_at/g)?.length === 2);
+  // The second grows by its stamp.
+  await eventually(async () =>
+    assert((await savedUnsent(page)).join().length > before.join().length),
+  );
   await other.close();
   await cluster.revokeUser(relay, "fay");
   const verdicts = page.getByText(/^(Unconfirmed|Refused)\.\s*$/);

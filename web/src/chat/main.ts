@@ -49,7 +49,7 @@ const [client, token] = await signIn(hint, async (endpoint) => {
   };
   return [await Client.connect(endpoint, { onLink }), endpoint.token] as const;
 });
-const saved = new Saved(await Vault.open(token), client.identity.user);
+const saved = new Saved(new Vault(token), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
 const account = new Account({ url: HOME, token }, saved, changed);

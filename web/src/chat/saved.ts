@@ -73,11 +73,11 @@ export class Saved {
 
   /** Calls `changed` when another tab has written the list. */
   watchTopics(changed: () => void): void {
-    addEventListener("storage", ({ key }) => key === this.vault.key(LIST) && changed());
+    this.vault.watch(LIST, changed);
   }
 
   get open(): string | undefined {
-    return sessionStorage.getItem(this.vault.key("open #")) ?? this.list.open;
+    return this.vault.getForTab("open #") ?? this.list.open;
   }
 
   set open(open: string) {
@@ -86,7 +86,7 @@ export class Saved {
   }
 
   draft(topic: string): string {
-    return sessionStorage.getItem(this.vault.key(`draft #${topic}`)) ?? "";
+    return this.vault.getForTab(`draft #${topic}`) ?? "";
   }
 
   setDraft(topic: string, text: string): void {
@@ -95,7 +95,7 @@ export class Saved {
 
   /** The room that this tab shows. Empty if it shows a channel. */
   get openRoom(): string {
-    return sessionStorage.getItem(this.vault.key("room")) ?? "";
+    return this.vault.getForTab("room") ?? "";
   }
 
   set openRoom(room: string) {
@@ -103,7 +103,7 @@ export class Saved {
   }
 
   draftIn(room: string): string {
-    return sessionStorage.getItem(this.vault.key(`draft ${room}`)) ?? "";
+    return this.vault.getForTab(`draft ${room}`) ?? "";
   }
 
   setDraftIn(room: string, text: string): void {
@@ -112,7 +112,7 @@ export class Saved {
 
   /** The message that this tab's draft answers. */
   replyIn(room: string): string | undefined {
-    return sessionStorage.getItem(this.vault.key(`reply ${room}`)) ?? undefined;
+    return this.vault.getForTab(`reply ${room}`);
   }
 
   setReplyIn(room: string, message = ""): void {
@@ -138,17 +138,14 @@ export class Saved {
 
   /** Calls `read` when another tab has read on in a channel. */
   watchShown(read: (topic: string) => void): void {
-    const prefix = this.vault.key(SHOWN);
-    addEventListener(
-      "storage",
-      ({ key }) => key?.startsWith(prefix) && read(key.slice(prefix.length)),
-    );
+    this.vault.watch(SHOWN, read);
   }
 
-  /** Of every channel and tab, oldest first. */
+  /** Of every channel, room and tab, oldest first. */
   get allUnsent(): Unsent[] {
-    const keys = this.vault.names(UNSENT).map((name) => name.slice(UNSENT.length));
-    return keys.flatMap((key) => this.unsent(key) ?? []).sort((a, b) => a.number - b.number);
+    return this.vault.unsent
+      .flatMap((key) => this.unsent(key) ?? [])
+      .sort((a, b) => a.number - b.number);
   }
 
   unsent(key: string): Unsent | undefined {
@@ -163,10 +160,7 @@ export class Saved {
 
   /** Calls `settled` when another tab is done with an unsent message. */
   watchUnsent(settled: (key: string) => void): void {
-    const prefix = this.vault.key(UNSENT);
-    addEventListener("storage", ({ key, newValue }) => {
-      if (key?.startsWith(prefix) && newValue === null) settled(key.slice(prefix.length));
-    });
+    this.vault.watch(UNSENT, (key, isRemoved) => isRemoved && settled(key));
   }
 
   private get list(): List {
@@ -175,14 +169,12 @@ export class Saved {
 
   /** Takes over rooms' messages, which earlier releases kept in a list for each tab and room. */
   private adoptUnsent(): void {
-    const prefix = this.vault.key(UNSENT);
-    for (const [key, list] of Object.entries<string>(sessionStorage)) {
-      if (!key.startsWith(prefix)) continue;
-      const room = key.slice(prefix.length);
+    for (const name of this.vault.namesForTab(UNSENT)) {
+      const [room, list = "[]"] = [name.slice(UNSENT.length), this.vault.getForTab(name)];
       const isKept = (JSON.parse(list) as Pick<Unsent, "key" | "text">[]).every((it, number) =>
         this.setUnsent(it.key, { ...it, room, number, typedAt: Date.now() }),
       );
-      if (isKept) sessionStorage.removeItem(key);
+      if (isKept) this.vault.setForTab(name, "");
     }
   }
 
@@ -197,7 +189,7 @@ export class Saved {
         const name = isList ? LIST : `${kind}${topic}`;
         storage.removeItem(key);
         if (storage === localStorage) this.vault.set(name, value);
-        else storage.setItem(this.vault.key(name), value);
+        else this.vault.setForTab(name, value);
       }
     }
   }

@@ -7,3 +7,16 @@ export const SIGN_OUTS = `ledgerpost.sign-outs ${HOME.pathname}`;
 
 export const isSignedIn = () =>
   sessionStorage.getItem(SIGN_OUTS) === localStorage.getItem(SIGN_OUTS);
+
+export const keysUnder = (prefix: string, storage = localStorage) =>
+  Object.keys(storage).filter((it) => it.startsWith(prefix));
+
+/** False if the storage is full. */
+export function store(key: string, value: string): boolean {
+  try {
+    localStorage.setItem(key, value);
+    return true;
+  } catch {
+    return false;
+  }
+}

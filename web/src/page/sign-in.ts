@@ -5,8 +5,8 @@ import type { Endpoint } from "../client/index.ts";
 import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 import { endPush } from "./push.ts";
-import { HOME, isSignedIn, SIGN_OUTS } from "./session.ts";
-import { closeVault, emptyVaults, lossAtSignOut, whenSealed } from "./vault.ts";
+import { HOME, isSignedIn, SIGN_OUTS, store } from "./session.ts";
+import { closeVault, lockVaults, lossAtSignOut } from "./vault.ts";
 
 /** The two pages take different tokens, so each keeps its own. */
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
@@ -91,14 +91,7 @@ function followSignOut(): void {
 }
 
 /** False if the storage is full. */
-function countSignOut(): boolean {
-  try {
-    localStorage.setItem(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
-    return true;
-  } catch {
-    return false;
-  }
-}
+const countSignOut = () => store(SIGN_OUTS, String(Number(localStorage.getItem(SIGN_OUTS)) + 1));
 
 /** A sign-out waits only briefly for a node or a push service, and succeeds without them. */
 const briefly = (work?: Promise<unknown>) =>
@@ -113,11 +106,10 @@ export function signOutButton(hasUnsent = () => false, tellNode?: () => Promise<
     if (question && !confirm(question)) return;
     await briefly(tellNode?.());
     await briefly(endPush());
-    await whenSealed();
     for (const page of PAGES) localStorage.removeItem(tokenKey(page));
-    // The count goes first if it has room, or other tabs would seal their emptied vaults.
+    // The count goes first if it has room, or other tabs could save their messages again.
     const isCounted = countSignOut();
-    emptyVaults();
+    lockVaults();
     if (!isCounted) countSignOut();
     endSession();
   };
