@@ -131,8 +131,11 @@ test("a search leads to its message, and drops one that is deleted while it is o
 
 test("a link to a message opens it on another node, and only web addresses become links", async (t) => {
   const { ada, bob, room } = await pair(t, "public");
-  for (const text of numbered(80))
+  for (const text of numbered(80)) {
     await eventually(() => ada.api.call("send", { room, text, key: text }));
+    // Only what has been on his screen counts as read.
+    if (text.endsWith("0")) await row(bob.page, text).waitFor();
+  }
   await act(ada.page, "message 3", "Link");
   const link = await input(ada.page, "Link").inputValue();
   await press(ada.page, "Close");

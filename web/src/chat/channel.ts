@@ -100,6 +100,13 @@ export class Channel {
     return echoes;
   }
 
+  /** These are on the screen. One that the whole of history lacks has expired, and never will be. */
+  see(ids: string[]): void {
+    const isGone = (id: string) => this.history.older === null && !this.byId.has(id);
+    this.unread.see(ids, isGone);
+  }
+
+  /** All up to the newest message count as read. */
   markRead(): void {
     const { older, edge } = this.history;
     const cursor = older === undefined ? undefined : this.stream?.cursor;
@@ -167,10 +174,11 @@ export class Channel {
     onLive();
     this.changed();
     for await (const message of stream) {
-      if (!this.byId.has(message.id)) this.arrive(message);
+      this.arrive(message);
     }
   }
 
+  /** A page may have brought it first. */
   private arrive(message: Message): void {
     this.add(message);
     if (!this.isMine(message)) this.unread.add(message);

@@ -64,6 +64,7 @@ export class Channels {
     current.leave();
     this.saved.setReadTo(current.topic);
     this.saved.setShown(current.topic);
+    this.saved.setUnseen(current.topic);
     this.all = this.all.filter((channel) => channel !== current);
     this.saved.changeTopics((topics) => topics.filter((topic) => topic !== current.topic));
     this.load();

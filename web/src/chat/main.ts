@@ -8,6 +8,7 @@ import { button, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
 import { onNotificationClick } from "../page/push.ts";
 import { HOME, isSignedIn } from "../page/session.ts";
+import { isInSight, onSightChange } from "../page/sight.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
 import { Account } from "../rooms/account.ts";
@@ -52,7 +53,11 @@ const [client, token] = await signIn(hint, async (endpoint) => {
 const saved = new Saved(new Vault(token), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
-const account = new Account({ url: HOME, token }, saved, changed);
+const account = new Account({ url: HOME, token }, saved, () => {
+  changed();
+  // A hidden tab gets no frames, and only its title shows.
+  if (document.hidden) drawTitle();
+});
 const roomPane = new RoomPane(account);
 
 const rooms = h("ul", { class: "rooms", "aria-label": "Rooms" });
@@ -119,6 +124,7 @@ addEventListener("beforeunload", (event) => {
   if (isSignedIn() && hasUnsent()) event.preventDefault();
 });
 draw();
+onSightChange(changed);
 onNotificationClick((link) => void openMessage(link));
 if (roomLink) showAddRoom(account, roomLink);
 if (messageLink) await openMessage(messageLink);
@@ -146,6 +152,7 @@ function draw(): void {
   if (!pane.isConnected) {
     page.lastChild?.replaceWith(pane);
     roomPane.hide();
+    transcript.hide();
     composer.focus();
   }
   if (room && timeline) roomPane.show(room, timeline, menuButton(channels.all));
@@ -155,6 +162,10 @@ function draw(): void {
     rooms,
     roomList(account, () => showMenu(false)),
   );
+  drawTitle();
+}
+
+function drawTitle(): void {
   const urgent = (it: Room) => (it.kind === "direct" ? it.unread : it.mentions);
   const forMe = unreadRooms(account).reduce((sum, it) => sum + urgent(it), 0);
   document.title = forMe > 0 ? `(${brief(forMe)}) ${TITLE}` : TITLE;
@@ -281,10 +292,8 @@ function send(): void {
 }
 
 function type(event: KeyboardEvent): void {
-  if (event.key === "Enter" && !event.shiftKey && !event.isComposing) send();
-  else if (event.key === "PageUp") transcript.page(-1);
-  else if (event.key === "PageDown") transcript.page(1);
-  else return;
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  send();
   event.preventDefault();
 }
 
@@ -298,8 +307,12 @@ function shortcut(event: KeyboardEvent): void {
     showMenu(true);
     joiner.focus();
   } else if (event.key === "Escape" && !event.isComposing) {
+    // One who closes the menu has not asked to skip what it covered.
+    if (isInSight()) (account.current ? account : transcript).skipToNewest();
     showMenu(false);
-    (account.current ? account : transcript).toNewest();
+  } else if (/^Page(Up|Down)$/.test(event.key) && event.target instanceof HTMLTextAreaElement) {
+    const scroller = page.querySelector(".scroller");
+    scroller?.scrollBy(0, (event.key === "PageUp" ? -0.8 : 0.8) * scroller.clientHeight);
   } else {
     return;
   }

@@ -1,7 +1,7 @@
 // What the browser keeps for one account: its channels, places and unsent messages for all tabs, and
 // drafts for this one.
 
-import type { ErrorCode, Stamp } from "../client/index.ts";
+import type { ErrorCode, Message, Stamp } from "../client/index.ts";
 import { HOME } from "../page/session.ts";
 import { UNSENT, type Vault } from "../page/vault.ts";
 
@@ -20,6 +20,12 @@ export interface Shown {
   /** The ends of their ids. */
   ids: string[];
   /** All that were sent before this time count as read too. */
+  from: string;
+}
+
+/** The first messages of a channel that were unread when its `Shown` had this `from`. */
+export interface Unseen {
+  messages: Pick<Message, "id" | "sent_at">[];
   from: string;
 }
 
@@ -134,6 +140,14 @@ export class Saved {
 
   setShown(topic: string, shown?: Shown): void {
     this.vault.set(SHOWN + topic, shown && JSON.stringify(shown));
+  }
+
+  unseen(topic: string): Unseen {
+    return JSON.parse(this.vault.get(`unseen #${topic}`) ?? '{"messages":[],"from":""}') as Unseen;
+  }
+
+  setUnseen(topic: string, unseen?: Unseen): void {
+    this.vault.set(`unseen #${topic}`, unseen && JSON.stringify(unseen));
   }
 
   /** Calls `read` when another tab has read on in a channel. */

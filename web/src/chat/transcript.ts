@@ -3,6 +3,7 @@
 import type { Hello } from "../client/index.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
 import { count, sentence } from "../page/format.ts";
+import { idsInSight, isInSight } from "../page/sight.ts";
 import type { Channel, ScrollAnchor } from "./channel.ts";
 import { mayPass } from "./history.ts";
 import { rows } from "./rows.ts";
@@ -16,7 +17,7 @@ export class Transcript {
   private readonly start = h("div", "start muted");
   private readonly list = h("div", { role: "log", "aria-label": "Messages" });
   private readonly scroller = h("div", { class: "scroller", tabindex: 0 }, this.start, this.list);
-  private readonly jump = button("", () => this.toNewest(), { class: "jump", hidden: true });
+  private readonly jump = button("", () => this.leap(), { class: "jump", hidden: true });
   readonly element = h("div", "transcript", this.scroller, this.jump);
   private channel?: Channel;
   /** Where the list was last seen or put. */
@@ -36,8 +37,15 @@ export class Transcript {
     this.changed();
   }
 
-  page(direction: -1 | 1): void {
-    this.scroller.scrollBy(0, direction * 0.8 * this.scroller.clientHeight);
+  /** What lies between counts as read. */
+  skipToNewest(): void {
+    this.toNewest();
+    this.channel?.markRead();
+  }
+
+  /** A list that leaves the page forgets how far it was scrolled. */
+  hide(): void {
+    this.channel = undefined;
   }
 
   show(channel: Channel): void {
@@ -54,13 +62,23 @@ export class Transcript {
     else [scroller.scrollTop, channel.place] = [scroller.scrollHeight, undefined];
     this.top = scroller.scrollTop;
 
-    if (!channel.place) channel.markRead();
-    this.jump.hidden = !channel.place;
-    render(this.jump, channel.unread.size ? `${count(channel.unread.size)} new` : "Newest", " ↓");
+    if (!channel.unread.isEmpty) channel.see(idsInSight(scroller));
+    if (!channel.place && channel.unread.isEmpty && isInSight()) channel.markRead();
+    const { size } = channel.unread;
+    this.jump.hidden = !channel.place && (size === 0 || channel.messages.length === 0);
+    render(this.jump, size ? `${count(size)} new` : "Newest", channel.place ? " ↓" : " ↑");
     const unread = this.list.querySelector('[data-key="unread"]') ?? this.start;
     const isNear = bottomOf(unread) > scroller.getBoundingClientRect().top - LOOK_AHEAD_PX;
     const needsOlder = isNear || channel.history.isUnread;
     if (needsOlder && channel.canLoadOlder) void channel.history.loadOlder();
+  }
+
+  /** From the end to the first unread message, or towards it, and from elsewhere to the end. */
+  private leap(): void {
+    const { channel } = this;
+    if (!channel || channel.place) return this.skipToNewest();
+    const row = this.list.querySelector(`[data-key^="${channel.unread.first} "]`) ?? this.start;
+    row.scrollIntoView({ block: "start" });
   }
 
   /** The last stored message in view, unless the view is at the bottom. */

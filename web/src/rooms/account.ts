@@ -5,8 +5,10 @@ import type { Saved } from "../chat/saved.ts";
 import type { Endpoint } from "../client/index.ts";
 import { pause } from "../client/link.ts";
 import { Rooms, type Me, type Room, type Updates } from "../client/rooms.ts";
+import { isInSight } from "../page/sight.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
+import { Reading } from "./reading.ts";
 import { Timeline } from "./timeline.ts";
 import { Uploads } from "./uploads.ts";
 
@@ -18,6 +20,7 @@ export class Account {
   /** The room on the screen, unless a channel is, and its messages. */
   current?: Room;
   timeline?: Timeline;
+  reading = new Reading(this);
   /** How far that room had been read when it was opened. */
   newAfter = Infinity;
   /** The message there that a link has led to. */
@@ -91,6 +94,7 @@ export class Account {
     const room = (this.current = this.me?.rooms.find((room) => room.id === id));
     const isOpen = !!room && this.timeline?.room === id;
     if (!isOpen) this.newAfter = room?.unread ? room.read : Infinity;
+    if (!isOpen) this.reading = new Reading(this);
     if (!room) {
       this.timeline = undefined;
     } else if (message) {
@@ -129,6 +133,17 @@ export class Account {
     this.changed();
   }
 
+  /** What lies between counts as read. */
+  skipToNewest(): void {
+    this.toNewest();
+    this.reading.skips = true;
+  }
+
+  toFirstUnread(): void {
+    this.timeline = undefined;
+    this.open(this.current?.id);
+  }
+
   /** Shows a room that a call has just joined. */
   async enter(joined: Promise<{ room: string }>): Promise<void> {
     const { room } = await joined;
@@ -152,7 +167,7 @@ export class Account {
   /** Loads the open room anew, from its newest message. */
   private reload(): void {
     this.timeline &&= new Timeline(this, this.timeline.room);
-    this.wanted = undefined;
+    [this.wanted, this.reading] = [undefined, new Reading(this)];
     this.changed();
   }
 
@@ -178,18 +193,20 @@ export class Account {
   }
 
   private take(updates: Updates): void {
-    this.timeline?.take(updates);
     for (const message of updates.messages) {
       if (message.account === this.me?.account) this.outboxes.get(message.room)?.onEcho(message);
     }
     for (const { room, ...counts } of updates.unread) {
       Object.assign(this.me?.rooms.find(({ id }) => id === room) ?? {}, counts);
     }
-    // What comes while the reader is elsewhere in the room, or in another tab, is new to them.
-    const isAway = document.hidden || !this.timeline?.isAtEnd;
-    if (isAway && this.current?.unread && this.newAfter === Infinity) {
-      this.newAfter = this.current.read;
+    // What comes while the reader is elsewhere in the room, or cannot see it, is new to them.
+    const { current, timeline } = this;
+    if (current?.unread && timeline && !(timeline.isAtEnd && isInSight())) {
+      const stays = timeline.isAtEnd && !this.me?.device?.read_only;
+      if (stays || this.newAfter === Infinity) this.newAfter = current.read;
+      if (stays) [this.wanted, timeline.isAtEnd] = ["new", false];
     }
+    timeline?.take(updates);
     this.onUpdates?.(updates);
     this.changed();
   }

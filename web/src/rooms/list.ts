@@ -4,6 +4,7 @@ import { unsentBadge } from "../chat/rows.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, type Child } from "../page/dom.ts";
 import { count } from "../page/format.ts";
+import { isInSight } from "../page/sight.ts";
 import type { Account } from "./account.ts";
 import { showProfile } from "./profile.ts";
 import { showSearch } from "./search.ts";
@@ -14,9 +15,10 @@ const MAX_UNREAD = 999;
 
 export const unreadText = (unread: number) => count(unread) + (unread === MAX_UNREAD ? "+" : "");
 
-/** The rooms that have something unread, other than the one whose end is on the screen. */
-export function unreadRooms({ me, current, timeline }: Account): Room[] {
-  const isBeingRead = (room: Room) => room === current && timeline?.isAtEnd && !document.hidden;
+/** The rooms that have something unread, other than one that is being read at its end. */
+export function unreadRooms({ me, current, timeline, reading }: Account): Room[] {
+  const isBeingRead = (room: Room) =>
+    room === current && timeline?.isAtEnd && !reading.hasUnseen && isInSight();
   return me?.rooms.filter((room) => room.unread > 0 && !isBeingRead(room)) ?? [];
 }
 

@@ -4,6 +4,7 @@ import { hasCode } from "../client/error.ts";
 import type { Room } from "../client/rooms.ts";
 import { button, h, render } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
+import { idsInSight } from "../page/sight.ts";
 import type { Account } from "./account.ts";
 import { Composer } from "./composer.ts";
 import { unreadText } from "./list.ts";
@@ -24,7 +25,7 @@ export class RoomPane {
   private readonly start = h("div", "start muted");
   private readonly list = h("div", { role: "log", "aria-label": "Messages" });
   private readonly scroller = h("div", { class: "scroller", tabindex: 0 }, this.start, this.list);
-  private readonly jump = button("", () => this.account.toNewest(), {
+  private readonly jump = button("", () => this.leap(), {
     class: "jump",
     hidden: true,
   });
@@ -40,7 +41,6 @@ export class RoomPane {
     this.element = h("main", "room", this.header, this.notice, transcript, this.composer.element);
     this.scroller.onscroll = account.changed;
     new ResizeObserver(account.changed).observe(this.scroller);
-    document.addEventListener("visibilitychange", account.changed);
     this.element.addEventListener("dragover", (event) => event.preventDefault());
     this.element.addEventListener("drop", (event) => {
       const files = (event as DragEvent).dataTransfer?.files;
@@ -76,12 +76,19 @@ export class RoomPane {
     render(this.notice, notice && h("p", "notice warn", notice));
     this.showMessages(room, timeline);
     if (!room.role) return;
+    this.markRead(room, timeline);
     const unread = room.unread > 0 && `${unreadText(room.unread)} new`;
-    this.jump.hidden = timeline.isAtEnd || timeline.messages.length === 0;
-    render(this.jump, unread || "Newest", " ↓");
-    if (timeline.older === undefined || this.top < LOOK_AHEAD_PX) void timeline.load("older");
+    this.jump.hidden =
+      (timeline.isAtEnd && !(unread && account.reading.hasUnseen)) ||
+      timeline.messages.length === 0;
+    render(this.jump, unread || "Newest", timeline.isAtEnd ? " ↑" : " ↓");
+    if (!timeline.isSettled || this.top < LOOK_AHEAD_PX) void timeline.load("older");
     if (this.below < LOOK_AHEAD_PX) void timeline.load("newer");
-    if (unread) this.markRead(room, timeline);
+  }
+
+  private leap(): void {
+    if (this.timeline?.isAtEnd) this.account.toFirstUnread();
+    else this.account.skipToNewest();
   }
 
   private get below(): number {
@@ -104,14 +111,14 @@ export class RoomPane {
 
   private showMessages(room: Room, timeline: Timeline): void {
     const { account, scroller, list } = this;
-    const { messages, older } = timeline;
+    const { messages, older, isWhole, isSettled } = timeline;
     const inView = [...list.querySelectorAll("article")].filter(
       (row) => topOf(row) >= topOf(scroller),
     );
     // Any of them may be about to go.
     const anchors = inView.slice(0, 10).map((row) => [row, topOf(row)] as const);
     const start = messages.length ? "There are no earlier messages." : "No messages yet.";
-    render(this.start, room.role && (older === null ? start : "Loading…"));
+    render(this.start, room.role && (older === null && isWhole ? start : "Loading…"));
     renderRows(list, account, room, timeline);
 
     const wanted =
@@ -121,23 +128,19 @@ export class RoomPane {
     else if (timeline.isAtEnd) scroller.scrollTop = scroller.scrollHeight;
     else if (anchor) scroller.scrollTop += topOf(anchor) - before;
     this.top = scroller.scrollTop;
-    if (wanted || (account.wanted && older !== undefined)) {
+    if (wanted || (account.wanted && isSettled)) {
       account.wanted = undefined;
       timeline.isAtEnd = this.isAtEnd(timeline);
-    } else if (older !== undefined && this.below < 1) {
+    } else if (isSettled && this.below < 1) {
       timeline.isAtEnd = this.isAtEnd(timeline);
     }
   }
 
-  /** A message counts as read once it has been on the screen. */
   private markRead(room: Room, timeline: Timeline): void {
-    const { account, scroller, list } = this;
-    const isSeen = !document.hidden && scroller.checkVisibility({ visibilityProperty: true });
-    if (!isSeen || account.me?.device?.read_only || timeline.older === undefined) return;
-    const edge = scroller.getBoundingClientRect().bottom;
-    const rows = [...list.querySelectorAll(".message:not(.sending, .refused)")];
-    const id = rows.findLast((row) => topOf(row) < edge)?.getAttribute("data-key");
-    const last = timeline.messages.findLast((message) => message.id === id);
-    if (last && last.position > room.read) void timeline.markRead(last.id);
+    const { account, scroller } = this;
+    if (room.unread === 0) account.reading.skips = false;
+    if (room.unread === 0 || account.me?.device?.read_only || timeline.older === undefined) return;
+    const ids = idsInSight(scroller);
+    if (ids.length > 0) account.reading.see(ids, room, timeline);
   }
 }

@@ -5,27 +5,26 @@ import { pause } from "../client/link.ts";
 import type { RoomQuery, RoomMessage, RoomPage, Updates } from "../client/rooms.ts";
 import type { Account } from "./account.ts";
 
-/** Past this many, the oldest go while the reader is at the newest. */
+/** Past this many, the oldest go while the reader is at the newest, and otherwise new ones wait. */
 const MAX_KEPT = 500;
-/** A read mark moves at most this often. */
-const MARK_MS = 1000;
 
 /** Its `revision` rises whenever it is changed in place. */
 export type Row = RoomMessage & { revision?: number };
 
 export class Timeline {
   messages: Row[] = [];
-  /** Where the stretch goes on. `null` at the room's start, and unset until a whole page has come. */
+  /** Where the stretch goes on. `null` at the room's start, and unset until a page has come. */
   older?: number | null;
   /** `null` if it reaches the newest message. */
   newer: number | null = null;
-  /** Why the last read failed. */
-  problem?: unknown;
+  /** Whether the network has answered for the first page. Until then, pages have what the node has. */
+  isWhole = false;
   /** Whether the reader is at the newest message. */
   isAtEnd: boolean;
   /** What has come while a page is under way, which may be older than that. */
-  private meanwhile?: Updates[];
-  private isMarking = false;
+  private readonly meanwhile = new Set<Updates[]>();
+  /** The reads that are under way or have failed, each with its last failure. */
+  private readonly reads = new Map<"first" | "next", unknown>();
 
   /** `start` says where the first page lies, if it is not the latest. */
   constructor(
@@ -36,8 +35,18 @@ export class Timeline {
     this.isAtEnd = !start.unread && !start.around;
   }
 
+  get problem(): unknown {
+    return this.reads.get("first") ?? this.reads.get("next");
+  }
+
+  /** Whether the first page is as good as it gets for now. */
+  get isSettled(): boolean {
+    const isHeldUp = !!(this.problem ?? this.account.current?.held_up);
+    return this.isWhole || (this.older !== undefined && isHeldUp);
+  }
+
   take(updates: Updates): void {
-    this.meanwhile?.push(updates);
+    this.meanwhile.forEach((list) => list.push(updates));
     this.apply(updates);
   }
 
@@ -46,56 +55,69 @@ export class Timeline {
     const { room, position } = message;
     const isWithin = position >= (this.older ?? 0) && position <= (this.newer ?? Infinity);
     const hasPlace = this.older !== undefined || this.isAtEnd || this.messages.length > 0;
-    if (room === this.room && isWithin && hasPlace) this.add(message);
+    if (room !== this.room || !isWithin || !hasPlace) return;
+    const last = this.messages.at(-1)?.position ?? Infinity;
+    if (!this.isAtEnd && this.messages.length >= MAX_KEPT && position > last) this.newer = last;
+    else this.add(message);
   }
 
   /** Loads the first page or the next one on that side, and tries until it has. */
   async load(side: "older" | "newer"): Promise<void> {
-    if (this.meanwhile || this[side] === null || this.problem) return;
-    for (let failures = 0; this.account.timeline === this; failures++) {
-      this.problem = await this.read(side).catch((error: unknown) => error);
-      this.meanwhile = undefined;
+    if (!this.isWhole) void this.insist("first", () => this.readFirst());
+    if (this.isSettled && this[side] !== null) await this.insist("next", () => this.readNext(side));
+  }
+
+  private async insist(name: "first" | "next", read: () => Promise<void>): Promise<void> {
+    if (this.reads.has(name)) return;
+    this.reads.set(name, undefined);
+    for (let failures = 0; this.account.timeline === this; await pause(failures++)) {
+      await read().then(
+        () => this.reads.delete(name),
+        (error: unknown) => this.reads.set(name, error),
+      );
       this.account.changed();
-      if (!mayPass(this.problem)) break;
-      await pause(failures);
+      if (!mayPass(this.reads.get(name))) return;
     }
   }
 
-  /** Has all devices count the room as read up to `message`. */
-  async markRead(message: string): Promise<void> {
-    if (this.isMarking) return;
-    this.isMarking = true;
-    await this.account.call("mark_read", { room: this.room, message }).catch(() => undefined);
-    setTimeout(() => {
-      this.isMarking = false;
+  /** What the node has comes at once, and it then asks the network for the rest. */
+  private async readFirst(): Promise<void> {
+    const begin = ({ messages, older, newer }: RoomPage) => {
+      [this.messages, this.older, this.newer] = [messages, older, newer];
+    };
+    if (this.older === undefined) {
+      await this.page({ ...this.start, partial: true }, begin).catch(() => undefined);
       this.account.changed();
-    }, MARK_MS);
-  }
-
-  private async read(side: "older" | "newer"): Promise<void> {
-    const { older, newer } = this;
-    if (older === undefined) {
-      // What the node has comes at once, and it then asks the network for the rest.
-      await this.page({ ...this.start, partial: true }).catch(() => undefined);
-      this.account.changed();
-      await this.page(this.start, (page) => {
-        [this.messages, this.older] = [[], page.older];
-      });
-    } else if (side === "older") {
-      const query = { before: older ?? undefined, partial: true };
-      await this.page(query, (page) => (this.older = page.older));
-    } else {
-      await this.page({ after: newer ?? undefined, partial: true });
     }
+    await this.page(this.start, (page) => {
+      // The reader may have gone on from there.
+      const first = this.isSettled && this.messages[0];
+      if (!first) begin(page);
+      else if (page.older !== null) this.older ??= first.position;
+      if (first) page.messages.forEach((message) => this.arrive(message));
+      this.isWhole = true;
+    });
   }
 
-  private async page(query: Omit<RoomQuery, "room">, first?: (page: RoomPage) => void) {
-    const meanwhile = (this.meanwhile = []);
-    const page = await this.account.call("messages", { room: this.room, ...query });
-    first?.(page);
-    if (query.before === undefined) this.newer = page.newer;
-    page.messages.forEach((message) => this.add(message));
-    meanwhile.forEach((updates) => this.apply(updates));
+  private async readNext(side: "older" | "newer"): Promise<void> {
+    const from = this[side];
+    if (from === null) return;
+    await this.page({ [side === "older" ? "before" : "after"]: from, partial: true }, (page) => {
+      if (this[side] !== from) return;
+      this[side] = page[side];
+      page.messages.forEach((message) => this.add(message));
+    });
+  }
+
+  private async page(query: Omit<RoomQuery, "room">, take: (page: RoomPage) => void) {
+    const meanwhile: Updates[] = [];
+    this.meanwhile.add(meanwhile);
+    try {
+      take(await this.account.call("messages", { room: this.room, ...query }));
+      meanwhile.forEach((updates) => this.apply(updates));
+    } finally {
+      this.meanwhile.delete(meanwhile);
+    }
   }
 
   private apply({ messages, edited, reactions, deleted }: Updates): void {
@@ -108,7 +130,7 @@ export class Timeline {
     const gone = new Set(deleted.map(({ id }) => id));
     this.messages = this.messages.filter(({ id }) => !gone.has(id));
     gone.forEach((id) => this.requote(id, null, null));
-    if (this.isAtEnd && !this.meanwhile && this.messages.length > MAX_KEPT) {
+    if (this.isAtEnd && this.meanwhile.size === 0 && this.messages.length > MAX_KEPT) {
       this.messages = this.messages.slice(-MAX_KEPT);
       if (this.older !== undefined) this.older = this.messages[0]?.position;
     }
