@@ -58,7 +58,12 @@ pub fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> i
 
 /// Reads UTF-8, or what a byte-order mark announces: files that people edit may have one.
 pub fn read_text(path: &Path) -> io::Result<String> {
-    match encoding_rs::UTF_8.decode(&std::fs::read(path)?) {
+    decode_text(&std::fs::read(path)?)
+}
+
+/// Like [`read_text`], for a file that has been read.
+pub fn decode_text(bytes: &[u8]) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(bytes) {
         (text, _, false) => Ok(text.into_owned()),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
     }

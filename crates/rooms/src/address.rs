@@ -99,7 +99,9 @@ pub(crate) fn to_text(prefix: &str, value: &impl Serialize) -> String {
 }
 
 pub(crate) fn from_text<T: DeserializeOwned>(prefix: &str, text: &str) -> Option<T> {
-    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(prefix)?).ok()?;
+    // Mail and IRC break a long text into lines, and an editor may put a byte order mark before it.
+    let text = text.replace(|it: char| it.is_whitespace() || it == '\u{feff}', "");
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(prefix)?).ok()?;
     let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| checksum(bytes) == **sum)?;
     crate::record::decode(bytes)
 }

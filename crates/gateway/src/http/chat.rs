@@ -52,7 +52,7 @@ pub async fn sign_up(
         unreachable!("the path names the call")
     };
     // A client that leaves must not leave half a user.
-    let task = tokio::spawn(async move { service.sign_up(code, name).await });
+    let task = tokio::spawn(async move { service.sign_up(code.trim().into(), name).await });
     Ok(Json(task.await.expect("the task is not cancelled while its runtime runs")?))
 }
 

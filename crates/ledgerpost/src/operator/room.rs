@@ -55,7 +55,9 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
     if let Call::Import { account } = &mut call
         && account == "-"
     {
-        *account = io::read_to_string(io::stdin())?;
+        let mut bytes = Vec::new();
+        io::stdin().read_to_end(&mut bytes)?;
+        *account = durable::decode_text(&bytes).context("cannot read the export")?;
     }
     let endpoint =
         if matches!(call, Call::SignUp { .. }) { target.guest()? } else { target.endpoint()? };
