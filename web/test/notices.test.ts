@@ -47,6 +47,8 @@ test("the chat page still tells of expiry once the message before it has been le
     allUnsent: [],
     readTo: () => "cursor",
     shown: () => ({ ids: [], from: "" }),
+    unseen: () => ({ messages: [], from: "" }),
+    setUnseen: () => undefined,
   } as unknown as Saved;
   const channel = new Channel(client as unknown as Client, saved, "topic", () => undefined);
   await setImmediate();
