@@ -88,6 +88,8 @@ pub(crate) fn open(config: &Config, network: NetworkId) -> Result<(Directory, Sc
     }
     let known = stores(config, network)?.unwrap_or_default();
     let directory = known.and(&read_founding(&founding, network)?.unwrap_or_default());
+    // A link is to stay one.
+    let file = file.canonicalize().unwrap_or(file);
     Ok((directory, Scribe::start(file, founding, network, known.version())?))
 }
 

@@ -104,12 +104,13 @@ pub struct UserFile {
 
 impl UserFile {
     pub fn open(home: &Path, data: &Path) -> Result<Self> {
-        let mark = Mark::find(home);
+        let (path, mark) = (home.join(FILE), Mark::find(home));
         let revoked_tokens = RevokedTokens::open(data, &mark, !AdminMarks::find(home).is_empty())
             .context("cannot read the list of revoked tokens")?;
         let era = revoked_tokens.era().map_or_else(|| Token::generate().0, str::to_owned);
         let mut file = Self {
-            path: home.join(FILE),
+            // A link is to stay one.
+            path: durable::unless_absent(&path, path.canonicalize())?.unwrap_or(path),
             revoked_tokens,
             revocations: mark.reached().map(|it| it.revocations).max().unwrap_or(0),
             mark,
@@ -179,7 +180,8 @@ impl UserFile {
         self.is_inherited = is_own && snapshot.birth.is_none();
         let is_covered =
             self.revoked_tokens.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
-        if !is_covered {
+        // A backup may lack users too, as a missing file does.
+        if !(is_covered && is_own) {
             self.era = Token::generate().0;
         }
         self.suspended = snapshot.suspended || !(is_own || is_covered);

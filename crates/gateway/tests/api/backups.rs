@@ -79,6 +79,33 @@ async fn a_user_who_was_added_again_and_revoked_does_not_return_with_the_lost_fi
 }
 
 #[tokio::test]
+async fn nor_does_one_who_was_added_to_an_older_backup_return_with_the_newer() {
+    let mut node = Node::start();
+    let (_ada, older) = (node.user("ada", 1000).await, Backup::of(&node, &["users.json"]));
+    let (eve, newer) = (node.user("eve", 1000).await, Backup::of(&node, &["users.json"]));
+    older.copy_back(&mut node);
+    node.user("eve", 1000).await;
+    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
+    newer.copy_back(&mut node);
+    assert_eq!(read(&node, &eve).await, 503);
+}
+
+#[tokio::test]
+async fn users_are_saved_where_a_link_to_their_file_leads() {
+    let (mut node, volume) = (Node::start(), tempfile::tempdir().unwrap());
+    node.user("ada", 1000).await;
+    node.stop();
+    let [link, file] = [&node.home, &volume].map(|it| it.path().join("users.json"));
+    fs::rename(&link, &file).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    node.restart();
+    let bob = node.user("bob", 1000).await;
+    node.restart();
+    assert!(link.is_symlink() && fs::read_to_string(file).unwrap().contains("bob"));
+    assert_eq!(read(&node, &bob).await, 200);
+}
+
+#[tokio::test]
 async fn a_deleted_admin_token_ends_though_no_other_can_be_written() {
     let node = Node::with(|config, home| {
         fs::create_dir(home.join("secrets")).unwrap();
@@ -350,6 +377,20 @@ async fn an_admin_token_that_was_replaced_with_an_empty_data_folder_stays_out() 
     move_to(&replace_admin_token(&mut node, "second", lose_data).await, &mut node);
     node.restart();
     assert_eq!(read(&node, TOKEN).await, 401);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced token works again")]
+async fn an_admin_token_that_was_replaced_with_no_data_folder_and_no_marks_stays_out() {
+    let mut node = Node::start();
+    let lose_all = |node: &mut Node| {
+        empty_data(node);
+        remove_files_but_users(node.home.path());
+        node.restart();
+    };
+    move_to(&replace_admin_token(&mut node, "second", lose_all).await, &mut node);
+    node.restart();
+    assert_eq!(read(&node, TOKEN).await, 401, "the replaced token works again");
 }
 
 #[tokio::test]
