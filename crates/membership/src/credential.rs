@@ -107,6 +107,13 @@ impl Chain {
         self.grants().last().expect("the founder has a grant")
     }
 
+    /// Its part down to the operator whom `inviter` has invited, if it hangs below that one.
+    pub(crate) fn invitee_of(&self, inviter: &Self) -> Option<Self> {
+        let links = self.links.get(..=inviter.depth())?;
+        let is_below = self.founder == inviter.founder && links.starts_with(&inviter.links);
+        is_below.then(|| Self { founder: self.founder, links: links.into() })
+    }
+
     /// This chain with one more link, signed by `key`.
     pub(crate) fn extended(&self, network: &NetworkId, key: &Identity, grant: Grant) -> Self {
         let signature = sign(key, network, Purpose::Invite, &(self.founder, grant));

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::credential::{Grant, Serials};
 use crate::signing::{Purpose, Remembered, Verifier};
-use crate::{Allowance, Chain, Charter, Credential, Error, MAX_DEPTH, Revocation};
+use crate::{
+    Allowance, Chain, Charter, Credential, Directory, Error, MAX_DEPTH, Record, Revocation,
+};
 
 /// An operator's private key, with its chain and the network's charter. Keep it secret.
 ///
@@ -103,6 +105,20 @@ impl Invitation {
         };
         let chain = self.chain.extended(&self.charter.network(), &self.key, grant);
         Ok(Self::unused(self.charter.clone(), bootstrap, key, chain))
+    }
+
+    /// The invitees that have records in `directory`. It counts their serials as given, since this file
+    /// may be a backup from before.
+    pub fn recall_invitees(&mut self, directory: &Directory) -> Vec<Chain> {
+        let invitee = |it: Record| it.credential()?.chain().invitee_of(&self.chain);
+        let invitees: Vec<_> = directory.records().filter_map(invitee).collect();
+        let (own, given) = (self.chain.grant(), &mut self.given);
+        for Grant { operators, nodes, .. } in invitees.iter().map(Chain::grant) {
+            given.operators =
+                given.operators.max(own.operators.end.saturating_sub(operators.start));
+            given.nodes = given.nodes.max(own.nodes.end.saturating_sub(nodes.start));
+        }
+        invitees
     }
 
     /// Revokes all that is under `invitee`, which must hang below this operator.

@@ -6,8 +6,9 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use membership::{Chain, Invitation};
+use membership::{Chain, Directory, Invitation};
 use node::files::{read_json, write_json};
+use node::{Config, known};
 use serde::{Deserialize, Serialize};
 
 /// An invitation learns of nodes to join through, up to this many, and passes them on.
@@ -35,6 +36,19 @@ impl InvitationFile {
         ensure!(file.format == FORMAT, "{name} has format {}; upgrade Ledgerpost", file.format);
         file.invitation.verify().with_context(|| format!("{name} is not a valid invitation"))?;
         Ok(file)
+    }
+
+    /// Adds the invitees that this file is too old to name, but whose stores `node` knows. Returns those stores.
+    pub fn catch_up(&mut self, node: Option<&Config>) -> Directory {
+        let network = self.invitation.charter.network();
+        let directory = node.and_then(|it| known::stores(it, network).ok()?).unwrap_or_default();
+        for chain in self.invitation.recall_invitees(&directory) {
+            if !self.invitees.values().any(|it| *it == chain) {
+                let name = format!("unnamed-{:.16}", chain.operator().to_string());
+                self.invitees.insert(name, chain);
+            }
+        }
+        directory
     }
 
     /// Saves what `change` does before its result can be used, so no serial is handed out twice.

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use base::Identity;
-use membership::{Allowance, Invitation};
-use node::{Address, Config, known};
+use membership::{Allowance, Directory, Invitation};
+use node::{Address, Config};
 
 use super::invitation_file::{InvitationFile, MAX_BOOTSTRAP, ensure_absent};
 use super::print::say;
@@ -52,10 +52,15 @@ pub fn run(args: Args) -> Result<()> {
     let out = out.unwrap_or_else(|| format!("{name}.json").into());
     ensure_absent(&out)?;
     ensure!(durable::folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
-    let (invitation, left) = InvitationFile::update(&from, |own| {
+    // It is written before its serials are counted, and gets its name only after that.
+    let unwritten = || format!("cannot write {}", out.display());
+    let folder = tempfile::tempdir_in(durable::folder_of(&out)).with_context(unwritten)?;
+    let draft = folder.path().join("draft");
+    let left = InvitationFile::update(&from, |own| {
+        let directory = own.catch_up(node.as_ref());
         ensure!(!own.invitees.contains_key(&name), "you invited {name} before; choose a new name");
         let bootstrap = match &bootstrap[..] {
-            [] => ways_in(&own.invitation, node.as_ref()),
+            [] => ways_in(&own.invitation, &directory),
             given => given.iter().map(Address::to_string).collect(),
         };
         let key = Identity::from_seed(node::files::random());
@@ -63,9 +68,10 @@ pub fn run(args: Args) -> Result<()> {
         let left = own.invitation.remaining();
         let invitation = invitation.with_context(|| describe(left))?;
         own.invitees.insert(name.clone(), invitation.chain().clone());
-        Ok((invitation, left))
+        InvitationFile::create(&draft, invitation).with_context(unwritten)?;
+        Ok(left)
     })?;
-    InvitationFile::create(&out, invitation)?;
+    std::fs::rename(draft, &out).and_then(|()| durable::sync_name(&out)).with_context(unwritten)?;
     say!("Wrote {} for {name}; {}.", out.display(), describe(left))?;
     say!("It holds a private key: send it privately, then delete your copy. Its holder runs:")?;
     Ok(say!("  ledgerpost join {} --store 100GB", out.display())?)
@@ -73,9 +79,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// The inviter's own addresses, and stores of different operators, so that an invitation outlasts any
 /// one of them. Its own take half the room at most, or later invitees would all inherit the same.
-fn ways_in(own: &Invitation, node: Option<&Config>) -> Vec<String> {
-    let directory =
-        node.and_then(|it| known::stores(it, own.charter.network()).ok()?).unwrap_or_default();
+fn ways_in(own: &Invitation, directory: &Directory) -> Vec<String> {
     let mut stores: Vec<_> = directory.stores().collect();
     fastrand::shuffle(&mut stores);
     let by_operator: base::Map<_, _> =

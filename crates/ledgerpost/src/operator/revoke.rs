@@ -20,7 +20,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, from, target }: Args) -> Result<()> {
-    let own = InvitationFile::read(&from)?;
+    let mut own = InvitationFile::read(&from)?;
+    own.catch_up(target.local_config().ok().as_ref());
     let Some(invitee) = own.invitees.get(&name) else {
         let names: Vec<_> = own.invitees.keys().collect();
         bail!("{} has not invited {name:?}; its invitees are {names:?}", from.display());

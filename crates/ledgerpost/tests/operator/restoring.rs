@@ -145,3 +145,38 @@ fn an_import_takes_no_message_for_expired_by_its_own_machines_clock() {
     );
     assert!(!output.status.success() || said.contains(&format!("all {count} ")), "{said}");
 }
+
+#[test]
+fn a_restored_invitation_knows_later_invitees_by_their_stores() {
+    let mut network = Network::running();
+    let backup = network.read("founder.json");
+    network.add_store(3);
+    network.await_ready(3);
+    fs::write(network.path("founder.json"), backup).unwrap();
+    // The node notes its stores only now and then.
+    network.await_output(&at(3, "status"), |_| {
+        let said = network.command(&at(3, "revoke op3 --from founder.json")).output().unwrap();
+        str::from_utf8(&said.stderr).unwrap().contains("unnamed-")
+    });
+    network.ok(&at(3, "invite op4 --from founder.json"));
+    network.join_as_store(4, "op4.json");
+    network.await_ready(4);
+    let own: serde_json::Value = serde_json::from_str(&network.read("founder.json")).unwrap();
+    let mut names = own["invitees"].as_object().unwrap().keys();
+    let name = names.find(|it| it.starts_with("unnamed-")).unwrap();
+    network.await_output(&at(0, &format!("revoke {name} --from founder.json")), |_| true);
+    network.await_output(&at(3, "status --json"), |it| it.contains(r#""handed_over":true"#));
+}
+
+#[test]
+fn an_invitation_that_cannot_be_written_uses_nothing_up() {
+    let network = Network::found();
+    let before = network.read("founder.json");
+    // Even root can make no temporary file there, as the path would be too long.
+    let room = 4088 - network.folder.path().as_os_str().len();
+    let folder = network.path(&format!("{:a<99}/", "").repeat(50)[..room]);
+    fs::create_dir_all(&folder).unwrap();
+    let invite = format!("invite ada --from founder.json --out {}", folder.join("f").display());
+    network.refused(&invite, "cannot write");
+    assert_eq!(network.read("founder.json"), before);
+}
