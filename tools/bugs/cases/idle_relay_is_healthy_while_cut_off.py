@@ -1,0 +1,23 @@
+"""A relay that nobody uses is cut off from all other nodes. A minute later its health check must not say that it can serve.
+
+--control has a publish fail first."""
+
+import sys
+import time
+
+from founded import network
+from harness import need
+from record_rooms import cut, start
+
+with network() as net:
+    *_, relay = start(net, 3, 1)
+    time.sleep(45)
+    cut(net, [relay])
+    time.sleep(60)
+    if "--control" in sys.argv:
+        relay.publish("t", "x")
+        time.sleep(5)
+    health = relay.call("GET", "/v1/health")
+    need(relay.publish("t", "x")[0] == 503, "set-up: the relay is not cut off")
+    print(f"60 s after the cut, health says {health}")
+    sys.exit(health[0] != 503)
