@@ -101,7 +101,15 @@ pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
         if before.ends_with(|it: char| it.is_ascii_alphanumeric() || it == '/') {
             return None;
         }
-        let (name, rest) = rest.split_at(rest.find(|it| !is_in_name(it)).unwrap_or(rest.len()));
+        let ends_name = |&(at, char): &(usize, char)| match char {
+            '.' | '-' => {
+                !rest[at + 1..].starts_with(is_xid_continue)
+                    || (char == '-' && short_id(&rest[at + 1..]).is_some())
+            }
+            _ => !is_in_name(char),
+        };
+        let (name, rest) =
+            rest.split_at(rest.char_indices().find(ends_name).map_or(rest.len(), |it| it.0));
         if let Some(exact) = rest.strip_prefix(['-', '|']).and_then(short_id) {
             return Some(vec![exact]);
         }
@@ -119,6 +127,11 @@ impl Mention {
     pub fn of(account: AccountId, name: &str) -> BTreeSet<Self> {
         let first = name.split(|it| !is_in_name(it)).find_map(Self::name);
         Self::name(name).into_iter().chain(first).chain([Self::id(account)]).collect()
+    }
+
+    /// Those that the name of its user on this node adds, which is its nick there.
+    pub fn of_user(name: &str) -> BTreeSet<Self> {
+        mentions(&Content::Unknown, &format!("@{name}"))
     }
 
     fn id(account: AccountId) -> Self {
@@ -174,6 +187,9 @@ mod tests {
         for text in [
             "@ada?",
             "@Ada's",
+            "thanks, @Ada.",
+            "@ada.lovelace",
+            "@a.l-1f1f1f1f",
             "＠Ada你好",
             "hi @Ada_Lovelace",
             "你好@Ada",
@@ -185,6 +201,8 @@ mod tests {
         for text in [
             "Ada",
             "@Adam",
+            "@ada.byron",
+            "@ada-test",
             "@Ada'Neil",
             "bob@ada.org",
             "x.org/@ada",

@@ -1,4 +1,4 @@
-//! When a room forgets. The times in its log propose that, but all clocks may have been wrong, so it
+//! When a room forgets. The times in its topics propose that, but all clocks may have been wrong, so it
 //! first asks each of its topics for the oldest message that the network still holds.
 
 use std::collections::BTreeMap;

@@ -46,7 +46,7 @@ pub struct Room {
     unopened_bytes: usize,
     /// Something of the log was let go that may matter later.
     has_skipped: bool,
-    /// The latest time in the log. Stores bound it, which they do not this node's clock.
+    /// The latest time in its topics. Stores bound it, which they do not this node's clock.
     pub(crate) latest: Stamp,
     /// The network held nothing of the room from before this time, when it was last asked.
     expired: Stamp,

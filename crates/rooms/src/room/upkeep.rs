@@ -50,8 +50,9 @@ impl Room {
         })
     }
 
-    /// Notes a copy that may outlive its deletion.
+    /// Notes a copy's time, and whether it may outlive its deletion.
     pub(crate) fn note_copy(&mut self, Message { post, published, .. }: &Message, now: Stamp) {
+        self.latest = self.latest.max(*published);
         let most = MAX_POSTDATED + self.retracted.len();
         if self.is_deleted(post) || (*published > now && self.postdated.len() < most) {
             let (_, latest) = self.postdated.entry(post.id).or_insert((post.author, *published));

@@ -279,3 +279,14 @@ fn a_private_room_admits_people_though_its_records_were_renewed_while_all_clocks
     world.say(ada, room, "welcome");
     world.all_see(&[bob], room, &["welcome"]);
 }
+
+#[test]
+fn a_room_with_a_quiet_log_forgets_its_messages_as_they_expire() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let room = world.room(Kind::Public, &[ada]);
+    for _ in 0..60 {
+        world.say(ada, room, "talk");
+        world.run(RETENTION / 20);
+        assert!(world.texts(ada, room).len() <= 21);
+    }
+}

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use client::{Code, Refusal};
 use rooms::file::Piece;
+use rooms::text::Mention;
 use rooms::text::SHORT_ID as SHORT;
 use rooms::{AccountId, Action, Error, RecordId, Request, RoomId};
 
@@ -161,10 +162,22 @@ impl Engine {
             self.rooms_of(asker).filter_map(|room| self.driver.room(asker.account, room).ok());
         let known =
             rooms.flat_map(|room| room.people()).chain(self.account(asker).ignored.iter().copied());
-        name.parse().or_else(|_| find("account", name, known)).or_else(|refusal| {
+        let known = BTreeSet::from_iter(known);
+        let users = self.service.chat.users.lock();
+        let is_named =
+            |id: &&_| users.get(*id).is_some_and(|it| it.name.eq_ignore_ascii_case(name));
+        let local = known.iter().find(is_named).copied();
+        drop(users);
+        let exact = local.or(name.parse().ok());
+        exact.map_or_else(|| find("account", name, known.into_iter()), Ok).or_else(|refusal| {
             self.check_caught_up(asker)?;
             Err(after_read(Request::RefreshLogs, refusal))
         })
+    }
+
+    /// The mentions that reach the asker.
+    pub fn answers_to(&self, asker: &Asker) -> BTreeSet<Mention> {
+        &Mention::of(asker.account, &self.account(asker).name) | &Mention::of_user(&asker.user.name)
     }
 
     pub fn find_invitation(&self, asker: &Asker, name: &str) -> Result<RecordId, Failure> {

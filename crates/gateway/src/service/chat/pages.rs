@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use client::Refusal;
-use rooms::text::Mention;
 use rooms::{Error, RoomId, Standing};
 
 use super::answer::{Found, Message, Page};
@@ -107,7 +106,7 @@ impl Engine {
         let mut query = Query::parse(search.text.as_deref().unwrap_or_default());
         query.author = search.from.as_ref().map(|it| self.find_account(asker, it)).transpose()?;
         if search.mentions {
-            query.mentions = Mention::of(asker.account, &account.name);
+            query.mentions = self.answers_to(asker);
         }
         if query.is_empty() || query.words() > MAX_WORDS {
             return Err(invalid(format!(

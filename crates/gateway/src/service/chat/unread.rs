@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use base::Stamp;
-use rooms::text::Mention;
 use rooms::{AccountId, Error, Kind, Mark, RoomId};
 
 use super::answer::Unread;
@@ -169,7 +168,7 @@ impl Engine {
             let except: Vec<_> = account.ignored.iter().copied().chain([asker.account]).collect();
             counts.unread +=
                 self.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
-            let query = Query::mentioning(Mention::of(asker.account, &account.name));
+            let query = Query::mentioning(self.answers_to(asker));
             self.timeline.search(id, &query, counted + 1..u64::MAX, |_, author| {
                 counts.mentions =
                     MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));

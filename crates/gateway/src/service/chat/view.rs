@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use rooms::record::Content;
-use rooms::text::{self, Mention};
+use rooms::text;
 use rooms::{RecordId, RoomId};
 
 use super::answer::{self, Message, Quote, Reaction};
@@ -29,8 +29,7 @@ impl Engine {
         let (rooms::Message { post, origin, sent_at, .. }, room) = (&kept.message, kept.room);
         let (text, edited) = self.timeline.text(kept)?;
         let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
-        let is_called =
-            || !mentions.is_disjoint(&Mention::of(asker.account, &self.account(asker).name));
+        let is_called = || !mentions.is_disjoint(&self.answers_to(asker));
         self.uplink.note_shown(room, *sent_at);
         Ok(Message {
             id: post.id,

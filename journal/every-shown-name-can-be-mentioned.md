@@ -1,0 +1,13 @@
+# A nick can be mentioned, and a dotted name is one name
+
+**Found by** the testers `user` and `public`, both models (N88, N89).
+
+**How it showed.** The nick of one who had signed up reached nobody, and RoomServ did not know it. `@john.smith` reached john.doe.
+
+**Cause.** Only an account's name and id counted, and not its user's name. A name ended at a dot or a hyphen.
+
+**Fix.** An account also answers to its user's name, and calls find those in the caller's rooms by it. A dot or a hyphen between two parts joins them.
+
+**Tests.** Both scripts, and the cases in `text.rs`.
+
+**Cost.** `@Ada.Thanks` no longer reaches Ada. Messages that are indexed already count as before.
