@@ -179,6 +179,18 @@ impl Focus {
         );
     }
 
+    /// The entries from `hour` on.
+    pub fn since(&self, hour: u64) -> Self {
+        Self(self.0.iter().filter(|it| it.0.2 >= hour).map(|(&key, &bytes)| (key, bytes)).collect())
+    }
+
+    /// Takes `newer` in place of its own entries from the first hour that those name.
+    pub fn update(&mut self, newer: Self) {
+        let first = newer.0.keys().map(|key| key.2).min().unwrap_or(u64::MAX);
+        self.0.retain(|key, _| key.2 < first);
+        self.0.extend(newer.0);
+    }
+
     pub fn join(&mut self, other: &Self) {
         self.extend(other.0.iter().map(|(&key, &bytes)| (key, bytes)));
     }

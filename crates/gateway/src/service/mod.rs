@@ -80,8 +80,6 @@ const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1))
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// Between two saves of the topics' times, so that many receipts share one.
 const SAVE_PAUSE: Duration = Duration::from_millis(10);
-/// A clock that is this near its neighbours' is right enough to date use by.
-const AGREEING_SECONDS: f64 = 3600.0;
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
 const KEYS_FOLDER: &str = "idempotency";
@@ -256,8 +254,9 @@ impl Service {
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
                 self.users.commons.set_straits(status.straits.clone());
                 self.users.commons.set_traffic(status.budgets.traffic);
-                if status.clock_ahead_seconds.is_some_and(|it| it.abs() < AGREEING_SECONDS) {
-                    self.users.commons.confirm_time(clock::wall_clock());
+                if let Some(ahead) = status.clock_ahead_seconds {
+                    let theirs = clock::wall_clock().0.saturating_add_signed((-ahead * 1e6) as i64);
+                    self.users.confirm_time(base::Stamp(theirs));
                 }
                 Ok(status)
             }

@@ -72,7 +72,7 @@ pub struct Commons {
     /// What one store grants, and where all users together have used it.
     places: Mutex<(Vec<Rule>, Focus)>,
     straits: Mutex<Arc<Straits>>,
-    /// The last time that this node's neighbours agreed with.
+    /// The last time that this node's neighbours gave, or else the last day with any saved use.
     confirmed: Mutex<Option<Stamp>>,
 }
 
@@ -97,9 +97,18 @@ impl Commons {
             .for_each(|(it, bytes)| it.default_quota.store(bytes, Relaxed));
     }
 
-    /// What was entered under a later day than `now` came from a wrong clock.
-    pub fn confirm_time(&self, now: Stamp) {
-        *self.confirmed.lock() = Some(now);
+    /// Use lapses no further than up to `now`, and what was entered under a later day came from a wrong
+    /// clock. Returns whether it is another day than before.
+    pub fn confirm_time(&self, now: Stamp) -> bool {
+        self.confirmed.lock().replace(now).is_none_or(|it| hour_of(it) / 24 != hour_of(now) / 24)
+    }
+
+    /// For a node that starts, and has yet to hear whether any time has passed since it `saved` these.
+    pub fn resume_from<'a>(&self, saved: impl Iterator<Item = &'a Days>) {
+        let last = saved.filter_map(|days| days.keys().next_back()).max();
+        let end =
+            |day: &u64| Stamp(day.saturating_add(1).saturating_mul(24 * 3600 * 1_000_000) - 1);
+        *self.confirmed.lock() = last.map(end);
     }
 
     /// Adds up anew where these users' use has fallen, without what has lapsed.
@@ -324,6 +333,19 @@ impl Usage {
         while days.len() > MONTH as usize + 1 {
             days.pop_first();
         }
+        self.count(now, &days, fresh);
+        fresh != [0; METERS] || !ahead.is_empty()
+    }
+
+    /// The neighbours have given another day.
+    pub fn recount(&self, now: Stamp) {
+        self.count(now, &self.days.lock(), [0; METERS]);
+    }
+
+    /// Adds up the `days` that have not lapsed. So much `fresh` use has just been entered there.
+    fn count(&self, now: Stamp, days: &Days, fresh: [u64; METERS]) {
+        let confirmed = self.commons.as_ref().and_then(|it| *it.confirmed.lock());
+        let today = hour_of(confirmed.unwrap_or(now).min(now)) / 24;
         for (kind, span) in [MONTH, READ_DAYS, READ_DAYS, READ_DAYS].into_iter().enumerate() {
             let sum = |span| {
                 days.range(today.saturating_sub(span)..).map(|(_, it)| it.amounts()[kind]).sum()
@@ -336,16 +358,10 @@ impl Usage {
         }
         let sent = days.range(today.saturating_sub(READ_DAYS)..).map(|(_, it)| it.0).sum();
         self.sent.store(sent, Relaxed);
-        fresh != [0; METERS] || !ahead.is_empty()
     }
 
-    /// Today, and any later days that a wrong clock has left.
-    pub fn days_from(&self, now: Stamp) -> Days {
-        self.days.lock().range(hour_of(now) / 24..).map(|(day, used)| (*day, *used)).collect()
-    }
-
-    pub fn days(&self) -> Days {
-        self.days.lock().clone()
+    pub fn days_from(&self, first: u64) -> Days {
+        self.days.lock().range(first..).map(|(day, used)| (*day, *used)).collect()
     }
 }
 
@@ -391,7 +407,7 @@ mod tests {
         for user in &users {
             user.add_shared(1000, users.len());
             user.roll(day(0));
-            let saved = serde_json::to_string(&user.days()).unwrap();
+            let saved = serde_json::to_string(&user.days_from(0)).unwrap();
             assert_eq!((user.used(), &*saved), ([1, 1010], r#"{"20000":[1,260,750,0]}"#));
         }
         assert_eq!(commons.kinds[Kind::Read as usize].used.load(Relaxed), 1040);
@@ -411,6 +427,21 @@ mod tests {
         assert!(user.roll(day(31)));
         for (today, used) in [(61, 100), (62, 0)] {
             user.roll(day(today));
+            assert_eq!(user.used(), [used, 0]);
+        }
+    }
+
+    #[test]
+    fn use_lapses_after_a_start_only_as_far_as_the_neighbours_say() {
+        let (commons, days) =
+            (Arc::new(Commons::default()), Days::from([(20_000, Day(100, 0, 0, 0))]));
+        commons.resume_from([&days].into_iter());
+        let user = Usage::new(Some(commons.clone()), Quota::default(), days);
+        user.roll(day(40));
+        assert_eq!(user.used(), [100, 0]);
+        for (theirs, used) in [(1, 100), (40, 0)] {
+            assert!(commons.confirm_time(day(theirs)));
+            user.recount(day(40));
             assert_eq!(user.used(), [used, 0]);
         }
     }

@@ -111,6 +111,7 @@ impl Users {
         commons.set_default_quota(config.user_quota.amounts());
         let usage_files = UsageFiles::new(data);
         let (mut days, mut places) = usage_files.load()?;
+        commons.resume_from(days.values());
         let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
         if !continuity.is_in_doubt() {
             file.note_checked();
@@ -419,6 +420,14 @@ impl Users {
         let file = &mut self.state.lock().file;
         file.list_or_warn(&[]);
         self.note_revocations(file);
+    }
+
+    /// Takes the time by the neighbours' clocks.
+    pub(super) fn confirm_time(&self, theirs: base::Stamp) {
+        if self.commons.confirm_time(theirs) {
+            let now = clock::wall_clock();
+            self.by_token_hash.read().values().for_each(|user| user.usage.recount(now));
+        }
     }
 
     /// Lets old use lapse, and saves the rest: all of it, if this is the `last` chance. Waits for the disk.

@@ -65,7 +65,6 @@ fn a_torn_save_of_usage_costs_no_earlier_or_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "use by place is forgotten")]
 fn a_crash_among_thousands_of_users_forgets_no_minute_of_their_use_by_place() {
     let home = crowded_home();
     read_and_crash(home.path(), 2);

@@ -1,54 +1,58 @@
 //! Users' usage on disk, by [`Account::key`](super::Account::key). Without it, everyone starts from nothing.
 //!
-//! The file of days begins with those of all users. Each save appends a line for the active ones, which
-//! replaces their days from the first that it names.
+//! Each file begins with the use of all users. Each save appends a line for the active ones, which
+//! replaces their entries from the first day or hour that it names.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use base::Stamp;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::json;
 use crate::service::User;
-use crate::service::focus::Focus;
+use crate::service::focus::{Focus, hour_of};
 use crate::service::revoked_tokens::append;
 use crate::service::usage::{Days, Usage};
 
 pub const USAGE_FILE: &str = "usage.json";
 const FOCUS_FILE: &str = "usage-by-place.json";
-/// That file is written no faster than this many bytes a second, and when the node stops.
-const FOCUS_PACE: u64 = 1000;
 
 pub struct UsageFiles {
-    folder: PathBuf,
-    /// The bytes that may be appended before the file of days is written anew. `None` if it may end in a torn line.
-    room: Option<usize>,
+    days: File,
+    places: File,
+    /// When both were last written.
+    saved: Stamp,
     is_unsaved: bool,
-    next_focus_save: Instant,
+}
+
+struct File {
+    path: PathBuf,
+    /// The bytes that may be appended before it is written anew. `None` if it may end in a torn line.
+    room: Option<usize>,
 }
 
 impl UsageFiles {
     pub fn new(folder: &Path) -> Self {
-        Self {
-            folder: folder.into(),
-            room: None,
-            is_unsaved: false,
-            next_focus_save: Instant::now(),
-        }
+        let [days, places] =
+            [USAGE_FILE, FOCUS_FILE].map(|it| File { path: folder.join(it), room: None });
+        Self { days, places, saved: Stamp(0), is_unsaved: false }
     }
 
     pub fn load(&self) -> io::Result<(HashMap<String, Days>, HashMap<String, Focus>)> {
-        let mut all = HashMap::<_, Days>::new();
-        for (key, newer) in self.entries::<Days>(USAGE_FILE)? {
+        let (mut all, mut places) = (HashMap::<_, Days>::new(), HashMap::<_, Focus>::new());
+        for (key, newer) in self.days.entries::<Days>()? {
             let days = all.entry(key).or_default();
             days.retain(|day, _| Some(day) < newer.keys().next());
             days.extend(newer);
         }
-        Ok((all, self.entries(FOCUS_FILE)?.collect()))
+        self.places
+            .entries()?
+            .for_each(|(key, newer)| places.entry(key).or_default().update(newer));
+        Ok((all, places))
     }
 
     /// The `active` among the `users` have used something since the last save.
@@ -59,61 +63,57 @@ impl UsageFiles {
         active: &[Arc<User>],
         is_last: bool,
     ) -> io::Result<()> {
-        self.is_unsaved |= is_last || !active.is_empty();
-        if !self.is_unsaved {
+        if is_last || self.is_unsaved {
+            (self.days.room, self.places.room) = (None, None);
+        } else if active.is_empty() {
             return Ok(());
         }
-        self.room.take_if(|_| is_last);
-        if self.room.is_none() || !active.is_empty() {
-            self.save_days(now, users, active)?;
-        }
-        if is_last || Instant::now() >= self.next_focus_save {
-            self.save_focus(users)?;
-        }
+        self.is_unsaved = true;
+        let today = hour_of(now.min(self.saved)) / 24;
+        self.days.save((users, active), today, |usage, day| {
+            Some(usage.days_from(day)).filter(|it| !it.is_empty())
+        })?;
+        self.places.save((users, active), today, |usage, day| {
+            Some(usage.focus.lock().since(24 * day)).filter(|it| !it.is_empty())
+        })?;
+        (self.saved, self.is_unsaved) = (now, false);
         Ok(())
     }
+}
 
-    fn save_days(
+impl File {
+    /// Appends what the `active` users have used `since` the day `today`, or else writes that of all.
+    fn save<T: Serialize>(
         &mut self,
-        now: Stamp,
-        users: &[Arc<User>],
-        active: &[Arc<User>],
+        (users, active): (&[Arc<User>], &[Arc<User>]),
+        today: u64,
+        since: impl Fn(&Usage, u64) -> Option<T>,
     ) -> io::Result<()> {
-        let (path, line) = (self.folder.join(USAGE_FILE), line_of(active, |it| it.days_from(now)));
+        let line_of = |users: &[Arc<User>], day| {
+            let used = users.iter().filter_map(|it| Some((&it.key, since(&it.usage, day)?)));
+            json::encode(&BTreeMap::from_iter(used)) + "\n"
+        };
+        let line = line_of(active, today);
         let room = match self.room.take().and_then(|room| room.checked_sub(line.len())) {
-            Some(left) => append(&path, &line).map(|()| left),
+            Some(left) => append(&self.path, &line).map(|()| left),
             None => {
-                let whole = line_of(users, Usage::days);
-                durable::write_private(&path, whole.as_bytes()).map(|()| whole.len())
+                let whole = line_of(users, 0);
+                durable::write_private(&self.path, whole.as_bytes()).map(|()| whole.len())
             }
         };
         self.room = Some(room?);
         Ok(())
     }
 
-    fn save_focus(&mut self, users: &[Arc<User>]) -> io::Result<()> {
-        let places = users.iter().map(|user| (&user.key, user.usage.focus.lock().clone()));
-        let text = json::encode(&BTreeMap::from_iter(places.filter(|(_, it)| !it.is_empty())));
-        self.next_focus_save = Instant::now() + Duration::from_secs(text.len() as u64 / FOCUS_PACE);
-        durable::write_private(&self.folder.join(FOCUS_FILE), text.as_bytes())?;
-        self.is_unsaved = false;
-        Ok(())
-    }
-
     /// Oldest first, up to any damage.
     fn entries<T: DeserializeOwned>(
         &self,
-        name: &str,
     ) -> io::Result<impl Iterator<Item = (String, T)> + use<T>> {
-        let bytes = durable::read_if_there(&self.folder.join(name))?.unwrap_or_default();
+        let bytes = durable::read_if_there(&self.path)?.unwrap_or_default();
+        let name = self.path.display();
         let warn = |error: &_| tracing::warn!(%error, "{name} is damaged; counting what comes before that");
         let lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<HashMap<String, T>>();
         let lines = Vec::from_iter(lines.map_while(|line| line.inspect_err(warn).ok()));
         Ok(lines.into_iter().flatten())
     }
-}
-
-fn line_of(users: &[Arc<User>], days: impl Fn(&Usage) -> Days) -> String {
-    let days = users.iter().map(|user| (&user.key, days(&user.usage)));
-    json::encode(&BTreeMap::from_iter(days.filter(|(_, days)| !days.is_empty()))) + "\n"
 }
