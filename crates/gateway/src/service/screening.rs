@@ -39,6 +39,7 @@ impl Session {
 
     /// Screens the outcomes from the `first` on. A subscription that may not go on is ended.
     pub(super) fn screen(&mut self, first: usize) {
+        self.hold_if_ahead(first);
         let blocked = self.service.blocked.load();
         if blocked.topics.is_empty() && blocked.origins.is_empty() {
             return;

@@ -63,6 +63,8 @@ pub struct Session {
     pub(super) publishes: Publishes,
     /// Receipts whose times are ahead of the clock, until those have been saved or have passed.
     held: FuturesUnordered<Held>,
+    /// The same for the messages among the outcomes that are ready.
+    hold: Option<super::hub::Hold>,
     /// All other commands.
     pub(super) outbox: Vec<(Call, Command)>,
     pub(super) ready: VecDeque<(Tag, Outcome)>,
@@ -115,6 +117,7 @@ impl Session {
             next_number: 0,
             publishes: Publishes::default(),
             held: FuturesUnordered::new(),
+            hold: None,
             outbox: Vec::new(),
             ready: VecDeque::new(),
             sweep: Box::pin(tokio::time::sleep(DEADLINE)),
@@ -217,6 +220,10 @@ impl Session {
     pub async fn next(&mut self) -> Result<(Tag, Outcome), Refusal> {
         loop {
             self.flush();
+            if let Some(hold) = &mut self.hold {
+                hold.await;
+                self.hold = None;
+            }
             if let Some(outcome) = self.ready.pop_front() {
                 return Ok(outcome);
             }
@@ -273,7 +280,18 @@ impl Session {
 
     /// An outcome that came with the last one from [`Session::next`].
     pub fn next_ready(&mut self) -> Option<(Tag, Outcome)> {
-        self.ready.pop_front()
+        self.ready.pop_front_if(|_| self.hold.is_none())
+    }
+
+    /// Holds all outcomes back, if those from the `first` on show a time that a crash would forget.
+    pub(super) fn hold_if_ahead(&mut self, first: usize) {
+        let shown = self.ready.range(first..).flat_map(|(_, outcome)| match outcome {
+            Outcome::Event(delivery) => std::slice::from_ref(&delivery.message),
+            Outcome::Page(_, page, _) => &page.messages,
+            _ => &[],
+        });
+        let hold = self.service.hub.shown.hold(clock::wall_clock(), shown.map(|it| it.key.sent_at));
+        self.hold = hold.or(self.hold.take());
     }
 
     pub(super) fn history(

@@ -168,7 +168,6 @@ fn crash_and_restart(node: &mut Node) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the reply stands first")]
 async fn a_reply_follows_a_question_from_a_clock_that_is_ahead_though_its_node_crashes_between() {
     let mut node = Node::start();
     let client = node.client().await;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use self::resuming::Backlog;
 pub use self::resuming::{Found, Seeker};
-pub use self::shown::Shown;
+pub use self::shown::{Hold, Shown};
 use self::tail::{Cause, Tail};
 use super::limits::Pool;
 use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};

@@ -16,6 +16,8 @@ use crate::service::clock::{MAX_AHEAD, MAX_FOLLOWED, RETRY_WINDOW};
 
 /// A time that is less far ahead passes about as soon as it could be saved.
 const WORTH_SAVING: Duration = Duration::from_millis(10);
+/// A message is shown after this time though its own has not been saved, as if the disk hangs.
+const LONGEST_HOLD: Duration = Duration::from_millis(500);
 
 pub struct Shown {
     /// Locked while it is written.
@@ -23,16 +25,21 @@ pub struct Shown {
     topics: Mutex<HashMap<TopicId, Times>>,
     /// Of all of them. While clocks agree it lies in the past, and nothing takes the lock.
     latest: AtomicU64,
-    /// Counts the receipts that were ahead. Changed under the lock of `topics`.
-    receipts: AtomicU64,
-    /// So many of them are on disk.
+    /// Counts the times that were to be saved. Changed under the lock of `topics`.
+    changes: AtomicU64,
+    /// So many of them are on disk, and with so many that has been tried.
     saved: watch::Sender<u64>,
+    tried: watch::Sender<u64>,
     unsaved: Notify,
 }
+
+pub type Hold = std::pin::Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
 
 #[derive(Default)]
 struct Times {
     latest: Stamp,
+    /// Of the latest message for which a save was asked before it was shown.
+    shown: Stamp,
     /// Of the latest message that was acknowledged before the clock had passed its time.
     receipt: Stamp,
 }
@@ -42,8 +49,9 @@ impl Shown {
     pub fn open(now: Stamp, file: PathBuf) -> std::io::Result<Self> {
         let bytes = durable::read_if_there(&file)?.unwrap_or_default();
         let saved: Vec<(TopicId, Stamp)> = codec::decode(&bytes).unwrap_or_default();
-        let (topics, latest, receipts, on_disk, unsaved) = Default::default();
-        let shown = Self { file: file.into(), topics, latest, receipts, saved: on_disk, unsaved };
+        let (topics, latest, changes, on_disk, tried, unsaved) = Default::default();
+        let shown =
+            Self { file: file.into(), topics, latest, changes, saved: on_disk, tried, unsaved };
         for (topic, time) in saved.into_iter().filter(|it| it.1 - now <= MAX_AHEAD) {
             shown.raise(now, topic, time, |times| times.receipt = time);
         }
@@ -54,16 +62,18 @@ impl Shown {
     pub fn save(&self, now: Stamp) {
         let file = self.file.lock();
         let topics = self.topics.lock();
-        let receipts = self.receipts.load(Relaxed);
+        let changes = self.changes.load(Relaxed);
         let ahead: Vec<_> =
             topics.iter().map(|it| (*it.0, it.1.latest)).filter(|it| it.1 >= now).collect();
         drop(topics);
         if ahead.is_empty() {
             _ = std::fs::remove_file(&*file);
         } else if let Err(error) = durable::write_private(&file, &codec::encode(&ahead)) {
+            self.tried.send_replace(changes);
             return tracing::warn!(%error, "cannot save the times of topics that are ahead of the clock");
         }
-        self.saved.send_replace(receipts);
+        self.saved.send_replace(changes);
+        self.tried.send_replace(changes);
     }
 
     /// Ends when a receipt waits for a [save](Self::save).
@@ -71,11 +81,29 @@ impl Shown {
         self.unsaved.notified().await;
     }
 
-    /// Notes the time of a message that is shown.
+    /// Notes the time of a message that is to be [shown](Self::hold).
     pub fn note(&self, now: Stamp, topic: TopicId, sent_at: Stamp) {
         if sent_at >= now && sent_at - now <= MAX_FOLLOWED {
-            self.raise(now, topic, sent_at, |_| {});
+            self.raise(now, topic, sent_at, |times| {
+                if sent_at - now > WORTH_SAVING && sent_at > times.shown {
+                    times.shown = sent_at;
+                    self.changes.fetch_add(1, Relaxed);
+                    self.unsaved.notify_one();
+                }
+            });
         }
+    }
+
+    /// What messages with these noted `times` must wait for, so that no crash puts a reply before them.
+    pub fn hold(&self, now: Stamp, mut times: impl Iterator<Item = Stamp>) -> Option<Hold> {
+        let is_ahead = |time: Stamp| time - now > WORTH_SAVING;
+        if !is_ahead(Stamp(self.latest.load(Relaxed))) || !times.any(is_ahead) {
+            return None;
+        }
+        let (mut tried, number) = (self.tried.subscribe(), self.changes.load(Relaxed));
+        Some(Box::pin(async move {
+            _ = tokio::time::timeout(LONGEST_HOLD, tried.wait_for(|count| *count >= number)).await;
+        }))
     }
 
     /// Notes the time of a message that is to be acknowledged. If it is ahead, the receipt must wait
@@ -92,7 +120,7 @@ impl Shown {
         }
         let number = self.raise(now, topic, sent_at, |times| {
             times.receipt = sent_at.max(times.receipt);
-            self.receipts.fetch_add(1, Relaxed) + 1
+            self.changes.fetch_add(1, Relaxed) + 1
         });
         if lead > WORTH_SAVING {
             self.unsaved.notify_one();
