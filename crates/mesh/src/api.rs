@@ -59,6 +59,9 @@ impl Call {
 pub enum Command {
     /// A record sealed with this node as its origin. Answered by [`Reply::Published`].
     Publish(Record),
+    /// The same, but streams give it after the session's earlier ones of this kind, unless those fail.
+    /// It may wait a round trip for that.
+    PublishInTurn(Record),
     /// Answered by [`Reply::Page`]. With `partial`, one keeper is enough if no more answer.
     /// A page passes `max_bytes` by one keeper's answer at most, and has a message if there is one.
     History { topic: Topic, start: Start, limit: usize, max_bytes: usize, partial: bool },

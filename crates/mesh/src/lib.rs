@@ -18,6 +18,7 @@ mod standstill;
 mod streams;
 mod timers;
 mod transfer;
+mod turns;
 mod wire;
 
 pub use api::*;

@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     &["wire", "slots", "timers"],
     &["api"],
-    &["machine", "calls"],
+    &["machine", "calls", "turns"],
     &["link"],
     &["overlay", "clocks", "standstill"],
     &["transfer"],

@@ -69,11 +69,13 @@ pub struct Outgoing {
     pub call: Call,
     pub record: Record,
     pub key: Option<(KeyId, Digest)>,
+    pub waits_its_turn: bool,
 }
 
 impl Outgoing {
     pub fn command(self) -> (Call, Command) {
-        (self.call, Command::Publish(self.record))
+        let publish = if self.waits_its_turn { Command::PublishInTurn } else { Command::Publish };
+        (self.call, publish(self.record))
     }
 }
 
@@ -391,7 +393,10 @@ mod tests {
         let record = Record::decoy(topic, NodeId([2; 32]), Stamp(3), 0, &payload);
         let publish = |number| {
             let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 16])));
-            keys.publish(Outgoing { call, record: record.clone(), key }, Arc::default())
+            keys.publish(
+                Outgoing { call, record: record.clone(), key, waits_its_turn: false },
+                Arc::default(),
+            )
         };
         let fitting = limits::bytes(config.max_in_flight).div_ceil(record.bytes().len());
         for _ in 0..2 {

@@ -131,7 +131,12 @@ impl Session {
         for (call, record) in calls.drain(..).zip(self.service.topics.seal(batch)) {
             if let Some(Wait::Publish { message, .. }) = self.wait_of(call.number) {
                 *message = record.key();
-                self.publishes.signed.push(Outgoing { call, record, key: None });
+                self.publishes.signed.push(Outgoing {
+                    call,
+                    record,
+                    key: None,
+                    waits_its_turn: false,
+                });
             }
         }
     }
@@ -155,7 +160,8 @@ impl Session {
         let wait = awaited(tag, record.topic(), message, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
-        self.publishes.signed.push(Outgoing { call, record, key: None });
+        let waits_its_turn = matches!(time, Time::FirstTry(_));
+        self.publishes.signed.push(Outgoing { call, record, key: None, waits_its_turn });
         Ok(message)
     }
 
@@ -179,6 +185,7 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
+        let waits_its_turn = matches!(time, Time::FirstTry(_));
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| self.publishes.time(&self.service, now, topic.id(), time);
         let known = self.service.keys.claim(key, payload, time)?;
@@ -191,7 +198,12 @@ impl Session {
         let wait = awaited(tag, record.topic(), record.key(), Some(key));
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, Some(record.key()), payload.len());
-        self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)) });
+        self.publishes.signed.push(Outgoing {
+            call,
+            record,
+            key: Some((key, known.digest)),
+            waits_its_turn,
+        });
         Ok(())
     }
 

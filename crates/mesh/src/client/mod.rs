@@ -33,7 +33,7 @@ use self::retries::{Retries, Retry};
 use crate::api::{Call, Counters, DEADLINE, Page, Published, Reply, Start};
 use crate::machine::{LinkId, Sealed};
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
-use crate::wire::bundle::Bundle;
+use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::cursor::Marks;
 use crate::wire::frame::{Finding, Found, Question, Read, Work};
 use crate::wire::proof::KeyCache;
@@ -159,17 +159,50 @@ impl Client {
     }
 
     pub fn publish(&mut self, cx: &mut Context, call: Call, record: Record) {
-        self.sessions.on_request(cx.net.now, call.user());
-        if let Err(reason) = self.admit(cx, record.topic()) {
-            cx.net.counters.publishes_refused += 1;
-            return self.reply(call, Reply::Published(Err(reason)));
-        }
         let deadline = cx.net.now + DEADLINE;
-        let Some(record) = self.retries.admit(cx.net.now, call, record, deadline) else { return };
+        let Some(record) = self.admit_publish(cx, call, record, deadline) else { return };
         let lane = self.lane(cx, record.topic(), Some(call));
         if let Some(full) = self.bundler.add(cx.net.directory, call, record, lane) {
             self.start_publish(cx, full, deadline);
         }
+    }
+
+    /// Publishes in one bundle, as far as they have one place and fit.
+    pub fn publish_together(
+        &mut self,
+        cx: &mut Context,
+        publishes: Vec<(Call, Record)>,
+        deadline: Instant,
+    ) {
+        let admit = |(call, record)| Some((call, self.admit_publish(cx, call, record, deadline)?));
+        let mut rest: VecDeque<_> = publishes.into_iter().filter_map(admit).collect();
+        while let Some((call, first)) = rest.pop_front() {
+            let (place, mut calls, mut records) = (first.topic(), vec![call], Filling::new(first));
+            let mut add =
+                |it: &Record| it.topic() == place && records.add(it.clone(), usize::MAX).is_ok();
+            while let Some((call, _)) = rest.pop_front_if(|it| add(&it.1)) {
+                calls.push(call);
+            }
+            let lane = self.lane(cx, place, Some(call));
+            self.start_publish(cx, Publish { calls, bundle: records.finish(), lane }, deadline);
+        }
+    }
+
+    /// Gives `record` back, unless it has been refused or must wait.
+    fn admit_publish(
+        &mut self,
+        cx: &mut Context,
+        call: Call,
+        record: Record,
+        deadline: Instant,
+    ) -> Option<Record> {
+        self.sessions.on_request(cx.net.now, call.user());
+        if let Err(reason) = self.admit(cx, record.topic()) {
+            cx.net.counters.publishes_refused += 1;
+            self.reply(call, Reply::Published(Err(reason)));
+            return None;
+        }
+        self.retries.admit(cx.net.now, call, record, deadline)
     }
 
     /// Reads a page of up to so many messages and bytes. A stream's comes from those `feeding` it.
@@ -522,7 +555,10 @@ impl Client {
         calls.iter().for_each(|&call| self.reply(call, Reply::Published(published.clone())));
     }
 
-    fn answer(&mut self, cx: &mut Context, reader: Reader, page: Box<Answer>) {
+    fn answer(&mut self, cx: &mut Context, reader: Reader, mut page: Box<Answer>) {
+        if matches!(&*page, Ok((page, _)) if page.signs.is_expiry_unsure) {
+            *page = Err(Refusal::Unconfirmed);
+        }
         match reader {
             Reader::Sweep { call, sweep: ticket, .. }
             | Reader::User { call, ticket: Some(ticket), .. } => {

@@ -20,6 +20,9 @@ impl Core {
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
         self.calls.on_command(call, &command);
+        if let Command::PublishInTurn(record) = command {
+            return self.turns.add(self.now.instant, call, record);
+        }
         let (chapters, cx) = self.chapters();
         if let Some(command) = chapters.handle_command(&cx, call, command) {
             self.on_command(call, command);
@@ -66,6 +69,9 @@ impl Core {
     }
 
     fn reply_to_user(&mut self, call: Call, mut reply: Reply) {
+        if let Reply::Published(_) = reply {
+            self.turns.on_answered(call);
+        }
         if self.calls.on_reply(call, &reply) {
             self.ledger_on_reply(&mut reply);
             self.out.push(Output::Reply { call, reply });

@@ -55,7 +55,8 @@ impl Core {
     }
 
     pub(super) fn client_next_wake(&self) -> Instant {
-        self.client.next_wake(self.now.instant)
+        let now = self.now.instant;
+        if self.turns.has_flight() { now } else { self.client.next_wake(now) }
     }
 
     pub(super) fn client_wake(&mut self) {
@@ -73,13 +74,21 @@ impl Core {
         client.handle_outcome(&mut cx, ticket, outcome);
     }
 
-    pub(super) fn on_publish(&mut self, call: Call, record: Record) {
-        if let Err(reason) = self.clocks.check(self.now, &self.links, self.gossip.directory()) {
+    /// Refuses the publish if not.
+    pub(super) fn may_publish(&mut self, call: Call) -> bool {
+        let verdict = self.clocks.check(self.now, &self.links, self.gossip.directory());
+        if let Err(reason) = verdict {
             self.counters.publishes_refused += 1;
-            return self.reply(call, Reply::Published(Err(reason)));
+            self.reply(call, Reply::Published(Err(reason)));
         }
-        let (client, mut cx, _) = self.client();
-        client.publish(&mut cx, call, record);
+        verdict.is_ok()
+    }
+
+    pub(super) fn on_publish(&mut self, call: Call, record: Record) {
+        if self.may_publish(call) {
+            let (client, mut cx, _) = self.client();
+            client.publish(&mut cx, call, record);
+        }
     }
 
     pub(super) fn on_history(

@@ -16,6 +16,7 @@ mod saved;
 mod status;
 mod streams;
 mod transfer;
+mod turns;
 mod twin;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ use crate::overlay::twin::Twin;
 use crate::standstill::Standstill;
 use crate::streams::Streams;
 use crate::transfer::Transfer;
+use crate::turns::Turns;
 use crate::wire::frame::Frame;
 use crate::wire::proof::KeyCache;
 
@@ -76,6 +78,7 @@ pub struct Core {
     streams: Streams,
     chapters: Chapters,
     calls: OpenCalls,
+    turns: Turns,
 
     // What one call of `handle` works with. Queues keep modules from calling back into each other.
     now: Now,
@@ -190,6 +193,7 @@ impl Core {
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
                 .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
             calls: OpenCalls::default(),
+            turns: Turns::default(),
 
             now,
             out: Vec::new(),
@@ -292,7 +296,9 @@ impl Core {
 
     fn on_command(&mut self, call: Call, command: Command) {
         match command {
-            Command::Publish(record) => self.on_publish(call, record),
+            Command::Publish(record) | Command::PublishInTurn(record) => {
+                self.on_publish(call, record)
+            }
             Command::History { topic, start, limit, max_bytes, partial } => {
                 self.on_history(call, topic, (start, limit, max_bytes), partial)
             }
@@ -342,6 +348,7 @@ impl Core {
     }
 
     fn on_wake(&mut self) {
+        self.turns_wake();
         self.client_wake();
         self.streams_wake();
         self.transfer_wake();
@@ -361,6 +368,7 @@ impl Core {
             self.streams_tick();
             let (chapters, cx) = self.chapters();
             chapters.tick(&cx);
+            self.turns_tick();
             self.calls_tick();
             self.overlay_tick();
             self.twin.tick(self.now.instant);

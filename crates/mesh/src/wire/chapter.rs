@@ -112,6 +112,8 @@ pub struct Signs {
     pub(crate) has_chapters: bool,
     /// The page has stopped waiting for a majority of them.
     pub(crate) is_early: bool,
+    /// It says `expired` only since too few keepers have answered to show that nothing has.
+    pub(crate) is_expiry_unsure: bool,
     /// The middle ones of their arrival clocks and, for a page that is read forwards, of their reaches.
     pub(crate) clock: Stamp,
     pub(crate) reach: Option<Reach>,

@@ -21,14 +21,15 @@ impl Paging {
             return true;
         };
         // A stream has only the home's word on chapters that have come and gone.
-        let may_clear = (are_enough || self.is_judged_again(reach))
-            && !(self.signs.has_chapters && self.reader.stream().is_some());
+        let may_clear = !(self.signs.has_chapters && self.reader.stream().is_some());
         if may_clear && !std::mem::replace(&mut self.wants_notes, true) {
             return false;
         }
         let is_clear =
             findings.iter().all(|(keeper, it)| it.incomplete || self.is_cleared_by(*keeper, it));
-        self.expired = !(may_clear && is_clear);
+        self.expired = !(may_clear && is_clear && (are_enough || self.is_judged_again(reach)));
+        let may_wait = !self.is_plain() && !self.topic.id().is_contents();
+        self.signs.is_expiry_unsure = self.expired && may_clear && is_clear && may_wait;
         true
     }
 
@@ -56,9 +57,13 @@ impl Paging {
     /// keepers have let go is then told by the next page that has them. A stream's cursor moves on unasked.
     fn is_judged_again(&self, reach: Reach) -> bool {
         !self.complete
-            && !self.topic.is_part()
-            && matches!(self.reader, Reader::User { ticket: None, due: None, .. })
+            && self.is_plain()
             && (Stamp(2)..reach.arrived).contains(&self.from.marks.covered())
+    }
+
+    /// Whether it is a user's page of a topic without chapters.
+    fn is_plain(&self) -> bool {
+        !self.topic.is_part() && matches!(self.reader, Reader::User { ticket: None, due: None, .. })
     }
 
     /// Goes by the cursor, and by the key that a complete page is about to take it back to.

@@ -225,10 +225,8 @@ fn a_cursor_from_just_after_a_burst_is_cleared_after_a_refill() {
     assert!(!is_told(&mut world, &cursor), "it is told in vain");
 }
 
-/// The two may have had a message with a third keeper that denies it. A stream goes on without them,
-/// and gives cursors that are no longer old, so it can warn only now.
+/// The two may have had a message with a third keeper that denies it, so the stream waits for them.
 #[test]
-#[should_panic(expected = "in vain")]
 fn a_stream_from_an_old_cursor_is_cleared_while_two_keepers_are_down() {
     let mut world = with_retention(7, 5, RETENTION);
     let cursor = Readers::outlast_two_messages(&mut world).whole;
@@ -236,6 +234,21 @@ fn a_stream_from_an_old_cursor_is_cleared_while_two_keepers_are_down() {
     let stream = world.subscribe(world.relays()[0], &topic(0), Some(cursor)).unwrap();
     world.run_for(20 * SECOND);
     assert!(!world.notices(stream).contains(&mesh::Notice::Expired), "it is told in vain");
+}
+
+#[test]
+fn a_stream_that_cannot_tell_whether_anything_has_expired_is_held_up_until_it_can() {
+    let mut world = with_retention(7, 5, RETENTION);
+    let cursor = Readers::outlast_two_messages(&mut world).whole;
+    (0..2).for_each(|store| world.kill(Node(store)));
+    let stream = world.subscribe(world.relays()[0], &topic(0), Some(cursor)).unwrap();
+    world.run_for(10 * SECOND);
+    assert!(matches!(world.notices(stream)[..], [.., mesh::Notice::Interrupted(_)]));
+    world.publish(world.relays()[0], &topic(0), b"m").unwrap();
+    (0..2).for_each(|store| world.start(Node(store)));
+    world.run_for(20 * SECOND);
+    assert_eq!(world.notices(stream), [mesh::Notice::Live]);
+    assert_eq!(world.events(stream).len(), 1);
 }
 
 #[test]

@@ -6,11 +6,11 @@ use std::time::Duration;
 use base::{Instant, Key, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
-use mesh::{Command, Core, Frame, Input};
-use sim::{Settings, World};
+use mesh::{Command, Core, Frame, Input, Reply};
+use sim::{Blocks, Settings, World};
 
 use super::callbacks::keepers;
-use crate::{SECOND, topic};
+use crate::{SECOND, lossy, topic};
 
 /// Misses every other publish, and then hears its fellows `late`. It hears no tips.
 #[derive(Default)]
@@ -79,6 +79,46 @@ fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare()
 #[test]
 fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
     assert_in_order_though_a_spare_is(6 * SECOND);
+}
+
+#[test]
+fn publishes_that_wait_their_turn_keep_their_order_under_loss() {
+    for (stores, cells, burst) in [(5, 1, 1), (12, 4, 1), (5, 1, 50)] {
+        let mut world = World::running(Settings { cells: Some(cells), ..lossy(1, stores, 2) });
+        let (writer, reader) = (world.relays()[0], world.relays()[1]);
+        let (stream, mut sent) = (world.subscribe(reader, &topic(0), None).unwrap(), Vec::new());
+        while sent.len() < 1500 {
+            for _ in 0..burst {
+                let record = world.seal(writer, world.now(), &topic(0), b"next");
+                sent.push(record.key());
+                world.command(writer, Command::PublishInTurn(record));
+                world.run_for(Duration::from_micros(10));
+            }
+            world.run_for(burst * SECOND / 100);
+        }
+        world.run_for(5 * SECOND);
+        let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+        assert!(given == sent, "among {stores} stores, in bursts of {burst}");
+    }
+}
+
+#[test]
+fn publishes_behind_one_that_is_stuck_are_refused_in_time_and_later_ones_go_on() {
+    let mut world = World::running(lossy(1, 5, 1));
+    let writer = world.relays()[0];
+    let publish = |world: &mut World| {
+        let calls = [(); 40].map(|()| {
+            let record = world.seal(writer, world.now(), &topic(0), b"next");
+            world.command(writer, Command::PublishInTurn(record))
+        });
+        calls.map(|call| matches!(world.wait(call), Reply::Published(Ok(_))))
+    };
+    let (cut, began) = (world.partition(&[writer], Blocks::Both), world.now());
+    assert_eq!(publish(&mut world), [false; 40]);
+    assert!(world.now() - began < 9 * SECOND);
+    world.heal(cut);
+    world.run_for(20 * SECOND);
+    assert_eq!(publish(&mut world), [true; 40]);
 }
 
 #[test]

@@ -1,0 +1,31 @@
+//! Routes the publishes that wait their turn.
+
+use super::Core;
+use crate::api::{Command, Reply};
+use crate::turns::Flight;
+
+impl Core {
+    pub(super) fn turns_wake(&mut self) {
+        while let Some(Flight { publishes, deadline }) = self.turns.take_flight(self.now.instant) {
+            let mut placed = Vec::new();
+            for (call, record) in publishes {
+                let (chapters, cx) = self.chapters();
+                if let Some(Command::Publish(record)) =
+                    chapters.handle_command(&cx, call, Command::Publish(record))
+                    && self.may_publish(call)
+                {
+                    placed.push((call, record));
+                }
+            }
+            let (client, mut cx, _) = self.client();
+            client.publish_together(&mut cx, placed, deadline);
+        }
+    }
+
+    pub(super) fn turns_tick(&mut self) {
+        for (call, reason) in self.turns.take_overdue(self.now.instant) {
+            self.counters.publishes_refused += 1;
+            self.reply(call, Reply::Published(Err(reason)));
+        }
+    }
+}
