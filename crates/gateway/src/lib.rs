@@ -54,6 +54,7 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let port =
         Port { service: service.clone(), workers, door, address, certificate, irc_certificate };
     port.workers.spawn(service.clone().run());
+    port.workers.spawn(service.clone().reclaim(port.door.clone()));
     let router = http::router(service);
     listener.serve(&port, move |stream, seat| http::serve(router.clone(), stream, seat))?;
     Ok(port)

@@ -19,6 +19,8 @@ use crate::{Config, Port};
 
 /// Lets thousands of clients reconnect at once.
 const ACCEPT_QUEUE: u32 = 4096;
+/// Browsers open connections well before they need them.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What the kernel keeps for a client that does not read. Left to itself, it keeps megabytes.
 #[cfg(target_os = "linux")]
@@ -71,8 +73,8 @@ impl Listener {
         let (workers, door) = (port.workers.clone(), port.door.clone());
         port.workers.spawn(async move {
             loop {
-                let (tcp, placement) = accept(&listener, &workers).await;
-                let seat = door.enter().await;
+                let (tcp, from, placement) = accept(&listener, &workers).await;
+                let seat = door.enter(from.ip()).await;
                 let (transport, protocol) = (transport.clone(), protocol.clone());
                 placement.runtime.clone().spawn(async move {
                     let open = transport.open(tcp, placement, seat.clone());
@@ -90,10 +92,13 @@ impl Listener {
     }
 }
 
-async fn accept(listener: &TcpListener, workers: &Workers) -> (std::net::TcpStream, Placement) {
+async fn accept(
+    listener: &TcpListener,
+    workers: &Workers,
+) -> (std::net::TcpStream, SocketAddr, Placement) {
     loop {
         let accepted = listener.accept().await;
-        match accepted.and_then(|(tcp, _)| Ok((tcp.into_std()?, workers.place()?))) {
+        match accepted.and_then(|(tcp, from)| Ok((tcp.into_std()?, from, workers.place()?))) {
             Ok(placed) => return placed,
             Err(error) => tracing::warn!(%error, "cannot accept a client"),
         }
@@ -112,6 +117,9 @@ impl Transport {
         tcp.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(MAX_UNSENT)?;
+        // In every protocol the client speaks first. Until then it needs no buffers.
+        tokio::time::timeout(SILENCE_TIMEOUT, tcp.readable()).await??;
+        Box::pin(seat.await_hearing()).await;
         let tcp = match self.tls {
             None => Either::Left(tcp),
             Some(tls) => {

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
-use crate::door::Seat;
+use crate::door::{Seat, Stall};
 use crate::workers::Placement;
 
 /// How long a client has to finish sending and close its own end.
@@ -29,16 +29,26 @@ struct Open {
     tcp: Tcp,
     placement: Placement,
     seat: Arc<Seat>,
+    /// While the client has yet to take what was written.
+    stall: Option<Stall>,
 }
 
 impl Socket {
     /// The connection keeps its `seat` until it is fully closed.
     pub fn new(tcp: Tcp, placement: Placement, seat: Arc<Seat>) -> Self {
-        Self(Some(Open { tcp, placement, seat }))
+        Self(Some(Open { tcp, placement, seat, stall: None }))
     }
 
     fn tcp(&mut self) -> Pin<&mut Tcp> {
         Pin::new(&mut self.0.as_mut().expect("it is not being dropped").tcp)
+    }
+
+    fn output<T>(&mut self, write: impl FnOnce(Pin<&mut Tcp>) -> Poll<T>) -> Poll<T> {
+        let outcome = write(self.tcp());
+        if let Some(open) = &mut self.0 {
+            open.stall = outcome.is_pending().then(|| open.seat.stall());
+        }
+        outcome
     }
 }
 
@@ -77,7 +87,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.tcp().poll_write(cx, bytes)
+        self.output(|tcp| tcp.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -85,7 +95,7 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.tcp().poll_write_vectored(cx, slices)
+        self.output(|tcp| tcp.poll_write_vectored(cx, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -93,7 +103,12 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.tcp().poll_flush(cx)
+        // A plain socket's flush is done at once, even while a write waits.
+        let outcome = self.tcp().poll_flush(cx);
+        match self.0.as_ref().map(|open| &open.tcp) {
+            Some(Either::Right(_)) => self.output(|_| outcome),
+            _ => outcome,
+        }
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

@@ -71,10 +71,7 @@ async fn read_call(uri: &Uri, body: Body, most: usize) -> Result<Call> {
 pub async fn upgrade(mut session: Session, request: Request) -> Result<Response> {
     let response = framing::handshake(&request, &[text::PROTOCOL])
         .map_err(|problem| invalid(format!("this path takes a WebSocket: {problem}")))?;
-    let upgrade = hyper::upgrade::on(request);
-    tokio::spawn(async move {
-        let Ok(upgraded) = upgrade.await else { return };
-        let mut socket = Framed::new(upgraded, session.buffer_lease()).await;
+    framing::serve(request, session.buffer_lease(), |mut socket| async move {
         let mut writes = Vec::new();
         if let Ok(Some(refusal)) = Box::pin(converse(&mut socket, &mut session, &mut writes)).await
         {

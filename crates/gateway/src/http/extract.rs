@@ -7,7 +7,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, Uri};
+use axum::http::{Extensions, HeaderMap, Method, Uri};
 use base::MAX_PAYLOAD;
 use client::{Code, Refusal};
 use http_body_util::{BodyExt, Limited};
@@ -29,7 +29,7 @@ impl FromRequestParts<Arc<Service>> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
         let user = user(&parts.headers, service, Purpose::Any).await?;
-        seat(parts).claim(&user)?;
+        seat(&parts.extensions).claim(&user)?;
         check_query(&parts.method, &parts.uri)?;
         Ok(Session::open(service.clone(), user)?)
     }
@@ -62,7 +62,7 @@ impl FromRequestParts<Arc<Service>> for Admin {
         let purpose = if only_looks { Purpose::Monitoring } else { Purpose::Any };
         let user = user(&parts.headers, service, purpose).await?;
         // A guest is served too, so the operator can always look.
-        _ = seat(parts).claim(&user);
+        _ = seat(&parts.extensions).claim(&user);
         if !user.is_admin {
             return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
         }
@@ -92,8 +92,8 @@ fn bearer(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-fn seat(parts: &Parts) -> &Seat {
-    parts.extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
+pub fn seat(extensions: &Extensions) -> &Arc<Seat> {
+    extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
 async fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {

@@ -1,10 +1,10 @@
 //! A WebSocket's handshake and messages, in memory that is bounded or counted.
 //!
 //! The library's buffers grow to the longest frame and never shrink. So messages leave past it,
-//! and the longest that has come in counts against its user for as long as they stay. The buffers
-//! that save system calls are here, and an idle connection has none.
+//! and a long one that comes in counts against its user until the library has been started afresh.
+//! The buffers that save system calls are here, and an idle connection has none.
 
-use std::io::{self, IoSlice};
+use std::io::{self, Cursor, IoSlice};
 use std::mem::{self, MaybeUninit};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use client::Refusal;
 use client::wire::MAX_FRAME;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -30,8 +30,9 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 pub use tokio_tungstenite::tungstenite::{Error, Message};
 
-use super::head;
 use super::wake_flag::WakeFlag;
+use super::{extract, head};
+use crate::door::{Seat, Stall};
 use crate::service::{Lease, invalid, no_buffers};
 
 /// The library's. Every connection has one, and it is cleared before each read.
@@ -61,7 +62,8 @@ pub fn handshake(request: &Request, protocols: &[&'static str]) -> Result<Respon
 }
 
 pub struct Framed {
-    stream: WebSocketStream<Metered>,
+    /// `None` only while it is replaced.
+    stream: Option<WebSocketStream<Metered>>,
     input: Arc<WakeFlag>,
     /// Whole frames.
     unsent: Vec<u8>,
@@ -69,25 +71,77 @@ pub struct Framed {
     was_pinged: bool,
 }
 
+fn start_library(io: Metered) -> WebSocketStream<Metered> {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER)
+        .write_buffer_size(SHORT)
+        .max_frame_size(Some(MAX_FRAME))
+        .max_message_size(Some(MAX_FRAME));
+    let stream = WebSocketStream::from_raw_socket(io, Role::Server, Some(config));
+    stream.now_or_never().expect("there is no handshake to wait for")
+}
+
+/// Runs `protocol` in a task of its own, once `request` has had its [`handshake`]. Long input counts
+/// in `memory`, if there is one.
+pub fn serve<F: Future<Output = ()> + Send>(
+    request: Request,
+    memory: Option<Lease>,
+    protocol: impl FnOnce(Framed) -> F + Send + 'static,
+) {
+    let seat = extract::seat(request.extensions()).clone();
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        let Ok(upgraded) = upgrade.await else { return };
+        let input = WakeFlag::new().await;
+        let io = Metered {
+            io: TokioIo::new(upgraded),
+            seat: seat.clone(),
+            stall: None,
+            unread: Bytes::new(),
+            rest_of_frame: 0,
+            memory,
+            buffered: 0,
+            paid: FREE_INPUT,
+        };
+        let stream = Some(start_library(io));
+        let work =
+            Box::pin(protocol(Framed { stream, input, unsent: Vec::new(), was_pinged: false }));
+        seat.keep_for(work).await;
+    });
+}
+
 impl Framed {
-    /// Long input counts in `memory`, if there is one. It must stay in the task that made it.
-    pub async fn new(upgraded: Upgraded, memory: Option<Lease>) -> Self {
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER)
-            .write_buffer_size(SHORT)
-            .max_frame_size(Some(MAX_FRAME))
-            .max_message_size(Some(MAX_FRAME));
-        let (io, unread) = (TokioIo::new(upgraded), Bytes::new());
-        let io = Metered { io, unread, memory, buffered: 0, paid: FREE_INPUT };
-        let stream = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
-        Self { stream, input: WakeFlag::new().await, unsent: Vec::new(), was_pinged: false }
+    fn stream(&mut self) -> &mut WebSocketStream<Metered> {
+        self.stream.as_mut().expect("it is not being replaced")
     }
 
-    /// `None` once the client has gone. Safe to cancel.
+    /// Nothing is read or written before this, so pongs neither pile up nor are cut in two.
+    async fn finish_pong(&mut self) -> Result<(), Error> {
+        if self.was_pinged {
+            self.stream().flush().await?;
+            self.was_pinged = false;
+        }
+        Ok(())
+    }
+
+    /// Between two messages the library holds nothing but its buffers.
+    fn shrink(&mut self) {
+        let is_swollen = |io: &Metered| io.buffered == 0 && io.paid > FREE_INPUT;
+        if let Some(stream) = self.stream.take_if(|it| is_swollen(it.get_ref())) {
+            let mut io = Metered { paid: FREE_INPUT, stall: None, ..stream.into_inner() };
+            io.memory.iter_mut().for_each(|memory| memory.settle(0));
+            self.stream = Some(start_library(io));
+        }
+    }
+
+    /// `None` once the client has gone. The last message counts until this is called. Safe to cancel.
     pub async fn receive(&mut self) -> Option<Result<Message, Refusal>> {
-        let message = self.input.wait(|cx| self.stream.poll_next_unpin(cx)).await?;
+        self.finish_pong().await.ok()?;
+        self.shrink();
+        let stream = self.stream.as_mut()?;
+        let message = self.input.wait(|cx| stream.poll_next_unpin(cx)).await?;
         self.was_pinged |= matches!(message, Ok(Message::Ping(_)));
-        let buffered = &mut self.stream.get_mut().buffered;
+        let buffered = &mut stream.get_mut().buffered;
         *buffered = match &message {
             // One of these may come between the fragments of a message.
             Ok(control @ (Message::Ping(_) | Message::Pong(_))) => {
@@ -136,10 +190,8 @@ impl Framed {
 
     /// Writes what is queued, and then `more`.
     async fn send(&mut self, more: &[u8]) -> Result<(), Error> {
-        if mem::take(&mut self.was_pinged) {
-            self.stream.flush().await?;
-        }
-        let (unsent, io) = (mem::take(&mut self.unsent), self.stream.get_mut());
+        self.finish_pong().await?;
+        let (unsent, io) = (mem::take(&mut self.unsent), self.stream().get_mut());
         match more {
             // A plain write is the cheaper system call.
             [] => Ok(io.write_all(&unsent).await?),
@@ -149,28 +201,41 @@ impl Framed {
 
     pub async fn flush(&mut self) -> Result<(), Error> {
         self.send(&[]).await?;
-        Ok(self.stream.get_mut().flush().await?)
+        Ok(self.stream().get_mut().flush().await?)
     }
 
     /// With no reason, this answers the client's own close.
     pub async fn close(&mut self, reason: Option<CloseFrame>) -> Result<(), Error> {
         self.send(&[]).await?;
         match reason {
-            Some(_) => self.stream.close(reason).await,
-            None => SinkExt::close(&mut self.stream).await,
+            Some(_) => self.stream().close(reason).await,
+            None => SinkExt::close(self.stream()).await,
         }
     }
 }
 
 struct Metered {
     io: TokioIo<Upgraded>,
+    seat: Arc<Seat>,
+    /// While a long message comes.
+    stall: Option<Stall>,
     /// What the library has yet to take of the last read.
     unread: Bytes,
+    /// The library is given nothing past a frame's end, so that it can be replaced there.
+    rest_of_frame: usize,
     memory: Option<Lease>,
     /// Read since the last whole message.
     buffered: usize,
     /// The most that has been.
     paid: usize,
+}
+
+/// That of the frame at the start of `bytes`, once its header is whole.
+fn frame_length(bytes: &[u8]) -> Option<usize> {
+    let mut cursor = Cursor::new(bytes);
+    // The library will find the same fault.
+    let payload = FrameHeader::parse(&mut cursor).transpose()?.map_or(u64::MAX, |it| it.1);
+    Some(payload.saturating_add(cursor.position()).try_into().unwrap_or(usize::MAX))
 }
 
 impl AsyncRead for Metered {
@@ -179,14 +244,24 @@ impl AsyncRead for Metered {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let mut unread = mem::take(&mut self.unread);
-        if unread.is_empty() {
+        loop {
+            if self.rest_of_frame == 0 {
+                self.rest_of_frame = frame_length(&self.unread).unwrap_or(0);
+            }
+            if self.rest_of_frame > 0 && !self.unread.is_empty() {
+                break;
+            }
             let mut room = [MaybeUninit::uninit(); READ];
             let mut read = ReadBuf::uninit(&mut room);
             ready!(Pin::new(&mut self.io).poll_read(cx, &mut read))?;
-            unread = Bytes::copy_from_slice(read.filled());
+            if read.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            self.unread = [&self.unread, read.filled()].concat().into();
         }
-        let count = unread.len().min(buffer.remaining());
+        let mut unread = mem::take(&mut self.unread);
+        let count = unread.len().min(buffer.remaining()).min(self.rest_of_frame);
+        self.rest_of_frame -= count;
         buffer.put_slice(&unread[..count]);
         if count < unread.len() {
             unread.advance(count);
@@ -195,6 +270,9 @@ impl AsyncRead for Metered {
         self.buffered += count;
         let growth = self.buffered.saturating_sub(self.paid);
         self.paid += growth;
+        if growth > 0 && self.stall.is_none() {
+            self.stall = Some(self.seat.stall());
+        }
         // A buffer doubles as it grows.
         if growth > 0 && self.memory.as_mut().is_some_and(|memory| !memory.take(2 * growth)) {
             return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));

@@ -9,7 +9,7 @@ use client::wire::{Request, Start, Tag};
 use serde::Deserialize;
 
 use super::error::Result;
-use super::{extract, pieces};
+use super::{FREE_BODY, extract, pieces};
 use crate::json;
 use crate::service::{Outcome, Session, Time, invalid};
 
@@ -23,7 +23,11 @@ pub async fn publish(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let payload = &extract::body(body, base::MAX_PAYLOAD).await?;
+    let length = extract::most_bytes(&body, base::MAX_PAYLOAD);
+    let memory = (length > FREE_BODY).then(|| session.lease(length));
+    let memory = memory.transpose().map_err(Refusal::unsent)?;
+    let body = extract::body(body, base::MAX_PAYLOAD).await?;
+    let payload = &body;
     let topic = &extract::path_name(&uri)?;
     let mut keys = headers.get_all("idempotency-key").iter();
     match (keys.next(), keys.next()) {
@@ -31,6 +35,7 @@ pub async fn publish(
         (Some(key), None) => session.publish_once(ONLY, topic, key.as_bytes(), Time::Node, payload),
         (Some(_), Some(_)) => return Err(invalid("send one Idempotency-Key").into()),
     }
+    drop((body, memory));
     answer(session).await
 }
 

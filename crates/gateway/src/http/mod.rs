@@ -29,6 +29,8 @@ use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
 use client::{Code, Refusal};
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -44,6 +46,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(9700);
 /// Bounds a request's head, and what is buffered for a client that does not read.
 const MAX_BUFFER: usize = 32 << 10;
+/// A body up to this length is part of any connection's cost.
+const FREE_BODY: usize = 16 << 10;
 
 pub fn router(service: Arc<Service>) -> Router {
     let messages = get(messages::history).post(messages::publish);
@@ -76,6 +80,16 @@ pub fn router(service: Arc<Service>) -> Router {
         .with_state(service)
 }
 
+/// A long body stalls its connection until it has been read.
+fn awaited(body: Incoming, seat: &Seat) -> axum::body::Body {
+    let is_long = body.size_hint().upper().is_none_or(|length| length > FREE_BODY as u64);
+    let stall = is_long.then(|| seat.stall());
+    axum::body::Body::new(body.map_err(move |error| {
+        let _kept = &stall;
+        error
+    }))
+}
+
 /// Serves one connection.
 pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
     let router = TowerToHyperService::new(router);
@@ -88,7 +102,7 @@ pub async fn serve(router: Router, stream: Stream, seat: Arc<Seat>) {
         };
         let work = match at_once {
             Some(response) => Err(response),
-            None => Ok(router.call(request)),
+            None => Ok(router.call(request.map(|body| awaited(body, &seat)))),
         };
         async move {
             let mut response = match work {

@@ -11,7 +11,7 @@ use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, SEC_WEBSOCKET_VERSION};
 use axum::response::{IntoResponse, Response};
 use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, Tag};
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, stream};
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
@@ -59,15 +59,12 @@ pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response>
     let is_binary =
         response.headers().get(SEC_WEBSOCKET_PROTOCOL).is_some_and(|it| it == wire::PROTOCOL);
     session.ask_for_pages_of(fit::ROOM);
-    let upgrade = hyper::upgrade::on(request);
-    tokio::spawn(async move {
-        let Ok(upgraded) = upgrade.await else { return };
-        let socket = Framed::new(upgraded, session.buffer_lease()).await;
+    framing::serve(request, session.buffer_lease(), move |socket| {
         let (frame, steps) = (Vec::new(), session.steps().watch());
         let connection = Connection { socket, session, is_binary, notices, frame, steps };
-        if let Err(error) = Box::pin(connection.run()).await {
-            tracing::debug!(%error, "a client's WebSocket failed");
-        }
+        connection
+            .run()
+            .unwrap_or_else(|error| tracing::debug!(%error, "a client's WebSocket failed"))
     });
     Ok(response)
 }

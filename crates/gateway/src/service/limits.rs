@@ -1,5 +1,7 @@
 //! Keeps one user from starving the others.
 
+mod reclaim;
+
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -7,22 +9,41 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use base::{Bucket, Instant, Rate};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::Config;
+
+/// The last eighth of a pool is its reserve.
+const RESERVE: usize = 8;
+/// That is for users who hold less than this part of what is left of it.
+const MODEST: usize = 8;
 
 /// A resource of the whole node.
 pub struct Pool {
     capacity: usize,
     used: AtomicUsize,
+    /// Rings when a user takes from it while it is short.
+    bell: Notify,
 }
 
 impl Pool {
     pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity, used: AtomicUsize::new(0) })
+        Arc::new(Self { capacity, used: AtomicUsize::new(0), bell: Notify::new() })
     }
 
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
+    }
+
+    fn free(&self) -> usize {
+        self.capacity.saturating_sub(self.used())
+    }
+
+    /// Returns once less than a quarter is free.
+    async fn run_short(&self) {
+        while self.free() >= self.quarter() {
+            self.bell.notified().await;
+        }
     }
 
     /// Counts what is held already, whatever the capacity.
@@ -76,7 +97,8 @@ impl Pools {
 }
 
 /// One user's part of a pool. A user may take more only while holding less than is left free,
-/// so one greedy user gets half at most, two a third each, and a newcomer always finds room.
+/// so one greedy user gets half at most, and two a third each. A dozen who come one after the other
+/// would leave nothing, so the pool has a reserve, and slow clients [lose](reclaim) theirs.
 pub struct Share {
     pool: Arc<Pool>,
     ceiling: usize,
@@ -94,9 +116,14 @@ impl Share {
         lease.take(amount).then_some(lease)
     }
 
+    /// What the user holds through this share, if it is one of `pool`.
+    pub fn used_of(&self, pool: &Pool) -> usize {
+        if std::ptr::eq(&*self.pool, pool) { self.used.load(Relaxed) } else { 0 }
+    }
+
     /// Whether the user holds less than a quarter of what they could.
     pub fn is_ample(&self) -> bool {
-        self.used.load(Relaxed) < self.limit() / 4
+        self.used.load(Relaxed) < self.limit(0) / 4
     }
 
     /// Whether half of the pool is free.
@@ -104,8 +131,12 @@ impl Share {
         self.pool.used() < self.pool.capacity / 2
     }
 
-    fn limit(&self) -> usize {
-        self.ceiling.min(self.pool.capacity.saturating_sub(self.pool.used()))
+    /// What the user must hold less than, to get `amount` more.
+    fn limit(&self, amount: usize) -> usize {
+        let reserve = self.pool.capacity / RESERVE;
+        // A pool that has been set smaller than one page still serves it.
+        let left = self.pool.free().saturating_sub(amount.saturating_sub(1).min(reserve));
+        self.ceiling.min(if left >= reserve { left } else { left.div_ceil(MODEST) })
     }
 }
 
@@ -119,7 +150,7 @@ impl Lease {
     /// Threads that race may each pass the limit by one `amount`.
     #[must_use]
     pub fn take(&mut self, amount: usize) -> bool {
-        let allowed = self.share.used.load(Relaxed) < self.share.limit();
+        let allowed = self.share.used.load(Relaxed) < self.share.limit(amount);
         if allowed {
             self.add(amount);
         }
@@ -129,7 +160,11 @@ impl Lease {
     fn add(&mut self, amount: usize) {
         self.held += amount;
         self.share.used.fetch_add(amount, Relaxed);
-        self.share.pool.add(amount);
+        let pool = &self.share.pool;
+        pool.add(amount);
+        if pool.free() < pool.quarter() {
+            pool.bell.notify_one();
+        }
     }
 
     pub fn give_back(&mut self, amount: usize) {
@@ -192,6 +227,14 @@ mod tests {
         assert_eq!(taken, [512, 256, 100]);
         drop(leases);
         assert_eq!(pool.used(), 0);
+    }
+
+    #[test]
+    fn twenty_greedy_users_leave_room_for_a_modest_one() {
+        let pool = Pool::new(256 << 20);
+        let mut leases = [(); 20].map(|()| pool.share(pool.quarter()).lease());
+        leases.iter_mut().for_each(|lease| while lease.take(256 << 10) {});
+        assert!(pool.share(pool.quarter()).take(256 << 10).is_some_and(|_| !pool.is_overdrawn()));
     }
 
     #[test]

@@ -33,6 +33,8 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 /// A user who already holds much memory gets pages of this size, or of so much a message.
 const SHORT_PAGE_BYTES: usize = 128 << 10;
 const SHORT_PAGE_RECORD: usize = 1 << 10;
+/// A page takes so many times its messages' size.
+const COPIES: usize = 2;
 /// Backlogs that the node reads at once. More would only wait in the network, in front of publishes.
 const MAX_BACKLOGS: usize = 64;
 /// Only a user who keeps leaving can have this many waiting.
@@ -142,7 +144,7 @@ impl Reads {
         user.usage.add_at(clock::wall_clock(), Kind::Read, topic, bytes as i64);
         // A page is encoded a few messages at a time.
         let longest = messages.iter().max_by_key(|it| it.payload.len());
-        memory.settle(2 * size + longest.map_or(0, weight));
+        memory.settle(COPIES * size + longest.map_or(0, weight));
         user.recent_page.store(size.max(user.recent_page.load(Relaxed) / 4 * 3), Relaxed);
         self.follow(&user, is_backlog, turns);
         Some(memory)
@@ -180,10 +182,14 @@ impl Reads {
         while queue.running() < window(user)
             && let Some((asked, call, mut read)) = queue.waiting.pop_front()
         {
-            let memory = check(user, read.topic).and_then(|()| {
-                let memory = reserve(&mut read.command, &user.in_flight, user.in_flight.is_ample());
-                memory.filter(|_| asked.elapsed() < mesh::DEADLINE).ok_or_else(too_many)
-            });
+            let (is_late, memory) =
+                (asked.elapsed() >= mesh::DEADLINE, reserve(&mut read.command, &user.in_flight));
+            // Most pages need far less than was reserved for them.
+            if memory.is_none() && !is_late && queue.running() > 0 {
+                return queue.waiting.push_front((asked, call, read));
+            }
+            let memory = check(user, read.topic)
+                .and_then(|()| memory.filter(|_| !is_late).ok_or_else(too_many));
             self.running.extend(queue.start(user, call, read, memory, turns));
         }
         if queue.running() == 0 {
@@ -200,8 +206,7 @@ impl Reads {
             let queue = self.backlogs.get_mut(&user.number).expect("one of theirs waits");
             let has_place = queue.running() < window(&user);
             let (.., Read { command, .. }) = queue.waiting.front_mut().expect("as above");
-            let is_ample = user.backlogs.is_ample() && user.backlogs.has_ample_pool();
-            match has_place.then(|| reserve(command, &user.backlogs, is_ample)).flatten() {
+            match has_place.then(|| reserve(command, &user.backlogs)).flatten() {
                 Some(memory) => {
                     let (_, call, read) = queue.waiting.pop_front().expect("as above");
                     let memory = check(&user, read.topic).map(|()| memory);
@@ -243,15 +248,16 @@ fn check(user: &User, topic: RingPosition) -> Result<(), Refusal> {
     user.usage.check_request()
 }
 
-/// Takes memory for a read, and limits the read to that. It is short unless memory `is_ample`.
-fn reserve(read: &mut Command, share: &Arc<Share>, is_ample: bool) -> Option<Lease> {
+/// Takes memory for a read, and limits the read to that. It is short unless memory is ample.
+fn reserve(read: &mut Command, share: &Arc<Share>) -> Option<Lease> {
     let (Command::History { limit, max_bytes, .. } | Command::More { limit, max_bytes }) = read
     else {
         unreachable!()
     };
+    let is_ample = share.is_ample() && share.has_ample_pool();
     let each = if is_ample { MAX_RECORD } else { SHORT_PAGE_RECORD };
     let bytes = (*limit * each).clamp(SHORT_PAGE_BYTES, MAX_PAGE_BYTES).min(*max_bytes);
-    share.take(bytes).inspect(|_| *max_bytes = bytes)
+    share.take(COPIES * bytes).inspect(|_| *max_bytes = bytes)
 }
 
 fn too_many() -> Refusal {

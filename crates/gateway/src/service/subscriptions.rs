@@ -34,6 +34,8 @@ pub struct Subscriptions {
     numbers: HashMap<Tag, u64>,
     /// Backlogs to read on.
     waiting: VecDeque<u64>,
+    /// Those that a feed has read. They need no turn, since the reads under way may wait for their memory.
+    fed: VecDeque<u64>,
     reading: usize,
     /// The one backlog that is being read a wide page at a time, having proved long.
     wide: Option<u64>,
@@ -105,12 +107,13 @@ impl Subscriptions {
     }
 
     pub fn new(lease: Lease) -> Self {
-        let (all, numbers, waiting, reading, wide, moved) = Default::default();
+        let (all, numbers, waiting, fed, reading, wide, moved) = Default::default();
         let listener = Listener::WithCursor;
         Self {
             all,
             numbers,
             waiting,
+            fed,
             reading,
             wide,
             moved,
@@ -128,14 +131,20 @@ impl Subscriptions {
         }
     }
 
+    fn next_backlog(&mut self) -> Option<u64> {
+        self.waiting.pop_front_if(|_| self.reading < MAX_READING).or_else(|| self.fed.pop_front())
+    }
+
     /// Moves one that resumes to another stage, and keeps the queue and the count of reads right.
     fn enter(&mut self, number: u64, stage: Stage) {
         let Some(resuming) = self.resuming(number) else { return };
+        let is_fed = resuming.seeker.waits_at.is_some();
         if matches!(mem::replace(&mut resuming.stage, stage), Stage::Expecting | Stage::Reading) {
             self.reading -= 1;
             self.wide.take_if(|wide| *wide == number);
         }
         match stage {
+            Stage::Waiting if is_fed => self.fed.push_back(number),
             Stage::Waiting => self.waiting.push_back(number),
             Stage::Expecting | Stage::Reading => self.reading += 1,
             Stage::Live => {}
@@ -212,8 +221,10 @@ impl Session {
         subscriptions.numbers.remove(&tag);
         subscriptions.lease.give_back(1);
         // Ended ones are skipped in their turn, and cleared out before they can pile up.
-        if subscriptions.waiting.len() > 2 * subscriptions.all.len() {
-            subscriptions.waiting.retain(|number| subscriptions.all.contains_key(number));
+        for queue in [&mut subscriptions.waiting, &mut subscriptions.fed] {
+            if queue.len() > 2 * subscriptions.all.len() {
+                queue.retain(|number| subscriptions.all.contains_key(number));
+            }
         }
         let call = self.line.call(number);
         let feed = match way {
@@ -236,9 +247,8 @@ impl Session {
     /// Goes on with the backlogs whose turn it is. Returns whether there were any.
     pub(super) fn read_backlogs(&mut self) -> bool {
         let (first, mut any, mut taken) = (self.ready.len(), false, 0);
-        while self.subscriptions.reading < MAX_READING
-            && taken < BITE
-            && let Some(number) = self.subscriptions.waiting.pop_front()
+        while taken < BITE
+            && let Some(number) = self.subscriptions.next_backlog()
         {
             any = true;
             match self.take_from_feed(number) {
@@ -246,13 +256,15 @@ impl Session {
                     taken += bytes;
                     self.subscriptions.enter(number, stage);
                 }
-                None => self.read_alone(number),
+                None if self.subscriptions.reading < MAX_READING => self.read_alone(number),
+                None => self.subscriptions.waiting.push_front(number),
             }
         }
         if any {
             self.screen(first);
-            let waiting = &mut self.subscriptions.waiting;
-            waiting.shrink_to(2 * waiting.len());
+            for queue in [&mut self.subscriptions.waiting, &mut self.subscriptions.fed] {
+                queue.shrink_to(2 * queue.len());
+            }
         }
         any
     }

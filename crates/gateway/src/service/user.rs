@@ -110,6 +110,12 @@ impl User {
         if has_expired || self.is_revoked.load(Relaxed) { Err(revoked()) } else { Ok(()) }
     }
 
+    /// The memory of `pool` that this user's connections hold.
+    pub(super) fn memory(&self, pool: &Pool) -> usize {
+        let shares = [&self.in_flight, &self.backlogs].into_iter().chain(&self.buffers);
+        shares.map(|share| share.used_of(pool)).sum()
+    }
+
     /// Whether this token reaches topics, in the way of `kind`.
     pub(super) fn check_topics(&self, kind: Kind) -> Result<(), Refusal> {
         self.device.iter().try_for_each(|device| device.check_topics(kind))

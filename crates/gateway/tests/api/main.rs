@@ -1,6 +1,7 @@
 //! The whole gateway, over real sockets, in front of a fake core.
 
 mod backups;
+mod bystanders;
 mod fake;
 mod http;
 mod irc;

@@ -58,7 +58,9 @@ pub struct Backlog {
     starter: (Call, Arc<User>),
     after: Cursor,
     pages: u32,
-    memory: Vec<Lease>,
+    /// That of its last page. It reads on only while the tails' own memory has room for the earlier
+    /// ones, so it holds none of its user's while it waits for more.
+    memory: Option<Lease>,
 }
 
 impl Hub {
@@ -112,7 +114,7 @@ impl Hub {
         let (number, feed) = state.add(topic, Source::Reading, &self.tails);
         feed.tail.push(now, Cause::Brought, after.clone());
         feed.backlog =
-            Some(Box::new(Backlog { starter, after: after.clone(), pages: 0, memory: Vec::new() }));
+            Some(Box::new(Backlog { starter, after: after.clone(), pages: 0, memory: None }));
         let resume = Command::Resume { topic: topic.clone(), after };
         self.read_on(number, feed, Some(resume.into()));
         number
@@ -132,7 +134,6 @@ impl Hub {
         // Each reader must hear for itself that its cursor has expired, or that it is held up.
         let is_sound = page.complete && feed.interruption.is_none() && !feed.tail.is_spoiled();
         if is_sound {
-            backlog.memory.push(memory);
             for (message, cursor) in page.messages.into_iter().zip(page.cursors) {
                 let delivery = Delivery::new(&feed.topic, message, &cursor);
                 feed.tail.push(now, Cause::Message(delivery), cursor);
@@ -148,6 +149,7 @@ impl Hub {
         if is_sound && page.more && is_worth_it && !feed.tail.is_full() {
             return self.read_on(number, feed, None);
         }
+        backlog.memory = is_sound.then_some(memory);
         match is_sound && !page.more {
             true => feed.source = Source::Resumed,
             false => self.stop(number, feed),
