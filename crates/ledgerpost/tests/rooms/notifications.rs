@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use client::Code;
 use client::notifications::Level;
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
 
 use crate::receiver::*;
 use crate::support::*;
@@ -458,4 +459,62 @@ async fn only_the_log_tells_a_closed_port_from_a_silent_one_or_one_without_tls()
     let log = std::fs::read_to_string(&bob.node.log).unwrap();
     assert!(log.contains("Connection refused") && log.contains("no answer within"), "{log}");
     assert!(!log.contains("/hook"), "a URL's path may be a secret");
+}
+
+#[tokio::test]
+async fn fifty_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let (link, mut silent) = (ada.call("link", json!({ "room": room })).await, Vec::new());
+    for number in 0..50 {
+        let person = Person::new(&bob.node, &format!("cy{number}")).await;
+        person.call("join", link.clone()).await;
+        person.endpoint().notify(&room, Level::All).await.unwrap();
+        for _ in 0..3 {
+            silent.push(Receiver::webhook(&person).await);
+        }
+    }
+    silent.iter().for_each(|it| it.will_answer(&[SILENCE]));
+    let mut hook = Receiver::webhook(&bob).await;
+    let start = Instant::now();
+    ada.say(&room, "for the others").await;
+    for it in &mut silent {
+        it.gets(&["for the others"]).await;
+    }
+    ada.say(&room, "@bob").await;
+    hook.gets(&["@bob"]).await;
+    assert!(start.elapsed() < Duration::from_secs(10), "it waited for the others' timeout");
+}
+
+#[tokio::test]
+async fn the_node_hangs_up_on_a_receiver_whose_interim_answers_never_end() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    bob.endpoint().add_webhook(&url).await.unwrap();
+    ada.say(&room, "@bob").await;
+    let mut tcp = tokio::time::timeout(PATIENCE, listener.accept()).await.unwrap().unwrap().0;
+    tcp.readable().await.unwrap();
+    let (megabyte, mut sent) = (b"HTTP/1.1 100 Continue\r\n\r\n".repeat(40_000), 0);
+    while tcp.write_all(&megabyte).await.is_ok() {
+        sent += 1;
+        assert!(sent < 16, "it takes more than the kernel holds");
+    }
+}
+
+#[tokio::test]
+async fn a_louder_level_keeps_the_mentions_that_are_due_and_adds_nothing_old() {
+    let (cluster, _dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let mut hook = Receiver::webhook(&bob).await;
+    hook.will_answer(&[503, 503]);
+    let texts = ["@bob first", "plain", "@bob second"];
+    for text in texts {
+        ada.say(&room, text).await;
+    }
+    bob.sees(&room, &texts).await;
+    bob.endpoint().notify(&room, Level::All).await.unwrap();
+    ada.say(&room, "later").await;
+    hook.gets(&[texts[0], texts[0], texts[0], texts[2], "later"]).await;
 }

@@ -9,9 +9,9 @@ use rooms::{Level, Request, RoomId};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
-use super::tables::{FLOORS, SUBSCRIPTIONS};
+use super::tables::{FLOORS, PLAIN_FLOORS, SUBSCRIPTIONS};
 use super::target::random;
-use super::{Active, Subscription, Target, sender};
+use super::{Active, Subscriber, Subscription, Target, sender};
 use crate::service::chat::dispatch::{Asker, Failure};
 use crate::service::chat::engine::Engine;
 use crate::service::chat::{Call, Caller, find};
@@ -51,13 +51,21 @@ fn turned_off() -> Refusal {
 
 impl Engine {
     pub fn set_level(&mut self, asker: &Asker, room: RoomId, level: Level) -> Result<(), Failure> {
-        // What came while the room was quieter stays quiet.
-        if level > self.account(asker).level(room)
+        // What came while the room was quieter stays quiet, and what was due then still is.
+        let before = self.account(asker).level(room);
+        if level > before
             && let Some(subscriber) = self.notifier.subscribers.get_mut(&asker.account)
         {
             let end = self.timeline.room(room).end;
-            subscriber.floors.entry(room).and_modify(|floor| *floor = end.max(*floor));
-            FLOORS.put(&self.timeline.database, &asker.account, &subscriber.floors)?;
+            let Subscriber { floors, plain_floors, .. } = subscriber;
+            if before == Level::None {
+                floors.entry(room).and_modify(|floor| *floor = end.max(*floor));
+                FLOORS.put(&self.timeline.database, &asker.account, floors)?;
+            } else {
+                plain_floors.insert(room, end);
+                plain_floors.retain(|room, _| floors.contains_key(room));
+                PLAIN_FLOORS.put(&self.timeline.database, &asker.account, plain_floors)?;
+            }
         }
         Ok(self.driver.set_level(asker.account, room, level)?)
     }

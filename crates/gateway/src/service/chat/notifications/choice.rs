@@ -146,7 +146,8 @@ impl Engine {
 
     fn notification(&self, asker: &Asker, kept: &Kept) -> Result<Option<Notification>> {
         let (account, author) = (self.account(asker), kept.message.post.author);
-        let floor = self.notifier.subscribers[&asker.account].floors.get(&kept.room);
+        let subscriber = &self.notifier.subscribers[&asker.account];
+        let floor = subscriber.floors.get(&kept.room);
         let is_unread = kept.is_shown
             && kept.is_placed()
             && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
@@ -156,7 +157,9 @@ impl Engine {
             return Ok(None);
         }
         let message = self.view(asker, kept)?;
-        if !message.mentions_me && account.level(kept.room) != Level::All {
+        let wants_all = account.level(kept.room) == Level::All
+            && kept.position > subscriber.plain_floors.get(&kept.room).copied();
+        if !message.mentions_me && !wants_all {
             return Ok(None);
         }
         let room = self.summary(account, kept.room, Unread::default());

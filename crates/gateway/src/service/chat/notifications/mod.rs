@@ -37,7 +37,7 @@ use crate::service::limits::RateLimit;
 use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
-use tables::{FLOORS, LEVELS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
+use tables::{FLOORS, LEVELS, PLAIN_FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
 use target::Vapid;
 
 #[derive(Default)]
@@ -62,6 +62,8 @@ struct Subscriber {
     subscriptions: BTreeSet<SubscriptionId>,
     /// The position in each room up to which nothing notifies, though it may be unread.
     floors: BTreeMap<RoomId, u64>,
+    /// The same for messages with no mention, in rooms whose level has been raised.
+    plain_floors: BTreeMap<RoomId, u64>,
     rate: RateLimit,
 }
 
@@ -121,6 +123,12 @@ impl Engine {
                 None => FLOORS.remove(&self.timeline.database, &account)?,
             }
         }
+        for (account, floors) in PLAIN_FLOORS.load(&self.timeline.database)? {
+            match self.notifier.subscribers.get_mut(&account) {
+                Some(subscriber) => subscriber.plain_floors = floors,
+                None => PLAIN_FLOORS.remove(&self.timeline.database, &account)?,
+            }
+        }
         Ok(())
     }
 
@@ -137,6 +145,7 @@ impl Engine {
             self.notifier.subscribers.entry(subscription.account).or_insert_with(|| Subscriber {
                 subscriptions: BTreeSet::new(),
                 floors: BTreeMap::new(),
+                plain_floors: BTreeMap::new(),
                 rate: schedule::rate(),
             });
         subscriber.subscriptions.insert(id);
@@ -181,6 +190,7 @@ impl Engine {
         if subscriber.subscriptions.is_empty() {
             self.notifier.subscribers.remove(&account);
             FLOORS.remove(&self.timeline.database, &account)?;
+            PLAIN_FLOORS.remove(&self.timeline.database, &account)?;
         }
         PROGRESS.remove(&self.timeline.database, &id)?;
         SUBSCRIPTIONS.remove(&self.registry.0, &id)

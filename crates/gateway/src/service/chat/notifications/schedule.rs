@@ -11,14 +11,15 @@ use base::MessageId;
 use client::notifications::{Notification, SubscriptionId};
 use rooms::{AccountId, RoomId};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Active;
 use super::choice::Progress;
 use super::tables::PROGRESS;
 use super::target::{Delivery, Outcome};
+use crate::door::files_for_silent_receivers;
 use crate::service::chat::dispatch::Asker;
 use crate::service::chat::engine::Engine;
 use crate::service::clock;
@@ -32,6 +33,8 @@ const PAUSES: [u64; 7] = [1, 4, 15, 60, 240, 900, 3600];
 const MAX_REQUESTS: [usize; 2] = [96, 32];
 /// One account's, of each of those two sorts. The last third of the slots is for accounts that have none.
 const MAX_ACCOUNT_REQUESTS: usize = 8;
+/// A request that has had no answer for so long gives its slot to the next, and waits in a siding.
+const TURN: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_secs(2);
 /// An account's requests a second, and at once.
 const RATE: NonZero<u32> = NonZero::new(20).unwrap();
@@ -59,21 +62,36 @@ pub struct Schedule {
     reports: Vec<Report>,
     /// For the quick, and for the slow.
     slots: [Slots; 2],
+    /// Rings when a request has moved to a siding.
+    bell: Arc<Notify>,
 }
 
 struct Slots {
     free: Arc<Semaphore>,
+    sidings: Arc<Semaphore>,
     waiting: VecDeque<SubscriptionId>,
 }
 
 impl Slots {
     fn new(count: usize) -> Self {
-        Self { free: Semaphore::new(count).into(), waiting: VecDeque::new() }
+        let files = rlimit::Resource::NOFILE.get_soft().unwrap_or_default();
+        let files = files_for_silent_receivers(files.try_into().unwrap_or(usize::MAX));
+        let sidings = Semaphore::new(files * count / MAX_REQUESTS.iter().sum::<usize>()).into();
+        Self { free: Semaphore::new(count).into(), sidings, waiting: VecDeque::new() }
     }
 
     fn has_turn(&self) -> bool {
         !self.waiting.is_empty() && self.free.available_permits() > 0
     }
+}
+
+/// Keeps a request's `slot` for its turn, and then a siding in its place, until it is dropped.
+async fn keep<T>(slot: OwnedSemaphorePermit, sidings: &Semaphore, bell: &Notify) -> T {
+    sleep(TURN).await;
+    let _siding = sidings.acquire().await;
+    drop(slot);
+    bell.notify_one();
+    std::future::pending().await
 }
 
 struct Report {
@@ -96,9 +114,9 @@ fn pause(failures: u32, asked: Duration) -> Option<Duration> {
 
 impl Default for Schedule {
     fn default() -> Self {
-        let (due, runtime, requests, reports) = Default::default();
+        let (due, runtime, requests, reports, bell) = Default::default();
         let (now, slots) = (Instant::now(), MAX_REQUESTS.map(Slots::new));
-        Self { due, rests_until: now, runtime, requests, reports, slots }
+        Self { due, rests_until: now, runtime, requests, reports, slots, bell }
     }
 }
 
@@ -115,7 +133,7 @@ impl Schedule {
         tokio::select! {
             Some(report) = self.requests.join_next() => self.reports.extend(report),
             () = sleep_until(next.unwrap_or(self.rests_until)), if next.is_some() => {}
-            else => std::future::pending().await,
+            () = self.bell.notified() => {}
         }
     }
 
@@ -226,6 +244,7 @@ impl Engine {
             slots.waiting.push_back(id);
             return Ok(());
         };
+        let (sidings, bell) = (slots.sidings.clone(), self.notifier.schedule.bell.clone());
         let mut progress = it.progress.clone();
         let Some(notification) = self.next_notification(&asker, &mut progress, it.through)? else {
             return self.pass(id, progress);
@@ -247,8 +266,12 @@ impl Engine {
             vapid: self.vapid()?,
         };
         let request = async move {
-            let (_slot, start) = (slot, Instant::now());
-            Report { id, outcome: delivery.send().await, took: start.elapsed(), progress }
+            let start = Instant::now();
+            let outcome = tokio::select! {
+                outcome = delivery.send() => outcome,
+                never = keep(slot, &sidings, &bell) => never,
+            };
+            Report { id, outcome, took: start.elapsed(), progress }
         };
         self.active(id).state = State::Sending(self.notifier.schedule.spawn(request)?);
         Ok(())

@@ -12,6 +12,7 @@ use hyper::header::{HOST, USER_AGENT};
 use hyper::http::response::Parts;
 use hyper_util::rt::TokioIo;
 use ipnet::IpNet;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -22,6 +23,8 @@ use super::addresses::may_dial;
 use crate::service::invalid;
 
 const MAX_URL: usize = 2048;
+/// All that is read in a try, TLS included. A receiver could send interim heads without end.
+const MAX_READ: u64 = 64 << 10;
 /// For a whole try, and for each address that has another after it.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,7 +62,8 @@ pub async fn post(url: &Url, mut request: Request<Bytes>, allowed: Vec<IpNet>) -
     let exchange = async {
         let owned = url.clone();
         let tcp = connect(tokio::task::spawn_blocking(move || resolve(&owned, &allowed)).await??);
-        let stream = match (url.scheme(), tcp.await.context("cannot connect")?) {
+        let (input, output) = tcp.await.context("cannot connect")?.into_split();
+        let stream = match (url.scheme(), tokio::io::join(input.take(MAX_READ), output)) {
             ("http", tcp) => Either::Left(tcp),
             (_, tcp) => {
                 let name = host(url).to_owned().try_into()?;

@@ -23,6 +23,8 @@ pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table("notified", PhantomData);
 pub const FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> = Table("floors", PhantomData);
+pub const PLAIN_FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> =
+    Table("plain_floors", PhantomData);
 
 /// Keys and values in JSON.
 pub struct Table<K, V>(&'static str, PhantomData<(K, V)>);
