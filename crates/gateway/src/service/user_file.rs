@@ -1,7 +1,7 @@
 //! Keeps the users on disk, and notices a backup that was put in their place.
 //!
 //! `users.json` is one JSON object with every user, and then a line for each change since. It is
-//! written anew when the node starts or stops, and when the changes outnumber the users.
+//! written anew when the node starts or stops, and when the changes outnumber or outweigh the users.
 //!
 //! The file that this node wrote last has no revoked token, if it reaches as far as the [`Mark`] beside
 //! it. Any other may, and is safe only if the data folder's [`RevokedTokens`] knows of every revocation since.
@@ -27,6 +27,8 @@ use super::users::{Device, Profile};
 use crate::{Token, json};
 
 pub const FILE: &str = "users.json";
+/// Changes may take so many bytes, or as many as the users.
+const MIN_SLACK: u64 = 4 << 20;
 const FORMAT: u32 = 2;
 /// Format 1 has only times to go by. Reading the clock, making a file and naming it may be this many
 /// seconds apart.
@@ -96,6 +98,8 @@ pub struct UserFile {
     accounts: BTreeMap<String, Account>,
     /// Lines after the snapshot. `None` if the file is missing or may end in a torn one.
     changes: Option<usize>,
+    /// The bytes that they may yet take.
+    slack: u64,
     /// Something else has put the file there, and the operator has yet to look through it.
     restored: bool,
     /// And it may hold tokens that were revoked since.
@@ -118,6 +122,7 @@ impl UserFile {
             era,
             accounts: BTreeMap::new(),
             changes: None,
+            slack: MIN_SLACK,
             restored: false,
             suspended: false,
         };
@@ -297,7 +302,7 @@ impl UserFile {
 
     fn tidy(&mut self) -> io::Result<()> {
         let is_due = self.changes.is_none_or(|changes| changes > self.accounts.len().max(64));
-        if is_due { self.rewrite() } else { Ok(()) }
+        if is_due || self.slack == 0 { self.rewrite() } else { Ok(()) }
     }
 
     fn set_mark(&mut self) -> io::Result<Birth> {
@@ -323,6 +328,7 @@ impl UserFile {
             revoked_tokens::append(&self.path, &line)
         })?;
         self.changes = changes.map(|changes| changes + 1);
+        self.slack = self.slack.saturating_sub(line.len() as u64);
         Ok(())
     }
 
@@ -380,6 +386,7 @@ impl UserFile {
             let mut writer = io::BufWriter::new(&*file);
             serde_json::to_writer(&mut writer, &snapshot)?;
             writer.write_all(b"\n").and_then(|()| writer.flush())?;
+            self.slack = MIN_SLACK.max(file.metadata()?.len());
             revoked_tokens::reserve(file, 0)
         };
         self.changes = None;
@@ -432,6 +439,14 @@ mod tests {
             }
         }
         assert_eq!(rewrites, 8);
+    }
+
+    #[test]
+    fn one_large_users_changes_do_not_swell_the_file() {
+        let (home, large) = (tempfile::tempdir().unwrap(), account(&"x".repeat(1 << 20)));
+        let mut file = UserFile::open(home.path(), home.path()).unwrap();
+        (0..16).for_each(|_| file.put(large.clone()).unwrap());
+        assert!(file.path.metadata().unwrap().len() < 8 << 20);
     }
 
     #[test]

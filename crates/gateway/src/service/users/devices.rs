@@ -77,7 +77,9 @@ impl Users {
         let token = Token::generate();
         account.devices.insert(hash(&token.0), device);
         file.put(account.clone()).map_err(unsaved)?;
-        usage.add(Kind::Publish, REVOCATION_BYTES);
+        // Each change writes all of the user's devices.
+        let rooms = account.devices.values().flat_map(|it| &it.rooms).flatten().count();
+        usage.add(Kind::Publish, REVOCATION_BYTES + rooms * size_of::<RoomId>());
         self.admit_devices(file, &account);
         Ok(token)
     }
