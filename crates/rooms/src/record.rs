@@ -216,6 +216,28 @@ pub struct Post {
     pub content: Content,
 }
 
+/// All of a [`Post`] that decides whether it stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Byline {
+    pub id: RecordId,
+    pub author: AccountId,
+    pub after: Ids,
+}
+
+impl Byline {
+    /// From the `start` of a post that this node has verified before. `None` if that is too short.
+    pub fn trust(id: RecordId, start: &[u8]) -> Option<Self> {
+        let (author, _, _, _, after): (_, Signature, [u8; 8], String, _) = decode(start)?;
+        Some(Self { id, author, after })
+    }
+}
+
+impl Signed<Post> {
+    pub fn byline(&self) -> Byline {
+        Byline { id: self.id, author: self.author, after: self.body.after.clone() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
     Text(String),

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use base::MessageId;
 
-use crate::record::{About, Act, Change, Ids, Post, Removal, Role, Sanction, Signed};
+use crate::record::{About, Act, Byline, Change, Ids, Removal, Role, Sanction, Signed};
 use crate::{AccountId, Address, Kind, RecordId, crypto};
 
 /// The most owners between the founder and another. A change travels with the grants above it.
@@ -189,9 +189,9 @@ impl Person {
     }
 
     /// Whether they had the right to send `post`, in a room where that takes the role `needed`.
-    pub fn could_send(&self, post: &Signed<Post>, needed: Option<Role>) -> bool {
+    pub fn could_send(&self, post: &Byline, needed: Option<Role>) -> bool {
         let stays = |it: &Verdict| it.messages.contains(&post.id);
-        let mut later = self.sanctions().filter(|(id, _)| !post.body.after.contains(id)).peekable();
+        let mut later = self.sanctions().filter(|(id, _)| !post.after.contains(id)).peekable();
         let is_allowed = match later.peek() {
             Some(_) => later.all(|(_, it)| stays(it)),
             None => !self.is_banned(),

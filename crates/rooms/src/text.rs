@@ -15,6 +15,8 @@ const MAX_MENTIONS: usize = 50;
 /// So many characters count of one word.
 const MAX_WORD: usize = 40;
 
+/// A longer run of characters after an `@` is no name, even with its accents written apart.
+const MAX_WRITTEN_NAME: usize = 3 * crate::MAX_NAME;
 /// Where no space ends a name, it may end after any of so many characters.
 const MAX_UNSPACED_NAME: usize = 12;
 const APOSTROPHES: [char; 2] = ['\'', '’'];
@@ -139,7 +141,8 @@ impl Mention {
     }
 
     fn name(name: &str) -> Option<Self> {
-        Some(words(name).concat()).filter(|it| !it.is_empty()).map(Self::Name)
+        let is_short = name.chars().nth(MAX_WRITTEN_NAME).is_none();
+        is_short.then(|| words(name).concat()).filter(|it| !it.is_empty()).map(Self::Name)
     }
 }
 

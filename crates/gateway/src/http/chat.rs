@@ -16,7 +16,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
 
 use super::error::Result;
 use super::framing::{self, Framed, Message};
-use super::{extract, text};
+use super::{extract, pieces, text};
 use crate::service::chat::Call;
 use crate::service::{Service, Session, clock, invalid};
 
@@ -28,18 +28,16 @@ const MAX_CALLS: usize = 64;
 
 type Fields = Map<String, Value>;
 
-pub async fn call(
-    session: Session,
-    uri: Uri,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Json<Value>> {
+pub async fn call(session: Session, uri: Uri, headers: HeaderMap, body: Body) -> Result<Response> {
     let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
     if let Some(attempt) = headers.get("ledgerpost-try") {
         session.check_attempt(attempt.to_str().unwrap_or_default().parse()?)?;
     }
-    Ok(Json(session.caller().call(call).await?))
+    let mut answer = session.caller().call(call).await?.to_string().into_bytes();
+    answer.shrink_to_fit();
+    let memory = session.caller().hold(answer.len());
+    Ok(pieces::json([answer].into_iter(), vec![memory]))
 }
 
 /// The one call that needs no token.
@@ -101,6 +99,7 @@ async fn converse(
     let mut next = Some(hello(session, CONNECTION));
     loop {
         if let Some(frame) = next {
+            let _memory = session.caller().hold(frame.capacity());
             socket.feed(Data::Text, frame).await?;
             socket.flush().await?;
         }
@@ -120,7 +119,7 @@ async fn converse(
                 Some(Ok(Message::Text(frame))) => match parse(&frame) {
                     (tag, Ok(None)) => Some(hello(session, tag)),
                     (tag, Ok(Some(call))) => {
-                        writes.extend((!only_reads(&call)).then_some(tag));
+                        writes.extend((!call.only_reads()).then_some(tag));
                         let answer = session.caller().call(call);
                         calls.push(async move { (tag, answer.await) });
                         None
@@ -131,20 +130,6 @@ async fn converse(
             },
         };
     }
-}
-
-fn only_reads(call: &Call) -> bool {
-    use Call::*;
-    matches!(
-        call,
-        Me {}
-            | Messages(_)
-            | Search(_)
-            | Updates { .. }
-            | Members { .. }
-            | Download { .. }
-            | Preview { .. }
-    )
 }
 
 /// The call is `None` for a request for a greeting.

@@ -2,6 +2,7 @@
 
 use client::Code;
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
 
 use crate::support::*;
 
@@ -18,4 +19,45 @@ async fn a_lifetime_that_overflows_is_refused() {
         }
     }
     admin.call("sign_up_link", json!({ "expires_in": "10000years" })).await;
+}
+
+#[tokio::test]
+async fn a_device_has_each_room_once_and_long_lists_and_queries_are_refused() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let device = |times| json!({ "name": "bot", "rooms": vec![&room[..8]; times] });
+    assert_eq!(ada.refusal("add_device", device(1001)).await, Some(Code::Invalid));
+    assert_eq!(ada.device(device(1000)).await.me().await["device"]["rooms"], json!([room]));
+    let query = |bytes| json!({ "text": "x".repeat(bytes) });
+    assert_eq!(ada.refusal("search", query(8000)).await, None);
+    assert_eq!(ada.refusal("search", query(8001)).await, Some(Code::Invalid));
+}
+
+#[tokio::test]
+async fn unread_answers_use_up_their_own_users_memory_until_their_connections_end() {
+    let (cluster, _dir) = network(&["api.max_in_flight=8MiB"]).await;
+    let node = &cluster.nodes()[RELAYS[0]];
+    let (ada, eve) = (Person::new(node, "ada").await, Person::new(node, "eve").await);
+    let room = text(&eve.call("create", json!({ "name": "Garden" })).await["room"]);
+    for last in ["a", "b"] {
+        eve.say(&room, &("\u{1}".repeat(59_000) + last)).await;
+    }
+    let body = json!({ "room": room, "partial": true }).to_string();
+    let (token, length, mut links) = (&eve.token, body.len(), Vec::new());
+    let request = format!(
+        "POST /v1/chat/messages HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
+        Content-Length: {length}\r\n\r\n{body}"
+    );
+    while code(eve.try_once("me", json!({})).await) != Some(Code::Overloaded) {
+        assert!(links.len() < 100, "70 MB of answers count for nothing");
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(2048).unwrap();
+        let address = node.api.trim_start_matches("http://").parse().unwrap();
+        let mut link = socket.connect(address).await.unwrap();
+        link.write_all(request.as_bytes()).await.unwrap();
+        links.push(link);
+    }
+    ada.try_once("me", json!({})).await.unwrap();
+    drop(links);
+    assert_eq!(eve.texts(&room).await.len(), 2);
 }

@@ -115,7 +115,21 @@ pub struct Ticket {
     pub(crate) caller: Option<AccountId>,
 }
 
+/// What a topic belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    Account(AccountId),
+    Room(RoomId),
+}
+
 impl Ticket {
+    pub fn subject(&self) -> Subject {
+        match self.source {
+            Source::Inbox(account) | Source::Backup(account) => Subject::Account(account),
+            Source::Log(room) | Source::Messages(room, _) => Subject::Room(room),
+        }
+    }
+
     /// `None` if it is for an inbox or a backup.
     pub fn room(&self) -> Option<RoomId> {
         let (Source::Log(room) | Source::Messages(room, _)) = self.source else { return None };

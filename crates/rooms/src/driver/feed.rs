@@ -39,6 +39,8 @@ pub(super) struct Feed<E> {
     pub cursor: Option<String>,
     read: Option<(Ticket, Start)>,
     stream: Option<Ticket>,
+    /// It must be read to its end before it is followed again.
+    is_behind: bool,
     /// Of the last read that reached the end.
     whole: Option<Start>,
     /// The last failure, numbered among tickets and requests.
@@ -59,6 +61,7 @@ impl<E: Clone> Feed<E> {
             source,
             topic,
             unpaid: None,
+            is_behind: false,
             cursor,
             read,
             stream,
@@ -148,7 +151,7 @@ impl<E: Clone> Feed<E> {
             return;
         }
         match &self.cursor {
-            _ if self.whole.is_none() => self.begin(cx, None),
+            _ if self.whole.is_none() || self.is_behind => self.begin(cx, None),
             Some(after) if is_live && self.stream.is_none() => {
                 let ticket = *self.stream.insert(cx.ticket(self.source));
                 cx.push(Output::Follow { ticket, topic: self.topic.clone(), after: after.clone() });
@@ -199,7 +202,7 @@ impl<E: Clone> Feed<E> {
                 self.hold_up.take_if(|_| self.whole.is_none() && !more);
                 match more {
                     true => self.ask(cx, start),
-                    false => self.whole = Some(start),
+                    false => (self.whole, self.is_behind) = (Some(start), false),
                 }
                 messages
             }
@@ -229,6 +232,10 @@ impl<E: Clone> Feed<E> {
             self.hold_up = refusal;
             self.pause(cx);
         }
+    }
+
+    pub fn on_overrun(&mut self, ticket: Ticket) {
+        self.is_behind |= self.stream.take_if(|it| *it == ticket).is_some();
     }
 
     pub fn save(&self, cx: &mut Cx<E>) {

@@ -2,7 +2,7 @@
 //!
 //! One job at a time writes to the log, so each is planned on all that the last one did. Only joins share
 //! a turn, and then cross as they would through different nodes. Messages leave side by side, in the order
-//! in which they were asked for.
+//! in which they were asked for. Accounts take turns, however many jobs each has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -18,9 +18,9 @@ use super::space::{LINGER, Space};
 use super::{Accounts, Cx, FRESH};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
-use crate::record::{About, Ids, Post, Signed};
+use crate::record::{About, Byline, Ids, Post, Role, Signed};
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Room, Scope};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -164,7 +164,8 @@ impl<E> Job<E> {
         match self.task {
             Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
             Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
-                Some(Scope::Author(who))
+                let may_act = room.roster.person(self.account).role() >= Some(Role::Moderator);
+                may_act.then_some(Scope::Author(who))
             }
             Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
             Task::Act(Action::Send { key: Some(_), .. }) => {
@@ -202,23 +203,26 @@ impl<E: Clone> Space<E> {
         Ok(())
     }
 
-    pub fn on_listed(&mut self, ticket: Ticket, messages: Result<Vec<Message>, E>) {
+    pub fn on_listed<X>(
+        &mut self,
+        ticket: Ticket,
+        mut posts: impl Iterator<Item = Result<Byline, X>>,
+    ) -> Result<(), X> {
         let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it) if it == ticket);
-        let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
-        job.stage = match messages {
-            Ok(all) if job.is_waiting_send() => {
-                self.room.list_own(job.account, all.iter().map(|it| &it.post));
-                Stage::Waiting
-            }
-            Ok(all) => {
-                // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
-                let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
-                let posts = all.iter().map(|it| &it.post);
-                let posts = posts.filter(|post| takes_all || !self.room.defies_ban(post));
-                Stage::Listed(posts.map(|post| (post.id, post.author)).collect())
-            }
-            Err(error) => Stage::Over(Err(Error::Network(error))),
+        let Some(job) = self.jobs.iter_mut().find(awaits) else { return Ok(()) };
+        job.stage = if job.is_waiting_send() {
+            self.room.list_own(job.account);
+            posts.try_for_each(|post| post.map(|it| self.room.note_own(it)))?;
+            Stage::Waiting
+        } else {
+            // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
+            let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
+            let is_left_out = |post: &Byline| !takes_all && self.room.defies_ban(post);
+            let posts = posts.filter(|it| !it.as_ref().is_ok_and(is_left_out));
+            let posts = posts.map(|post| post.map(|it| (it.id, it.author)));
+            Stage::Listed(posts.collect::<Result<_, _>>()?)
         };
+        Ok(())
     }
 
     /// What this node has published counts here once it is acknowledged, like anything that is read.
@@ -275,6 +279,9 @@ impl<E: Clone> Space<E> {
             is_send_held |= job.is_waiting_send();
             turn.update(job);
         }
+        let has_had_turn = |job: &&Job<E>| matches!(job.stage, Stage::Over(_)) && job.has_turn();
+        let served: BTreeSet<_> = jobs.iter().filter(has_had_turn).map(|it| it.account).collect();
+        jobs.sort_by_key(|job| served.contains(&job.account));
         for job in jobs {
             match job {
                 Job { call, account, task, stage: Stage::Over(mut result), .. } => {

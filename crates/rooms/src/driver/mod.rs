@@ -18,14 +18,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use base::{Instant, Now, Stamp, codec};
+use base::{Instant, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
-pub use api::{Action, Blocked, Done, Output, Page, Request, Saved, Standing, Ticket};
+pub use api::{Action, Blocked, Done, Output, Page, Request, Saved, Standing, Subject, Ticket};
 
 use crate::crypto::{Rng, Secret};
+use crate::record::Byline;
 use crate::room::{Carrier, Part};
-use crate::{Account, AccountId, Address, Error, Kind, Link, Message, Network};
+use crate::{Account, AccountId, Address, Error, Kind, Link, Network};
 use crate::{Room, RoomId, Scope};
 use api::Source;
 use backups::Backup;
@@ -261,12 +262,12 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    /// Whether this node shows `message` to the room's members, but for those who ignore its author.
-    pub fn shows(&self, room: RoomId, message: &Message) -> bool {
-        self.spaces.get(&room).is_some_and(|space| space.room.shows(message))
-            && !self.blocked.accounts.contains(&message.post.author)
-            && !self.blocked.messages.contains(&message.post.id)
-            && !self.blocked.nodes.contains(&message.origin)
+    /// Whether this node shows `post` to the room's members, but for those who ignore its author.
+    pub fn shows(&self, room: RoomId, origin: NodeId, post: &Byline) -> bool {
+        self.spaces.get(&room).is_some_and(|space| space.room.shows(origin, post))
+            && !self.blocked.accounts.contains(&post.author)
+            && !self.blocked.messages.contains(&post.id)
+            && !self.blocked.nodes.contains(&origin)
     }
 
     /// Whether a read is under way that may bring messages from before those that have just come.
@@ -371,10 +372,14 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    pub fn on_listed(&mut self, ticket: Ticket, messages: Result<Vec<Message>, E>) {
-        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
-            space.on_listed(ticket, messages);
-        }
+    /// Returns the first failure among `posts`, after which the request gets no answer.
+    pub fn on_listed<X>(
+        &mut self,
+        ticket: Ticket,
+        posts: impl Iterator<Item = Result<Byline, X>>,
+    ) -> Result<(), X> {
+        let space = touch(&mut self.spaces, &mut self.touched, ticket.source);
+        space.map_or(Ok(()), |it| it.on_listed(ticket, posts))
     }
 
     pub fn on_page(&mut self, ticket: Ticket, page: Result<Page, E>) {
@@ -430,6 +435,12 @@ impl<E: Clone> Driver<E> {
         if let Some((feed, cx)) = self.feed(ticket.source) {
             feed.on_stream_end(cx, ticket, None);
         }
+    }
+
+    /// The same, if it came faster than the node took it in. Pages come only as they are asked for.
+    pub fn on_overrun(&mut self, ticket: Ticket) {
+        touch(&mut self.spaces, &mut self.touched, ticket.source);
+        self.feed(ticket.source).into_iter().for_each(|(feed, _)| feed.on_overrun(ticket));
     }
 
     /// The same, if the network has refused it.

@@ -83,7 +83,9 @@ impl<'a, E> Draft<'a, E> {
                 self.enter(&About::default())?
             }
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
-            Task::Verify(post) if self.room.could_send(post) => Outcome::Done(Done::Sent(post.id)),
+            Task::Verify(post) if self.room.could_send(&post.byline()) => {
+                Outcome::Done(Done::Sent(post.id))
+            }
             Task::Verify(_) => return Err(Error::Void),
             Task::Act(Action::Leave) if !is_in => {
                 // Their removal may yet be undone.
@@ -199,7 +201,7 @@ impl<'a, E> Draft<'a, E> {
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
             self.publish(&post, key.is_some());
-            let is_in_doubt = room.address.kind.is_public() && room.could_send(&post);
+            let is_in_doubt = room.address.kind.is_public() && room.could_send(&post.byline());
             self.unverified = is_in_doubt.then(|| post.clone().into());
         }
         if let Some(other) = room.address.other(self.account.id()) {
@@ -210,7 +212,7 @@ impl<'a, E> Draft<'a, E> {
 
     fn publish(&mut self, post: &Signed<Post>, is_keyed: bool) {
         let (room, keyed) = (self.room, is_keyed.then_some(post.id));
-        if room.is_deleted(post) || post.body.after != self.person(post.author).purges() {
+        if room.is_deleted(&post.byline()) || post.body.after != self.person(post.author).purges() {
             self.records.extend(room.verdicts_on(post).cloned());
         }
         let secret = room.keyring.current.as_ref();

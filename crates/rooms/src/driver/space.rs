@@ -130,7 +130,7 @@ impl<E: Clone> Space<E> {
                 if let Some(message) = &message {
                     self.room.note_copy(message, cx.now.wall);
                     if origin == cx.network.node {
-                        self.room.note_own(&message.post);
+                        self.room.note_own(message.post.byline());
                     }
                 }
                 cx.outputs.extend(message.map(|it| Output::Keep(id, Box::new(it))));

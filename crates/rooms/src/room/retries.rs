@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Room;
 use crate::AccountId;
-use crate::record::{Ids, Post, Signed};
+use crate::record::{Byline, Ids, Post, Signed};
 
 /// What an account has sent through this node before its purges were these.
 pub(super) struct EarlierPosts {
@@ -20,20 +20,16 @@ impl Room {
         self.earlier.get(&account).map_or(self.roster.accused.contains(&account), is_stale)
     }
 
-    pub(crate) fn list_own<'a>(
-        &mut self,
-        account: AccountId,
-        posts: impl Iterator<Item = &'a Signed<Post>>,
-    ) {
+    /// Each of its kept messages must be [noted](Self::note_own) next.
+    pub(crate) fn list_own(&mut self, account: AccountId) {
         let purges = self.roster.person(account).purges();
         self.earlier.insert(account, EarlierPosts { purges, ids: BTreeMap::new() });
-        posts.for_each(|post| self.note_own(post));
     }
 
-    /// This node has sent `post`.
-    pub(crate) fn note_own(&mut self, Signed { id, author, body, .. }: &Signed<Post>) {
-        if let Some(earlier) = self.earlier.get_mut(author).filter(|it| it.purges != body.after) {
-            earlier.ids.entry(body.after.clone()).or_default().insert(*id);
+    /// This node has sent that post.
+    pub(crate) fn note_own(&mut self, Byline { id, author, after }: Byline) {
+        if let Some(earlier) = self.earlier.get_mut(&author).filter(|it| it.purges != after) {
+            earlier.ids.entry(after).or_default().insert(id);
         }
     }
 

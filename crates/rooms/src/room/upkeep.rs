@@ -54,7 +54,7 @@ impl Room {
     pub(crate) fn note_copy(&mut self, Message { post, published, .. }: &Message, now: Stamp) {
         self.latest = self.latest.max(*published);
         let most = MAX_POSTDATED + self.retracted.len();
-        if self.is_deleted(post) || (*published > now && self.postdated.len() < most) {
+        if self.is_deleted(&post.byline()) || (*published > now && self.postdated.len() < most) {
             let (_, latest) = self.postdated.entry(post.id).or_insert((post.author, *published));
             *latest = *published.max(latest);
         }

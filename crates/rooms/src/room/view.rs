@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::{Carrier, Room};
-use crate::record::{About, Act, Change, Post, Presence, Role, Signed};
+use crate::record::{About, Act, Byline, Change, Post, Presence, Role, Signed};
 use crate::{AccountId, Kind, RecordId, RoomId};
 
 #[derive(Clone, Debug)]
@@ -144,23 +144,20 @@ impl Room {
         }
     }
 
-    pub fn shows(&self, message: &Message) -> bool {
-        self.hears(&message.origin)
-            && self.could_send(&message.post)
-            && !self.is_deleted(&message.post)
+    pub fn shows(&self, origin: NodeId, post: &Byline) -> bool {
+        self.hears(&origin) && self.could_send(post) && !self.is_deleted(post)
     }
 
-    pub(crate) fn could_send(&self, post: &Signed<Post>) -> bool {
+    pub(crate) fn could_send(&self, post: &Byline) -> bool {
         self.roster.person(post.author).could_send(post, self.role_to_send())
     }
 
     /// Whether its author knew of a ban that still holds. A removal that let it stay would show it.
-    pub(crate) fn defies_ban(&self, post: &Signed<Post>) -> bool {
-        !self.could_send(post)
-            && !self.roster.person(post.author).bans().is_disjoint(&post.body.after)
+    pub(crate) fn defies_ban(&self, post: &Byline) -> bool {
+        !self.could_send(post) && !self.roster.person(post.author).bans().is_disjoint(&post.after)
     }
 
-    pub(crate) fn is_deleted(&self, post: &Signed<Post>) -> bool {
+    pub(crate) fn is_deleted(&self, post: &Byline) -> bool {
         self.roster.deleted.contains(&post.id) || self.retracted.contains(&(post.author, post.id))
     }
 

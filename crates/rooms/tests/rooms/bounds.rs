@@ -145,3 +145,27 @@ fn the_retry_of_a_join_goes_on_with_what_the_last_try_has_read() {
     let answers = [(); 4].map(|()| world.ask(bob, Request::Join(link)));
     assert_eq!([&answers[0], &answers[3]], [&Err(Error::Stale), &Ok(Done::Joined(room))]);
 }
+
+#[test]
+fn a_members_queued_requests_keep_neither_a_join_nor_a_ban_waiting() {
+    let (mut world, [ada]) = World::of(["Ada"]);
+    let [eve, di] = ["Eve", "Di"].map(|name| world.add_account(ada.node, name));
+    let room = world.room(Kind::Private, &[ada, eve]);
+    let (link, own) = (world.link(ada, room), world.say(eve, room, "spam"));
+    for (who, request) in [(di, Request::Join(link)), (ada, Request::In(room, ban(eve)))] {
+        (0..200).for_each(|_| _ = world.start(eve, Request::In(room, Action::Delete(own))));
+        let start = world.now;
+        world.ask(who, request).unwrap();
+        assert!(world.now - start < 3 * SECOND, "{:?}", world.now - start);
+    }
+}
+
+#[test]
+fn a_plain_members_removal_or_promotion_is_refused_before_any_message_is_listed() {
+    let (mut world, all @ [_, eve]) = World::of(["Ada", "Eve"]);
+    let room = world.room(Kind::Public, &all);
+    for action in [remove(eve), appoint(eve, record::Role::Owner)] {
+        assert_eq!(world.try_to(eve, room, action), Err(Error::Role));
+    }
+    assert_eq!(world.nodes[eve.node].lists, 0);
+}

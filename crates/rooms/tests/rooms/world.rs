@@ -44,6 +44,7 @@ pub struct Node {
     /// How long its next publish waits before it leaves.
     pub stall: Duration,
     pub reads: usize,
+    pub lists: usize,
     pub mishap: Option<Mishap>,
 }
 
@@ -147,6 +148,7 @@ impl World {
             lag,
             stall: Duration::ZERO,
             reads,
+            lists: 0,
             mishap: None,
         });
         self.nodes.len() - 1
@@ -415,7 +417,8 @@ impl World {
     }
 
     fn carry_out(&mut self, index: usize, output: Output<&'static str>) {
-        let Node { driver, disk, lasting, kept, streams, reads, .. } = &mut self.nodes[index];
+        let Node { driver, disk, lasting, kept, streams, reads, lists, .. } =
+            &mut self.nodes[index];
         match output {
             Output::Publish { ticket, topic, payload, .. } => {
                 assert!(payload.len() <= base::MAX_PAYLOAD);
@@ -456,7 +459,8 @@ impl World {
             }
             Output::Save(Saved { key, value: None, .. }) => _ = disk.remove(&key),
             Output::Keep(room, message) => {
-                let (is_shown, sent_at) = (driver.shows(room, &message), message.sent_at);
+                let is_shown = driver.shows(room, message.origin, &message.post.byline());
+                let sent_at = message.sent_at;
                 let (first, _) =
                     kept.entry((room, message.post.id)).or_insert((*message, is_shown));
                 first.sent_at = first.sent_at.min(sent_at);
@@ -465,12 +469,14 @@ impl World {
                 for (_, it) in
                     kept.iter_mut().filter(|(key, it)| key.0 == room && covers(scope, &it.0))
                 {
-                    it.1 = driver.shows(room, &it.0);
+                    it.1 = driver.shows(room, it.0.origin, &it.0.post.byline());
                 }
             }
             Output::List(ticket, room, scope) => {
                 let listed = kept.iter().filter(|(key, it)| key.0 == room && covers(scope, &it.0));
-                driver.on_listed(ticket, Ok(listed.map(|(_, it)| it.0.clone()).collect()));
+                let listed = listed.map(|(_, it)| Ok::<_, ()>(it.0.post.byline()));
+                *lists += 1;
+                driver.on_listed(ticket, listed).unwrap();
             }
             Output::Expire(room, before) => {
                 kept.retain(|key, it| key.0 != room || it.0.sent_at >= before)

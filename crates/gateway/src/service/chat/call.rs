@@ -318,6 +318,20 @@ impl Call {
         base::codec::encoded_len(self) + if is_piece { 2 * rooms::file::MAX_PIECE } else { 0 }
     }
 
+    pub fn only_reads(&self) -> bool {
+        use Call::*;
+        matches!(
+            self,
+            Me {}
+                | Messages(_)
+                | Self::Search(_)
+                | Updates { .. }
+                | Members { .. }
+                | Download { .. }
+                | Preview { .. }
+        )
+    }
+
     /// Whether a `device` may make it. Which rooms it may name is checked as they are looked up.
     pub(super) fn check(&self, device: &Device) -> Result<(), Refusal> {
         use Call::*;

@@ -2,6 +2,7 @@
 //! service.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Now;
@@ -12,11 +13,15 @@ use super::registry::{self, Registry};
 use super::timeline::{self, Timeline};
 use super::uplink::Driver;
 
+const STALL: Duration = Duration::from_secs(5);
+
 /// What the engine has met since the node started.
 #[derive(Default)]
 pub struct Faults {
     /// Why it has failed, if it has committed nothing since.
     pub failure: Option<String>,
+    /// When its round began, unless it is waiting for work.
+    pub busy_since: Option<Instant>,
     /// Those in which it has come upon a damaged row while it ran.
     pub rooms: BTreeSet<RoomId>,
     /// What has been logged, by the names of the files.
@@ -39,6 +44,10 @@ impl Faults {
 
     pub fn warning(&self) -> Option<String> {
         let Some(failure) = &self.failure else {
+            if let Some(stall) = self.busy_since.map(|it| it.elapsed()).filter(|it| *it > STALL) {
+                let seconds = stall.as_secs();
+                return Some(format!("rooms have stood still for {seconds} s; check disk and CPU"));
+            }
             let (file, _) = self.rows.first()?;
             return Some(format!("{file} has a damaged row; the log says what to do"));
         };
@@ -67,4 +76,16 @@ pub fn open_driver(
     }
     driver.damaged().iter().for_each(|room| timeline.set_aside(*room));
     Ok(driver)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_round_is_a_warning() {
+        let after = |time| Faults { busy_since: Some(Instant::now() - time), ..Faults::default() };
+        assert_eq!(after(Duration::ZERO).warning(), None);
+        assert!(after(2 * STALL).warning().unwrap().starts_with("rooms have stood still"));
+    }
 }

@@ -14,11 +14,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, Params, Row};
+use rusqlite::{Connection, OpenFlags, Params, Row};
 
 use image::Image;
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 pub struct Database {
     pub path: PathBuf,
@@ -55,6 +55,24 @@ impl Database {
                 Self::prepare(path, memory, schema, image::FORMAT, Some(image))
             })
             .with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// What an open file has had committed, to read. Every so many `steps`, a query fails if it `is_over`.
+    pub fn open_snapshot(
+        path: &Path,
+        steps: i32,
+        is_over: impl FnMut() -> bool + Send + 'static,
+    ) -> Result<Self> {
+        let open = || {
+            let mut connection =
+                Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+            connection.execute_batch("BEGIN")?;
+            connection.progress_handler(steps, Some(is_over))?;
+            let (image, begin, damage) = Default::default();
+            anyhow::Ok(Self { path: path.into(), connection, image, begin, damage })
+        };
+        open().with_context(|| format!("cannot open {}", path.display()))
     }
 
     fn prepare(
@@ -178,6 +196,14 @@ impl Database {
         read: impl Fn(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
         self.naming(|| self.connection.prepare_cached(sql)?.query_and_then(params, read)?.collect())
+    }
+
+    /// Fills `start` from a longer value. A query would load all of that.
+    pub fn read_start(&self, table: &str, column: &str, row: i64, start: &mut [u8]) -> Result<()> {
+        self.naming(|| {
+            let value = self.connection.blob_open("main", table, column, row, true)?;
+            Ok(value.read_at_exact(start, 0)?)
+        })
     }
 
     /// All but the rows of `table` that `read` cannot decode, which are noted.

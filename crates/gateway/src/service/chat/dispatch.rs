@@ -46,6 +46,7 @@ pub enum Failure {
 enum Step {
     Answer(Value),
     Ask(Request),
+    Search(super::searches::Plan),
 }
 
 impl From<Refusal> for Failure {
@@ -87,7 +88,6 @@ pub fn no_sign_up() -> Refusal {
 
 impl Engine {
     pub(super) fn dispatch(&mut self, Errand { user, call, reply }: Errand) -> anyhow::Result<()> {
-        // Its client has been told that it failed, or has left.
         if reply.is_closed() {
             return Ok(());
         }
@@ -108,6 +108,10 @@ impl Engine {
         let (request, is_deferred) = match self.step(&asker, call.clone()) {
             Ok(Step::Ask(request)) => (request, false),
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
+            Ok(Step::Search(plan)) => {
+                self.searches.add(asker, plan, reply);
+                return Ok(());
+            }
             Err(Failure::Missing(read, _)) if !is_fresh => (*read, true),
             Err(failure) => return self.answer(reply, Err(failure)),
         };
@@ -192,7 +196,7 @@ impl Engine {
         result.map(|it| json!(it))
     }
 
-    fn answer(&mut self, reply: Reply, result: Result<Value, Failure>) -> anyhow::Result<()> {
+    pub fn answer(&mut self, reply: Reply, result: Result<Value, Failure>) -> anyhow::Result<()> {
         let result = match result {
             Ok(value) => Ok(value),
             Err(Failure::Refused(refusal) | Failure::Missing(_, refusal)) => Err(refusal),
@@ -314,9 +318,7 @@ impl Engine {
                 let room = self.find_room(asker, &query.room)?;
                 return answer(self.timed(asker, |it| it.page(asker, room, &query))?);
             }
-            Call::Search(search) => {
-                return answer(self.timed(asker, |it| it.search(asker, &search))?);
-            }
+            Call::Search(search) => return Ok(Step::Search(self.plan_search(asker, &search)?)),
             Call::MarkRead { room, message } => {
                 let room = self.find_room(asker, &room)?;
                 return answer(json!(self.mark_read(asker, room, message.as_deref())?));
@@ -333,15 +335,9 @@ impl Engine {
                 );
             }
             Call::AddDevice { name, read_only, rooms, expires_in } => {
-                let ids =
-                    |names: Vec<String>| names.iter().map(|it| self.find_room(asker, it)).collect();
+                let rooms = rooms.map(|names| self.find_rooms(asker, &names)).transpose()?;
                 let expires = expires_in.map(|life| clock::wall_clock() + life);
-                return answer(json!(Device {
-                    name,
-                    read_only,
-                    rooms: rooms.map(ids).transpose()?,
-                    expires
-                }));
+                return answer(json!(Device { name, read_only, rooms, expires }));
             }
 
             Call::Create { kind: Some(Kind::Direct), .. } => {

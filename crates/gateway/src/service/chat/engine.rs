@@ -1,9 +1,9 @@
 //! The thread that owns the driver and its databases.
 //!
-//! Each round takes what has come, carries out what the driver then asks, commits, and only then
+//! Each round takes some of what has come, carries out what the driver then asks, commits, and only then
 //! answers. If the disk fails, all that is in memory is dropped and loaded again.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -20,12 +20,14 @@ use tokio::time::{Instant, timeout_at};
 use super::dispatch::Pending;
 use super::notifications::Notifier;
 use super::registry::{Owner, Registry};
+use super::searches::Searches;
 use super::shares::Shares;
 use super::timeline::{Damaged, Timeline};
+use super::turns::Turns;
 use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
+use super::work::{Party, Work};
 use super::{Errand, Reply, damage};
-use crate::service::mailbox::Mail;
 use crate::service::{Service, User, clock};
 
 /// How often revocations, blocks and the driver's timers are looked at.
@@ -33,18 +35,16 @@ const TICK: Duration = Duration::from_millis(500);
 /// The pause after a failure of the disk.
 const REST: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(600);
-const ERRANDS_A_ROUND: usize = 256;
-/// A round takes in one page of more messages than this, so that calls are answered while rooms are read.
-const SMALL_PAGE: usize = 16;
 
 pub struct Engine {
     pub service: Arc<Service>,
     pub driver: Driver,
     pub registry: Registry,
+    /// They end before the timeline closes its file.
+    pub searches: Searches,
     pub timeline: Timeline,
     pub uplink: Uplink,
-    /// The large pages that await their rounds, by the numbers of their calls.
-    pages: VecDeque<(u64, mesh::Reply)>,
+    pub turns: Turns<Party, Work>,
     /// Each with its user, once that has been looked up.
     owners: HashMap<AccountId, (Owner, Option<Arc<User>>)>,
     /// By the keys of their users.
@@ -94,7 +94,7 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
             let retry_at = Instant::now() + REST;
             while let Ok(errand) = timeout_at(retry_at, errands.recv()).await {
                 let Some(Errand { reply, .. }) = errand else { return };
-                _ = reply.send(Err(refusal.clone()));
+                reply.send(Err(refusal.clone()));
             }
         }
     };
@@ -128,7 +128,8 @@ impl Engine {
             service,
             registry,
             timeline,
-            pages: VecDeque::new(),
+            turns: Turns::new(),
+            searches: Searches::new(),
             owners: HashMap::new(),
             accounts: HashMap::new(),
             unserved: BTreeSet::new(),
@@ -206,31 +207,31 @@ impl Engine {
 
     async fn run(mut self, errands: &mut UnboundedReceiver<Errand>) -> Result<()> {
         let (mut next_tick, mut batch) = (Instant::now(), Vec::new());
+        let mailbox = self.uplink.line.mailbox.clone();
         loop {
+            self.service.chat.faults.lock().busy_since = Some(std::time::Instant::now());
             if Instant::now() >= next_tick {
                 next_tick = Instant::now() + TICK;
                 self.tick()?;
             }
-            // Calls see all that follows from what has come.
             self.drain()?;
-            batch.drain(..).try_for_each(|errand| self.dispatch(errand))?;
-            self.drain()?;
+            mailbox.try_take().transpose()?.into_iter().for_each(|mail| self.take_mail(mail));
+            batch.extend((0..errands.len()).map_while(|_| errands.try_recv().ok()));
+            batch.drain(..).for_each(|errand| self.take_errand(errand));
+            self.work_a_round()?;
             self.commit()?;
-            if let Some((number, page)) = self.pages.pop_front() {
-                self.on_reply(number, page);
-                self.drain()?;
-                self.commit()?;
-            }
+            self.start_searches()?;
             self.notify()?;
-            let mailbox = self.uplink.line.mailbox.clone();
+            self.service.chat.faults.lock().busy_since = None;
             tokio::select! {
-                mail = mailbox.take() => self.read(mail?),
-                count = errands.recv_many(&mut batch, ERRANDS_A_ROUND) => if count == 0 {
+                mail = mailbox.take() => self.take_mail(mail?),
+                count = errands.recv_many(&mut batch, 1) => if count == 0 {
                     return Ok(());
                 },
+                ended = self.searches.next_end() => self.end_search(ended)?,
                 () = tokio::time::sleep_until(next_tick) => {}
                 () = self.notifier.schedule.wait() => {}
-                () = tokio::task::yield_now(), if !self.pages.is_empty() => {}
+                () = tokio::task::yield_now(), if self.has_work() => {}
             }
         }
     }
@@ -294,18 +295,7 @@ impl Engine {
         Ok(())
     }
 
-    fn read(&mut self, mail: Mail) {
-        for (number, reply) in mail.replies() {
-            match &reply {
-                mesh::Reply::Page(Ok(page)) if page.messages.len() > SMALL_PAGE => {
-                    self.pages.push_back((number, reply));
-                }
-                _ => self.on_reply(number, reply),
-            }
-        }
-    }
-
-    fn on_reply(&mut self, number: u64, reply: mesh::Reply) {
+    pub fn on_reply(&mut self, number: u64, reply: mesh::Reply) {
         let readers = self.uplink.ticket(number).map(|it| self.readers(it)).unwrap_or_default();
         self.uplink.on_reply(&mut self.driver, number, &readers, reply);
     }
@@ -329,7 +319,7 @@ impl Engine {
         })
     }
 
-    fn drain(&mut self) -> Result<()> {
+    pub fn drain(&mut self) -> Result<()> {
         loop {
             let mut outputs = self.driver.poll(clock::now());
             outputs.extend(self.uplink.changed.drain(..).map(Output::RoomChanged));
@@ -395,7 +385,7 @@ impl Engine {
             Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
             Output::Save(row) => self.timeline.database.save(row)?,
             Output::Keep(room, message) => {
-                let is_shown = self.driver.shows(room, &message);
+                let is_shown = self.driver.shows(room, message.origin, &message.post.byline());
                 let is_told = self.is_told(room, &message, is_shown);
                 self.timeline.keep(room, *message, is_shown, is_told)?;
             }
@@ -409,10 +399,12 @@ impl Engine {
                 }
             }
             Output::Review(room, scope) => {
-                self.timeline.review(room, scope, |it| self.driver.shows(room, it))?;
+                self.timeline
+                    .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;
             }
             Output::List(ticket, room, scope) => {
-                self.driver.on_listed(ticket, Ok(self.timeline.list(room, scope)?));
+                let posts = self.timeline.list(room, scope)?;
+                self.driver.on_listed(ticket, posts.map(|listed| listed.map(|it| it.post)))?;
             }
             Output::Expire(room, before) => self.timeline.expire(room, before)?,
             Output::RoomChanged(room) => {
@@ -446,7 +438,7 @@ impl Engine {
         self.timeline.commit()?;
         self.uplink.release();
         self.service.chat.faults.lock().failure = None;
-        self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer));
+        self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
         while let Some(room) = self.timeline.news.pop_first() {
             self.accounts_with_news.extend(self.driver.joined(room));
         }

@@ -7,6 +7,8 @@
 //! |---|---|
 //! | `call`, `answer`, `words` | what users ask, and what they are told |
 //! | `engine` | the thread: feeds the driver, and carries out what that asks |
+//! | `work`, `turns` | what waits for that thread, and whose turn it is |
+//! | `searches`, `reply` | the threads that search; the memory of answers |
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
 //! | `notifications` | Web Push and webhooks |
@@ -32,14 +34,18 @@ mod pages;
 mod posting;
 mod queries;
 mod registry;
+mod reply;
+mod searches;
 mod shares;
 mod timeline;
+mod turns;
 mod unread;
 mod updates;
 mod uplink;
 mod view;
 mod window;
 mod words;
+mod work;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -51,7 +57,7 @@ use client::{Code, Refusal};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 pub use call::Call;
 pub use names::{find, handle};
@@ -64,6 +70,7 @@ use super::{DEADLINE, Lease, Service, Session, User, Users, clock, invalid, too_
 use crate::{Config, Host, Notifications, Token};
 use answer::Updates;
 use notifications::Target;
+use reply::Reply;
 use window::Window;
 
 /// The longest that `updates` waits for news.
@@ -87,13 +94,11 @@ pub struct Chat {
 }
 
 /// A call on its way to the engine. Only a sign-up has no user.
-struct Errand {
+pub struct Errand {
     user: Option<Arc<User>>,
     call: Call,
     reply: Reply,
 }
-
-type Reply = oneshot::Sender<Result<Value, Refusal>>;
 
 impl Chat {
     pub(super) fn new(config: &Config, host: &Host) -> Self {
@@ -171,13 +176,14 @@ impl Service {
         user: Option<Arc<User>>,
         call: Call,
     ) -> Result<Value, Refusal> {
-        let (reply, answer) = oneshot::channel();
+        let (reply, answer) = Reply::new(user.clone(), &call);
         _ = self.errands().send(Errand { user, call, reply });
         tokio::time::timeout(DEADLINE, answer)
             .await
             .ok()
             .and_then(Result::ok)
             .ok_or_else(too_late)?
+            .0
     }
 
     /// Runs `work` where waiting for the disk holds up no connection.
@@ -269,6 +275,13 @@ impl Caller {
         let busy =
             || self.service.shed(Code::Overloaded, "this user has too many unanswered calls");
         self.user.in_flight.take(bytes).ok_or_else(busy)
+    }
+
+    /// Counts an answer that has been given, until it is written.
+    pub fn hold(&self, bytes: usize) -> Lease {
+        let mut memory = self.user.in_flight.lease();
+        memory.settle(bytes);
+        memory
     }
 
     /// A call that a protocol makes for its own needs.

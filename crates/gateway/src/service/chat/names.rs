@@ -8,7 +8,7 @@ use client::{Code, Refusal};
 use rooms::file::Piece;
 use rooms::text::Mention;
 use rooms::text::SHORT_ID as SHORT;
-use rooms::{AccountId, Action, Error, RecordId, Request, RoomId};
+use rooms::{AccountId, Action, Error, MAX_ROOMS, RecordId, Request, RoomId};
 
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
@@ -142,9 +142,20 @@ impl Engine {
 
     pub fn find_room(&self, asker: &Asker, name: &str) -> Result<RoomId, Refusal> {
         let name = link(name).map_or(name, |(room, _)| room);
-        let whole = name.parse().ok().filter(|id| self.rooms_of(asker).any(|it| it == *id));
-        let found = whole.map_or_else(|| find("room", name, self.rooms_of(asker)), Ok);
-        found.or_else(|refusal| self.check_caught_up(asker).and(Err(refusal)))
+        let least = format!("{:0<32}", digits(name)).parse::<RoomId>();
+        let next = least.into_iter().flat_map(|it| self.account(asker).rooms.range(it..));
+        let next = next.map(|(id, _)| *id).filter(|it| asker.sees(*it)).take(2);
+        find("room", name, next).or_else(|refusal| self.check_caught_up(asker).and(Err(refusal)))
+    }
+
+    /// Each once.
+    pub fn find_rooms(&self, asker: &Asker, names: &[String]) -> Result<Vec<RoomId>, Refusal> {
+        if names.len() > MAX_ROOMS {
+            return Err(invalid(format!("name at most {MAX_ROOMS} rooms")));
+        }
+        let mut seen = BTreeSet::new();
+        let rooms = names.iter().map(|name| self.find_room(asker, name));
+        rooms.filter(|room| room.as_ref().map_or(true, |id| seen.insert(*id))).collect()
     }
 
     /// For an answer that rests on the account's being in no other room.

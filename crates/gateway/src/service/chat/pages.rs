@@ -1,21 +1,19 @@
-//! Pages of a room, and of a search.
+//! Pages of a room.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use client::Refusal;
-use rooms::{Error, RoomId, Standing};
+use rooms::{Error, RoomId};
 
-use super::answer::{Found, Message, Page};
-use super::call::{PageQuery, Search};
+use super::answer::{Message, Page};
+use super::call::PageQuery;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::{Direction, Query};
+use super::timeline::{Direction, Kept, Places};
 use super::view::{MAX_BYTES, size};
 use crate::service::invalid;
 
 const USUAL_PAGE: usize = 50;
-const MAX_WORDS: usize = 32;
 
 impl Engine {
     pub fn page(&self, asker: &Asker, room: RoomId, query: &PageQuery) -> Result<Page, Failure> {
@@ -75,85 +73,39 @@ impl Engine {
             found.extend((!ignored.contains(&author)).then_some((position, room)));
             found.len() <= limit
         })?;
-        self.fetch(asker, &found, limit, bytes)
+        let (messages, rest) = self.fetch(asker, &found, limit, bytes, |_| Ok(true))?;
+        Ok((messages, rest > 0))
     }
 
-    /// Also returns whether any was left out.
-    fn fetch(
+    /// The first of those that are shown and that `stays` takes. Also returns how many it has not come to.
+    pub fn fetch(
         &self,
         asker: &Asker,
-        found: &[(u64, RoomId)],
+        found: &Places,
         limit: usize,
         most_bytes: usize,
-    ) -> Result<(Vec<Message>, bool), Failure> {
-        let (mut messages, mut bytes) = (Vec::new(), 0);
+        stays: impl Fn(&Kept) -> anyhow::Result<bool>,
+    ) -> Result<(Vec<Message>, usize), Failure> {
+        let (mut messages, mut bytes, mut rest) = (Vec::new(), 0, found.len());
         for (position, room) in found.iter().take(limit) {
             if bytes >= most_bytes {
                 break;
             }
-            let message = self.view(asker, &self.timeline.at(*room, *position)?)?;
-            bytes += size(&message);
-            messages.push(message);
+            rest -= 1;
+            if let Some(kept) = self.timeline.shown_at(*room, *position)?
+                && stays(&kept)?
+            {
+                let message = self.view(asker, &kept)?;
+                bytes += size(&message);
+                messages.push(message);
+            }
         }
         asker.charge(bytes);
-        let has_more = messages.len() < found.len();
-        Ok((messages, has_more))
-    }
-
-    pub fn search(&self, asker: &Asker, search: &Search) -> Result<Found, Failure> {
-        asker.may_read()?;
-        let (account, limit) = (self.account(asker), page_limit(search.limit)?);
-        let mut query = Query::parse(search.text.as_deref().unwrap_or_default());
-        query.author = search.from.as_ref().map(|it| self.find_account(asker, it)).transpose()?;
-        if search.mentions {
-            query.mentions = self.answers_to(asker);
-        }
-        if query.is_empty() || query.words() > MAX_WORDS {
-            return Err(invalid(format!(
-                "search for 1 to {MAX_WORDS} words, a person or your mentions"
-            ))
-            .into());
-        }
-        let mut rooms: Vec<_> = match &search.room {
-            Some(name) => vec![self.driver.room(asker.account, self.find_room(asker, name)?)?.id],
-            None => self.open_rooms(asker).collect(),
-        };
-        let is_unknown =
-            |room| self.driver.standing(asker.account, room) == Some(Standing::Unknown);
-        let is_list_whole = !account.is_catching_up && !self.rooms_of(asker).any(is_unknown);
-        let complete = (is_list_whole || search.room.is_some())
-            && rooms.iter().all(|room| self.is_live(*room));
-        rooms.sort_by_key(|room| Reverse(self.timeline.room(*room).end));
-
-        // One more than the page holds shows that there are more.
-        let mut found = Vec::<(u64, RoomId)>::new();
-        for room in rooms {
-            let (floor, before) = (found.get(limit).map_or(0, |it| it.0), found.len());
-            if self.timeline.room(room).end < floor {
-                break;
-            }
-            let positions = floor..search.before.unwrap_or(u64::MAX);
-            self.timeline.search(room, &query, positions, |position, author| {
-                let is_hidden = account.ignored.contains(&author)
-                    || (search.mentions && author == asker.account);
-                found.extend((!is_hidden).then_some((position, room)));
-                found.len() - before <= limit
-            })?;
-            found.sort_by_key(|it| Reverse(it.0));
-            found.truncate(limit + 1);
-        }
-        let (messages, has_more) = self.fetch(asker, &found, limit, MAX_BYTES)?;
-        let older = messages.last().filter(|_| has_more).map(|it| it.position);
-        Ok(Found { messages, older, complete })
-    }
-
-    /// Whether the node has read the room, and knows of nothing that holds up what is new there.
-    fn is_live(&self, room: RoomId) -> bool {
-        self.driver.has_read(room) && self.hold_up(room).is_none()
+        Ok((messages, rest))
     }
 }
 
-fn page_limit(limit: Option<usize>) -> Result<usize, Refusal> {
+pub fn page_limit(limit: Option<usize>) -> Result<usize, Refusal> {
     let limit = Some(limit.unwrap_or(USUAL_PAGE)).filter(|it| (1..=mesh::MAX_PAGE).contains(it));
     limit.ok_or_else(|| invalid(format!("limit must be from 1 to {}", mesh::MAX_PAGE)))
 }

@@ -23,6 +23,11 @@ impl Asker {
         self.user.device.as_ref().is_none_or(|it| it.rooms.is_none())
     }
 
+    pub fn sees(&self, room: RoomId) -> bool {
+        let allowed = self.user.device.as_ref().and_then(|it| it.rooms.as_ref());
+        allowed.is_none_or(|all| all.contains(&room))
+    }
+
     pub fn is_limited(&self) -> bool {
         self.user.device.as_ref().is_some_and(|it| it.is_limited())
     }
@@ -39,12 +44,7 @@ impl Engine {
 
     /// Those on the account's list that its token may use.
     pub fn rooms_of(&self, asker: &Asker) -> impl Iterator<Item = RoomId> {
-        let allowed = asker.user.device.as_ref().and_then(|device| device.rooms.as_ref());
-        self.account(asker)
-            .rooms
-            .keys()
-            .copied()
-            .filter(move |it| allowed.is_none_or(|all| all.contains(it)))
+        self.account(asker).rooms.keys().copied().filter(|it| asker.sees(*it))
     }
 
     /// Those of them that it has not been removed from.

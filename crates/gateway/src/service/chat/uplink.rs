@@ -1,6 +1,6 @@
 //! Carries the driver's publishes, reads and streams to the core, and charges users for them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use crate::service::{Service, User, clock, refused};
 
 pub type Driver = rooms::Driver<Refusal>;
 
-/// The engine starts again from its cursors if it falls this far behind its streams.
+/// The engine starts again from its cursors if its streams bring so much during one round.
 const MAX_BACKLOG: usize = 128 << 20;
 const MAX_READS: usize = 64;
 const MAX_PAGE_BYTES: usize = 512 << 10;
@@ -38,6 +38,8 @@ pub struct Uplink {
     /// for it, and nobody for the thousands before.
     waiting: Vec<(u64, Command)>,
     reading: usize,
+    /// The streams that have been ended, while what they had brought still waits.
+    cut: HashSet<u64>,
     /// Why streams are held up, by their rooms and numbers.
     interrupted: BTreeMap<(RoomId, u64), base::Refusal>,
     /// The rooms for which that has changed.
@@ -98,6 +100,7 @@ impl Uplink {
             publishes,
             waiting,
             reading,
+            cut: HashSet::new(),
             interrupted,
             changed,
             retention,
@@ -200,8 +203,25 @@ impl Uplink {
 
     pub fn unfollow(&mut self, ticket: Ticket) {
         self.interrupt(ticket, None);
-        if self.calls.remove(&ticket.number).is_some() {
+        if self.calls.remove(&ticket.number).is_some() && !self.cut.remove(&ticket.number) {
             self.submit(ticket.number, Command::Unsubscribe);
+        }
+    }
+
+    /// Ends a stream, of which the driver has yet to hear.
+    pub fn cut(&mut self, number: u64) {
+        self.cut.insert(number);
+        self.submit(number, Command::Unsubscribe);
+    }
+
+    pub fn is_cut(&self, number: u64) -> bool {
+        self.cut.contains(&number)
+    }
+
+    pub fn end_cut(&mut self, driver: &mut Driver, number: u64) {
+        if let Some(ticket) = self.ticket(number) {
+            self.unfollow(ticket);
+            driver.on_overrun(ticket);
         }
     }
 

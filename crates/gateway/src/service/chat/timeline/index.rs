@@ -4,6 +4,7 @@
 //! common a word is there.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -11,16 +12,35 @@ use rooms::text::{self, Mention};
 use rooms::{AccountId, RoomId};
 
 use super::reading::place;
-use super::{Kept, Timeline, integer};
+use super::{Kept, Timeline, integer, number};
 
 /// A shorter word is not taken for the start of others.
 const MIN_PREFIX: usize = 3;
+/// A longer text is indexed later, unless its room has no such, and the round has indexed less than so
+/// many bytes of them. Keeping a message then takes little time, so a flood delays no ban.
+const SHORT: usize = 1 << 10;
+const LONG_A_ROUND: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The bytes of long texts since the last commit.
+    pub long: usize,
+    /// Rooms take turns at what was left for later.
+    last: Option<RoomId>,
+}
+
+/// Words in a row.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Phrase {
+    pub words: Vec<String>,
+    /// The last may be only the start of one.
+    pub is_prefix: bool,
+}
 
 /// What a message must have: all of these.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Query {
-    /// Words in a row, each with whether its last may be only the start of one.
-    phrases: Vec<(Vec<String>, bool)>,
+    pub(super) phrases: Vec<Phrase>,
     pub author: Option<AccountId>,
     /// Any one will do, unless there are none.
     pub mentions: BTreeSet<Mention>,
@@ -32,14 +52,14 @@ impl Query {
         let mut phrases = Vec::new();
         for (index, part) in text.split(['"', '“', '”']).enumerate() {
             match index % 2 {
-                1 => phrases.push((text::words(part), false)),
+                1 => phrases.push(Phrase { words: text::words(part), is_prefix: false }),
                 _ => phrases.extend(part.split_whitespace().map(text::words).map(|words| {
                     let is_prefix = words.last().is_some_and(|it| it.chars().count() >= MIN_PREFIX);
-                    (words, is_prefix)
+                    Phrase { words, is_prefix }
                 })),
             }
         }
-        phrases.retain(|(words, _)| !words.is_empty());
+        phrases.retain(|it| !it.words.is_empty());
         Self { phrases, ..Self::default() }
     }
 
@@ -49,7 +69,7 @@ impl Query {
 
     /// Four of one character count as one, since a script without spaces has only such.
     pub fn words(&self) -> usize {
-        let all = self.phrases.iter().flat_map(|(words, _)| words);
+        let all = self.phrases.iter().flat_map(|it| &it.words);
         all.map(|it| if it.chars().count() == 1 { 1 } else { 4 }).sum::<usize>().div_ceil(4)
     }
 
@@ -59,10 +79,11 @@ impl Query {
 
     /// No term has a character that FTS5 would read as syntax.
     fn expression(&self, room: i64) -> String {
-        let phrases = self.phrases.iter().map(|(words, is_prefix)| {
-            let terms: Vec<_> = words.iter().map(|it| word(room, it)).collect();
-            format!("\"{}\"{}", terms.join(" "), if *is_prefix { "*" } else { "" })
-        });
+        let phrases =
+            BTreeSet::from_iter(&self.phrases).into_iter().map(|Phrase { words, is_prefix }| {
+                let terms: Vec<_> = words.iter().map(|it| word(room, it)).collect();
+                format!("\"{}\"{}", terms.join(" "), if *is_prefix { "*" } else { "" })
+            });
         let any: Vec<_> = self.mentions.iter().map(|it| mention(room, it)).collect();
         let any = (!any.is_empty()).then(|| format!("({})", any.join(" OR ")));
         let all: Vec<_> =
@@ -73,22 +94,64 @@ impl Query {
 
 impl Timeline {
     /// Makes the index agree with a message that has its position.
-    pub(super) fn index(&self, kept: &Kept) -> Result<()> {
-        let (room, post) = (self.room(kept.room).key, &kept.message.post);
+    pub(super) fn index(&mut self, kept: &Kept) -> Result<()> {
         let position = kept.position.map(integer);
         if !kept.is_shown {
             return self.database.write("DELETE FROM words WHERE rowid = ?", [position]).map(drop);
         }
         let text = self.text(kept)?.0.unwrap_or_default();
-        let (mut words, mentions) = (text::words(&text), text::mentions(&post.body.content, &text));
-        words.extend(post.body.content.file().into_iter().flat_map(|it| text::words(&it.name)));
+        if text.len() > SHORT {
+            self.indexing.long += text.len();
+            if self.indexing.long > LONG_A_ROUND || self.unindexed.contains(&kept.room) {
+                self.unindexed.insert(kept.room);
+                let row = (self.room(kept.room).key, position);
+                self.database.write("REPLACE INTO unindexed VALUES (?, ?)", row)?;
+                return self.write_terms(kept, &text, &[]);
+            }
+        }
+        self.write_terms(kept, &text, &words(kept, &text))
+    }
+
+    /// Indexes one message that was left for later. Returns whether there may be more.
+    pub fn index_next(&mut self) -> Result<bool> {
+        let rest = (self.indexing.last.map_or(Unbounded, Excluded), Unbounded);
+        self.indexing.last = self.unindexed.range(rest).next().or(self.unindexed.first()).copied();
+        let Some(room) = self.indexing.last else { return Ok(false) };
+        let key = self.room(room).key;
+        let sql = "SELECT position FROM unindexed WHERE room = ? ORDER BY position DESC LIMIT 2";
+        let next = self.rows(room).all(sql, [key], |row| number(row, 0))?;
+        if next.len() < 2 {
+            self.unindexed.remove(&room);
+        }
+        let Some(&position) = next.first() else { return Ok(true) };
+        let sql = "DELETE FROM unindexed WHERE room = ? AND position = ?";
+        self.database.write(sql, [key, integer(position)])?;
+        if let Some(kept) = self.shown_at(room, position)?.filter(Kept::is_placed) {
+            let text = self.text(&kept)?.0.unwrap_or_default();
+            self.write_terms(&kept, &text, &words(&kept, &text))?;
+        }
+        Ok(true)
+    }
+
+    fn write_terms(&self, kept: &Kept, text: &str, words: &[String]) -> Result<()> {
+        let (room, post) = (self.room(kept.room).key, &kept.message.post);
+        let mentions = text::mentions(&post.body.content, text);
         let terms = words
             .iter()
             .map(|it| word(room, it))
             .chain(mentions.iter().map(|it| mention(room, it)));
         let terms: Vec<_> = terms.chain([author(room, post.author)]).collect();
-        let row = (position, terms.join(" "));
+        let row = (kept.position.map(integer), terms.join(" "));
         self.database.write("REPLACE INTO words (rowid, terms) VALUES (?, ?)", row).map(drop)
+    }
+
+    /// Whether the message has the words that `query` asks for, as the index would say.
+    pub fn has_phrases(&self, kept: &Kept, query: &Query) -> Result<bool> {
+        let text = self.text(kept)?.0.unwrap_or_default();
+        let all = format!(" {} ", words(kept, &text).join(" "));
+        Ok(query.phrases.iter().all(|Phrase { words, is_prefix }| {
+            all.contains(&format!(" {}{}", words.join(" "), if *is_prefix { "" } else { " " }))
+        }))
     }
 
     /// As [`walk`](Self::walk) towards the older, but only those that match a `query` which is not empty.
@@ -107,6 +170,11 @@ impl Timeline {
         let values = (query.expression(key), integer(positions.start), integer(positions.end), key);
         self.rows(room).scan(sql, values, |row| place(row).map(|(at, author)| take(at, author)))
     }
+}
+
+fn words(kept: &Kept, text: &str) -> Vec<String> {
+    let file = kept.message.post.body.content.file().map(|it| &*it.name);
+    [text].into_iter().chain(file).flat_map(text::words).collect()
 }
 
 fn word(room: i64, word: &str) -> String {

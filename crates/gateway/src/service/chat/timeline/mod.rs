@@ -12,6 +12,7 @@
 
 mod arrivals;
 mod index;
+mod lookup;
 mod marks;
 mod reading;
 mod rows;
@@ -27,6 +28,7 @@ use rooms::{Message, RoomId};
 use rusqlite::Row;
 
 pub use index::Query;
+pub use lookup::{Lookup, Places};
 pub use reading::Direction;
 pub use rows::Damaged;
 
@@ -68,6 +70,9 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS standing ON posts (room, target, emoji, author) WHERE stands = 1;
     CREATE VIRTUAL TABLE IF NOT EXISTS words
         USING fts5(terms, content = '', contentless_delete = 1, tokenize = 'ascii');
+    CREATE TABLE IF NOT EXISTS unindexed (
+        room INTEGER, position INTEGER, PRIMARY KEY (room, position)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS tries (
         room INTEGER, id BLOB, sent_at INTEGER NOT NULL, PRIMARY KEY (room, id)
     ) WITHOUT ROWID;
@@ -122,6 +127,9 @@ pub struct Timeline {
     pub born: u64,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
+    /// Those with messages whose words the index lacks.
+    pub unindexed: BTreeSet<RoomId>,
+    indexing: index::Progress,
     /// Those that have given out a number, until the engine has told their members.
     pub news: BTreeSet<RoomId>,
     /// Those that have been [set aside](Self::set_aside).
@@ -184,7 +192,7 @@ impl Timeline {
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
-            dropped, key IN inherited FROM rooms";
+            dropped, key IN inherited, EXISTS (SELECT 1 FROM unindexed WHERE room = key) FROM rooms";
         let read = |row: &Row| {
             let (key, has_history) = (row.get(1)?, row.get(2)?);
             let end = unsigned(row, 3)?.unwrap_or(0);
@@ -194,42 +202,58 @@ impl Timeline {
             anyhow::Ok((
                 Room { key, has_history, end, dropped, time, ..room },
                 row.get::<_, bool>(5)?,
+                row.get::<_, bool>(8)?,
             ))
         };
         let listed = database.sound("rooms", sql, [integer(AWAITED)], |row| {
             Ok((RoomId(MessageId(row.get(0)?)), read(row)))
         })?;
         let has_nameless_room = !database.damage().is_empty();
-        let (rooms, unplaced, unsaved, news, digests, arrivals, damaged) = Default::default();
         let mut timeline = Self {
-            arrivals,
             imports: arrivals::load_imports(&database)?,
-            database,
-            rooms,
-            unsaved,
-            digests,
             number: first,
-            saved: 0,
-            synced: 0,
-            must_sync: false,
             is_new: last.is_none(),
             first,
             born,
-            unplaced,
-            news,
-            damaged,
             has_nameless_room,
+            ..Self::over(database)
         };
         for (id, room) in listed {
-            let Ok((room, is_unplaced)) = room else {
+            let Ok((room, is_unplaced, is_unindexed)) = room else {
                 timeline.set_aside(id);
                 continue;
             };
             timeline.rooms.insert(id, room);
             timeline.unplaced.extend(is_unplaced.then_some(id));
+            timeline.unindexed.extend(is_unindexed.then_some(id));
             timeline.load_arrivals(id)?;
         }
         Ok(timeline)
+    }
+
+    /// One that knows nothing yet of what is in the file.
+    fn over(database: Database) -> Self {
+        Self {
+            database,
+            rooms: HashMap::new(),
+            unsaved: BTreeSet::new(),
+            digests: HashMap::new(),
+            arrivals: arrivals::Arrivals::default(),
+            imports: arrivals::Imports::default(),
+            number: 0,
+            saved: 0,
+            synced: 0,
+            must_sync: false,
+            is_new: false,
+            first: 0,
+            born: 0,
+            unplaced: BTreeSet::new(),
+            unindexed: BTreeSet::new(),
+            indexing: index::Progress::default(),
+            news: BTreeSet::new(),
+            damaged: BTreeSet::new(),
+            has_nameless_room: false,
+        }
     }
 
     pub fn room(&self, id: RoomId) -> Room {
@@ -275,6 +299,7 @@ impl Timeline {
     }
 
     pub fn commit(&mut self) -> Result<()> {
+        self.indexing.long = 0;
         while let Some(id) = self.unsaved.pop_first() {
             let Room { key, has_history, end, dropped, .. } = self.room(id);
             let sql =

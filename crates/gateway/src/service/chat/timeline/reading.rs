@@ -4,10 +4,22 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
-use rooms::{AccountId, Message, RecordId, RoomId, Scope};
+use rooms::record::Byline;
+use rooms::{AccountId, RecordId, RoomId, Scope};
 use rusqlite::{Params, Row, ToSql, params_from_iter};
 
 use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number};
+
+/// So many bytes of a post nearly always hold its byline.
+const START: usize = 2048;
+
+/// A post without its content.
+pub struct Listed {
+    pub(super) row: i64,
+    pub origin: NodeId,
+    pub post: Byline,
+    pub is_shown: bool,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Direction {
@@ -39,8 +51,13 @@ impl Timeline {
 
     /// The message that has this position.
     pub fn at(&self, room: RoomId, position: u64) -> Result<Kept> {
-        let found = self.find(room, "WHERE position = ?", [integer(position)])?;
-        found.context(Damaged(room))
+        self.shown_at(room, position)?.context(Damaged(room))
+    }
+
+    /// The same, for one that may have gone since.
+    pub fn shown_at(&self, room: RoomId, position: u64) -> Result<Option<Kept>> {
+        let place = (integer(position), self.room(room).key);
+        self.find(room, "WHERE position = ? AND +room = ? AND shown", place)
     }
 
     pub fn row(&self, room: RoomId, row: i64) -> Result<Kept> {
@@ -212,11 +229,6 @@ impl Timeline {
         })
     }
 
-    pub fn list(&self, room: RoomId, scope: Scope) -> Result<Vec<Message>> {
-        let mut all = Vec::new();
-        self.visit(room, scope, |it| all.push(it.message)).map(|()| all)
-    }
-
     /// When this node first tried to publish a message, if it has.
     pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
         let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2
@@ -225,12 +237,8 @@ impl Timeline {
         self.rows(room).one(sql, key, |row| Ok(Stamp(number(row, 0)?)))
     }
 
-    pub(super) fn visit(
-        &self,
-        room: RoomId,
-        scope: Scope,
-        mut visit: impl FnMut(Kept),
-    ) -> Result<()> {
+    /// Those in `scope`, one at a time. Their lengths do not add to its cost.
+    pub fn list(&self, room: RoomId, scope: Scope) -> Result<impl Iterator<Item = Result<Listed>>> {
         let (condition, value): (_, Option<&dyn ToSql>) = match &scope {
             Scope::All => ("", None),
             Scope::Author(author) => ("AND author = ?", Some(&author.0.0)),
@@ -238,9 +246,27 @@ impl Timeline {
             Scope::Message(id) => ("AND id = ?", Some(&id.0.0)),
         };
         let key = self.room(room).key;
-        let sql = format!("SELECT {COLUMNS} FROM posts WHERE room = ? {condition}");
+        let sql = format!("SELECT rowid FROM posts WHERE room = ? {condition}");
         let params = params_from_iter([&key as &dyn ToSql].into_iter().chain(value));
-        self.rows(room).scan(&sql, params, |row| kept(room, row).map(&mut visit).map(|()| true))
+        let rows = self.rows(room).all(&sql, params, |row| Ok(row.get(0)?))?;
+        Ok(rows.into_iter().map(move |row| self.listed(room, row)))
+    }
+
+    fn listed(&self, room: RoomId, row: i64) -> Result<Listed> {
+        let sql =
+            "SELECT id, author, origin, shown FROM posts WHERE rowid = ? AND length(record) > ?";
+        let long = self.rows(room).one(sql, (row, START as i64), |it| Ok(it.try_into()?))?;
+        if let Some((id, author, origin, is_shown)) = long {
+            let mut start = [0; START];
+            self.database.read_start("posts", "record", row, &mut start)?;
+            if let Some(post) = Byline::trust(RecordId(base::MessageId(id)), &start)
+                && post.author == AccountId(NodeId(author))
+            {
+                return Ok(Listed { row, origin: NodeId(origin), post, is_shown });
+            }
+        }
+        let Kept { message, is_shown, .. } = self.row(room, row)?;
+        Ok(Listed { row, origin: message.origin, post: message.post.byline(), is_shown })
     }
 }
 

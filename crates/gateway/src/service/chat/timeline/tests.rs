@@ -75,7 +75,7 @@ fn in_any_order_only_the_authors_latest_shown_edit_and_only_emoji_count() {
             timeline.keep(ROOM, message.clone(), true, true).unwrap();
             timeline.place(ROOM).unwrap();
         }
-        timeline.review(ROOM, Scope::All, |it| it.post.id != voided.post.id).unwrap();
+        timeline.review(ROOM, Scope::All, |_, it| it.id != voided.post.id).unwrap();
         let kept = timeline.message(ROOM, id).unwrap().unwrap();
         assert_eq!(timeline.text(&kept).unwrap(), (Some("third".into()), true), "seed {seed}");
         let found = ["first", "second", "third", "voided", "forged"].map(|it| find(&timeline, it));
@@ -332,4 +332,82 @@ fn a_room_with_a_few_positions_left_is_placed_anew_only_once() {
     }
     assert_eq!(find(&timeline, "word"), 10);
     assert!(timeline.room(ROOM).end < rooms::MAX_POSITION);
+}
+
+fn say(timeline: &mut Timeline, text: String) -> RecordId {
+    let message = post(1, Duration::ZERO, Content::Text(text));
+    timeline.keep(ROOM, message.clone(), true, true).unwrap();
+    message.post.id
+}
+
+/// How many messages a search finds, unless it asks more than `most_looks` times whether it must end.
+fn look_up(timeline: &mut Timeline, words: &str, limit: usize, most_looks: usize) -> Option<usize> {
+    while timeline.index_next().unwrap() {}
+    timeline.commit().unwrap();
+    let (query, looks) = (Query::parse(words), std::cell::Cell::new(0));
+    let lookup = Lookup { query, rooms: vec![ROOM], except: [].into(), before: u64::MAX, limit };
+    let must_end = move || looks.replace(looks.get() + 1) > most_looks;
+    timeline.look_up(lookup.into(), must_end)().unwrap().map(|it| it.len())
+}
+
+#[test]
+fn a_long_phrase_is_matched_whole_and_a_search_can_be_ended() {
+    let (mut timeline, _dir) = open();
+    for run in [8, 127, 128, 200] {
+        say(&mut timeline, ("a ".repeat(run) + "xylem ").repeat(20));
+    }
+    let phrase = "a ".repeat(128);
+    assert_eq!(look_up(&mut timeline, &format!("\"{phrase}\""), 9, usize::MAX), Some(2));
+    assert_eq!(look_up(&mut timeline, &format!("\"{phrase}xyl\""), 9, usize::MAX), Some(0));
+    assert_eq!(look_up(&mut timeline, &("a-".repeat(9) + "xyl"), 9, usize::MAX), Some(3));
+    assert_eq!(look_up(&mut timeline, "xyl", 9, 0), None);
+}
+
+#[test]
+fn a_prefix_with_too_many_matches_to_load_finds_the_same() {
+    let (mut timeline, _dir) = open();
+    for text in ["rare aa", "rarely aaah", "rare baaa"] {
+        say(&mut timeline, text.into());
+    }
+    (0..300).for_each(|_| _ = say(&mut timeline, "aaa ".repeat(15_000)));
+    let all = (0..30).map(|it| format!("{it}-aaa")).collect::<Vec<_>>().join(" ");
+    say(&mut timeline, all.clone());
+    // Each look stands for 40 KB of the index. To load the prefix for each phrase would take 3,000.
+    assert_eq!(look_up(&mut timeline, &all, 9, 800), Some(1));
+    assert_eq!(look_up(&mut timeline, &format!("{all} rare"), 9, 800), Some(0));
+    assert_eq!(look_up(&mut timeline, "rare aaa", 9, usize::MAX), Some(1));
+}
+
+#[test]
+fn a_flood_of_long_messages_is_indexed_later_as_it_then_stands_even_after_a_restart() {
+    let (mut timeline, dir) = open();
+    let ids = [(); 5].map(|()| say(&mut timeline, "@Ada seed".to_owned() + &" ".repeat(50_000)));
+    timeline.keep(ROOM, edit(1, ids[3], 1, "bean"), true, true).unwrap();
+    timeline.review(ROOM, Scope::All, |_, it| it.id != ids[4]).unwrap();
+    assert_eq!([find(&timeline, "seed"), find(&timeline, "bean")], [1, 1]);
+    let (ada, mut mentions) = (rooms::text::Mention::Name("ada".into()), BTreeSet::new());
+    let query = Query::mentioning([ada].into());
+    timeline.search(ROOM, &query, 0..u64::MAX, |it, _| mentions.insert(it)).unwrap();
+    assert_eq!(mentions.len(), 3);
+    timeline.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    assert_eq!(look_up(&mut timeline, "seed", 9, usize::MAX), Some(3));
+}
+
+#[test]
+fn a_list_reads_only_the_start_of_a_long_message() {
+    let (mut timeline, _dir) = open();
+    let posts = [1, 1000].map(|purges: u128| {
+        let mut message = post(1, Duration::ZERO, Content::Text("x".repeat(40_000)));
+        let after = (0..purges).map(|it| RecordId(MessageId(it.to_le_bytes()))).collect();
+        let (key, body) = (Identity::from_seed([1; 32]), Post { after, ..message.post.body });
+        message.post = Signed::sign(&key, &(ROOM, message.origin), body);
+        timeline.keep(ROOM, message.clone(), true, true).unwrap();
+        message.post.byline()
+    });
+    let sql = "UPDATE posts SET record = substr(record, 1, 9000) WHERE id = ?";
+    timeline.database.write(sql, [posts[0].id.0.0]).unwrap();
+    let listed = timeline.list(ROOM, Scope::Author(posts[0].author)).unwrap();
+    assert_eq!(Vec::from_iter(listed.map(|it| it.unwrap().post)), posts);
 }

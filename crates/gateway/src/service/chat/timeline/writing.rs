@@ -4,10 +4,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::Result;
-use base::Stamp;
-use rooms::record::{Amendment, Content};
+use base::{NodeId, Stamp};
+use rooms::record::{Amendment, Byline, Content};
 use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
 
+use super::reading::Listed;
 use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
 use crate::service::clock;
 
@@ -87,12 +88,13 @@ impl Timeline {
         &mut self,
         room: RoomId,
         scope: Scope,
-        shows: impl Fn(&Message) -> bool,
+        shows: impl Fn(NodeId, &Byline) -> bool,
     ) -> Result<()> {
         let mut flipped = Vec::new();
-        self.visit(room, scope, |it| {
-            flipped.extend((shows(&it.message) != it.is_shown).then_some(it.row));
-        })?;
+        for listed in self.list(room, scope)? {
+            let Listed { row, origin, post, is_shown } = listed?;
+            flipped.extend((shows(origin, &post) != is_shown).then_some(row));
+        }
         for row in flipped {
             self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
             let kept = self.row(room, row)?;
