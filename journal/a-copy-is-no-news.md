@@ -18,6 +18,8 @@ A stream's only defence was [a list of 256 ids](an-outage-that-came-again.md) in
 The page asks all keepers for its arrivals. It is old if one has had it behind the stream's marks, and none from its publisher since. A doubtful message that comes live is treated as a gap, so one rule judges both.
 Nothing is remembered of a message that was left out, so a later retry is judged afresh. A copy of a message that was given is judged likewise, since it would go to all who have joined since.
 
+**Wrong guess: that any keeper may vouch.** Streams then left out what an island had acknowledged apart (`streams_give_what_was_acknowledged_apart…`). Only one that the stream began with counts, and no copy that was dated back.
+
 A stream over chapters began even if nobody had answered for an open chapter, and later gave all of that. It now tries again for 8 s, and is then refused.
 
 **Tests.** `a_fresh_stream_gives_nothing_of_a_burst…` (1,500 old messages without the fix), the two of `a_new_stream_gives_no_old_message_though…`, and `a_stream_neither_begins_nor_catches_up…`.

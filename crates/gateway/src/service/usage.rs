@@ -72,8 +72,10 @@ pub struct Commons {
     /// What one store grants, and where all users together have used it.
     places: Mutex<(Vec<Rule>, Focus)>,
     straits: Mutex<Arc<Straits>>,
-    /// The last time that this node's neighbours gave, or else the last day with any saved use.
+    /// The last time that this node's neighbours gave.
     confirmed: Mutex<Option<Stamp>>,
+    /// Use lapses as if it were no later than this day, whatever the node's own clock says.
+    latest_day: Mutex<Option<u64>>,
 }
 
 struct Common {
@@ -97,18 +99,20 @@ impl Commons {
             .for_each(|(it, bytes)| it.default_quota.store(bytes, Relaxed));
     }
 
-    /// Use lapses no further than up to `now`, and what was entered under a later day came from a wrong
-    /// clock. Returns whether it is another day than before.
-    pub fn confirm_time(&self, now: Stamp) -> bool {
-        self.confirmed.lock().replace(now).is_none_or(|it| hour_of(it) / 24 != hour_of(now) / 24)
+    /// What was entered under a later day than `now` came from a wrong clock.
+    pub fn confirm_time(&self, now: Stamp) {
+        *self.confirmed.lock() = Some(now);
+    }
+
+    /// Lets use lapse no further than it would at `time`. Returns whether that is another day than before.
+    pub fn limit_lapse(&self, time: Stamp) -> bool {
+        let day = hour_of(time) / 24;
+        self.latest_day.lock().replace(day) != Some(day)
     }
 
     /// For a node that starts, and has yet to hear whether any time has passed since it `saved` these.
     pub fn resume_from<'a>(&self, saved: impl Iterator<Item = &'a Days>) {
-        let last = saved.filter_map(|days| days.keys().next_back()).max();
-        let end =
-            |day: &u64| Stamp(day.saturating_add(1).saturating_mul(24 * 3600 * 1_000_000) - 1);
-        *self.confirmed.lock() = last.map(end);
+        *self.latest_day.lock() = saved.filter_map(|days| days.keys().next_back()).max().copied();
     }
 
     /// Adds up anew where these users' use has fallen, without what has lapsed.
@@ -344,8 +348,8 @@ impl Usage {
 
     /// Adds up the `days` that have not lapsed. So much `fresh` use has just been entered there.
     fn count(&self, now: Stamp, days: &Days, fresh: [u64; METERS]) {
-        let confirmed = self.commons.as_ref().and_then(|it| *it.confirmed.lock());
-        let today = hour_of(confirmed.unwrap_or(now).min(now)) / 24;
+        let latest = self.commons.as_ref().and_then(|it| *it.latest_day.lock());
+        let today = (hour_of(now) / 24).min(latest.unwrap_or(u64::MAX));
         for (kind, span) in [MONTH, READ_DAYS, READ_DAYS, READ_DAYS].into_iter().enumerate() {
             let sum = |span| {
                 days.range(today.saturating_sub(span)..).map(|(_, it)| it.amounts()[kind]).sum()
@@ -440,7 +444,7 @@ mod tests {
         user.roll(day(40));
         assert_eq!(user.used(), [100, 0]);
         for (theirs, used) in [(1, 100), (40, 0)] {
-            assert!(commons.confirm_time(day(theirs)));
+            assert!(commons.limit_lapse(day(theirs)));
             user.recount(day(40));
             assert_eq!(user.used(), [used, 0]);
         }

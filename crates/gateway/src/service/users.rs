@@ -424,7 +424,8 @@ impl Users {
 
     /// Takes the time by the neighbours' clocks.
     pub(super) fn confirm_time(&self, theirs: base::Stamp) {
-        if self.commons.confirm_time(theirs) {
+        self.commons.confirm_time(theirs);
+        if self.commons.limit_lapse(theirs) {
             let now = clock::wall_clock();
             self.by_token_hash.read().values().for_each(|user| user.usage.recount(now));
         }

@@ -72,7 +72,8 @@ fn a_crash_among_thousands_of_users_forgets_no_minute_of_their_use_by_place() {
         let entries = json!(*usage.focus.lock());
         entries.as_array().unwrap().iter().map(|it| it[1].as_u64().unwrap()).sum()
     };
-    assert_eq!(total(home.path(), placed), 2 * USERS, "use by place is forgotten");
+    // The admin's use has no places.
+    assert_eq!(total(home.path(), placed), 2 * (USERS - 1), "use by place is forgotten");
 }
 
 #[test]

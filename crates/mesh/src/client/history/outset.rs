@@ -53,7 +53,13 @@ impl Doubtful {
     /// Returns those that are old, given when each keeper last had them.
     pub fn into_old(mut self, marks: &Marks, located: &[(NodeId, Finding)]) -> Set<Key> {
         self.clear_published(marks, located);
-        let passed = arrivals(located).filter(|&(by, key, at)| marks.had(by, key).covers(at));
+        // A keeper that has come since may bring what the stream's first keepers never had.
+        let may_vouch = |keeper, key| {
+            self.outset.as_ref().is_none_or(|it| key > it.through || it.marks.get(keeper).is_some())
+        };
+        let passed = arrivals(located).filter(|&(by, key, at)| {
+            may_vouch(by, key) && Came::of(at) != Came::Backdated && marks.had(by, key).covers(at)
+        });
         passed.map(|it| it.1).filter(|key| self.keys.contains(key)).collect()
     }
 
