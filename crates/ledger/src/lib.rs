@@ -30,7 +30,7 @@ mod terms;
 pub use allowance::{
     Allowance, Allowances, Budgets, Leftover, Limited, MeterSave, OperatorReport, Operators,
 };
-pub use allowance::{Payer, Spent, Usage, Use};
+pub use allowance::{Payer, Spent, Unpaid, Usage, Use};
 pub use api::{AccountId, Action, Admission, Counters, Debt, Evidence, Lane, Note, Standing};
 pub use api::{Introduction, OpenError, Violation};
 pub use check::false_conviction_rate;

@@ -24,7 +24,9 @@ use self::meter::{Meter, Slot};
 pub use self::report::{Allowance, Budgets, Limited, OperatorReport, Operators, Spent, Use};
 use self::rule::{Kind, Room};
 use self::timeline::Timeline;
-use self::unpaid::Unpaid;
+pub(crate) use self::unpaid::Asker;
+use self::unpaid::Purses;
+pub use self::unpaid::Unpaid;
 use crate::Config;
 
 /// A month's traffic is given out in fifths, so that no few days can spend it.
@@ -135,7 +137,7 @@ pub struct Allowances {
     unreported: u64,
     /// Traffic that was charged, and whose second copies would be work too.
     uncopied: u64,
-    unpaid: Unpaid,
+    unpaid: Purses,
     timeline: Timeline,
     swept: Instant,
     meters: Map<(Holder, Kind), Meter>,
@@ -156,7 +158,7 @@ impl Allowances {
             disk: (0, 0),
             unreported: 0,
             uncopied: 0,
-            unpaid: Unpaid::default(),
+            unpaid: Purses::default(),
             timeline: Timeline::resume(Now { instant: now, wall: Stamp(0) }, None, Stamp(0)),
             swept: now,
             meters: Map::default(),

@@ -6,10 +6,11 @@ use base::{Instant, Lineage, NodeId, OperatorId, Refusal};
 
 use super::Ledger;
 use crate::account::Account;
+use crate::allowance::Asker;
 use crate::config::is_name;
 use crate::{
     AccountId, Action, Allowance, Allowances, Evidence, Introduction, Leftover, Limited, Note,
-    OperatorReport, Operators, OwnStanding, Payer, Service, Usage,
+    OperatorReport, Operators, OwnStanding, Payer, Service, Unpaid, Usage,
 };
 
 const TELL_EVERY: Duration = Duration::from_secs(2);
@@ -77,21 +78,44 @@ impl Ledger {
         self.allowances.set_discredited(self.convicts.iter().filter_map(owner).collect());
     }
 
-    /// Whether to answer what the neighbour asks without paying, for itself or `for_others`.
-    pub fn grants_unpaid(&mut self, now: Instant, id: AccountId, for_others: bool) -> bool {
+    /// Whether to do what the neighbour asks without paying, for itself or `for_others`.
+    pub fn grants_unpaid(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        way: Unpaid,
+        for_others: bool,
+    ) -> bool {
         self.accounts[id].asked_for_others = for_others;
-        self.allowances.affords_unpaid(now, self.unpaid_payer(id))
+        self.allowances.affords_unpaid(now, self.asker(id), way)
     }
 
-    /// Such an answer has been sent.
-    pub fn on_unpaid(&mut self, now: Instant, id: AccountId, bytes: u64) {
-        self.allowances.on_unpaid(now, self.unpaid_payer(id), bytes);
+    /// So many bytes have been sent for that. Negative ones have been paid for after all.
+    pub fn on_unpaid(&mut self, now: Instant, id: AccountId, way: Unpaid, bytes: i64) {
+        self.allowances.on_unpaid(now, self.asker(id), way, bytes);
     }
 
-    fn unpaid_payer(&self, id: AccountId) -> Payer {
-        let payer =
-            if self.accounts[id].asked_for_others { Payer::Through } else { Payer::Operator };
-        payer(self.lineage(id))
+    /// Whether to send others `bytes` that the neighbour does not pay for. If so, they are counted.
+    pub fn passes_on(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        for_others: bool,
+        bytes: usize,
+    ) -> bool {
+        let granted = self.grants_unpaid(now, id, Unpaid::Onward, for_others);
+        if granted {
+            self.on_unpaid(now, id, Unpaid::Onward, bytes as i64);
+        }
+        granted
+    }
+
+    fn asker(&self, id: AccountId) -> Asker {
+        match &self.accounts[id] {
+            it if it.is_stranger() => Asker::Stranger { key: it.peer, machine: it.machine },
+            it if it.asked_for_others => Asker::Member(Payer::Through(it.lineage())),
+            it => Asker::Member(Payer::Operator(it.lineage())),
+        }
     }
 
     pub fn lineage(&self, id: AccountId) -> Lineage {

@@ -1,15 +1,18 @@
-//! What holds for every frame, whichever part it is of: its length, and a budget for unpaid answers.
+//! What holds for every frame, whichever part it is of: its length, and a budget for what is unpaid.
 
 use base::{Refusal, codec};
+use ledger::Unpaid;
 use membership::Note;
 
 use super::Core;
 use crate::machine::{LinkId, Output};
-use crate::wire::frame::{Frame, Item, MAX_FRAME};
+use crate::wire::frame::{Frame, Item, MAX_FRAME, Upstream};
 
 /// The most that a relay adds to an item by numbering it anew, and to each of its deliveries.
 const ITEM_GROWTH: usize = 32;
 const DELIVERY_GROWTH: usize = 10;
+/// About what a root sends its witnesses to start a stream and to end it.
+const FAN_OUT: usize = 256;
 
 impl Core {
     /// The only way out for a frame on an open link.
@@ -21,7 +24,7 @@ impl Core {
         }
         if let Frame::Gossip(_) | Frame::Item { item: Item::Started(_), .. } = frame {
             let paid: usize = frame.live_messages().map(|it| it.bytes().len()).sum();
-            self.ledger.on_unpaid(self.now.instant, account, (length - paid) as u64);
+            self.ledger.on_unpaid(self.now.instant, account, Unpaid::Back, (length - paid) as i64);
         }
         self.out.push(Output::Send { link, frame });
     }
@@ -47,14 +50,21 @@ impl Core {
 
     /// Whether a neighbour's frame goes on to its part. If not, it has been refused.
     pub(super) fn admits(&mut self, link: LinkId, frame: &Frame) -> bool {
-        let (now, account) = (self.now.instant, self.links[link].account);
-        let (for_others, refusal) = match *frame {
-            Frame::Subscribe { topic, stream, relayed, .. } => {
-                (relayed, Frame::Ended { topic, stream, reason: Refusal::RelayBusy })
+        let (granted, refusal) = match *frame {
+            Frame::Subscribe { topic, stream, from, relayed, .. } => {
+                let is_passed_on = !matches!(from, Upstream::Witness { .. });
+                let granted = self.may_answer(link, relayed)
+                    && (!is_passed_on
+                        || self.pass_on(link, relayed, FAN_OUT + codec::encoded_len(frame)));
+                (granted, Frame::Ended { topic, stream, reason: Refusal::RelayBusy })
+            }
+            // It only hastens word of a dead source. A fellow's asks for a report.
+            Frame::Poll { .. } if !self.links[link].member => {
+                return self.pass_on(link, false, codec::encoded_len(frame));
             }
             Frame::Gossip(ref note) => match **note {
                 Note::Compare { pull, .. } | Note::Want { pull, .. } => {
-                    (false, Frame::Gossip(Box::new(Note::Busy { pull })))
+                    (self.may_answer(link, false), Frame::Gossip(Box::new(Note::Busy { pull })))
                 }
                 _ => return true,
             },
@@ -64,13 +74,21 @@ impl Core {
             }
             _ => return true,
         };
-        let granted = self.ledger.grants_unpaid(now, account, for_others);
         if !granted {
             self.counters.refusals_sent += 1;
             // It is not counted, or asking in vain would put the end of the wait off.
             self.out.push(Output::Send { link, frame: refusal });
         }
         granted
+    }
+
+    fn may_answer(&mut self, link: LinkId, for_others: bool) -> bool {
+        let account = self.links[link].account;
+        self.ledger.grants_unpaid(self.now.instant, account, Unpaid::Back, for_others)
+    }
+
+    fn pass_on(&mut self, link: LinkId, for_others: bool, bytes: usize) -> bool {
+        self.ledger.passes_on(self.now.instant, self.links[link].account, for_others, bytes)
     }
 }
 

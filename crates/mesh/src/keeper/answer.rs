@@ -7,12 +7,12 @@ use replica::Access;
 use store::{Answer, Direction, Entry, Expired, Query, Scan, Stored};
 
 use super::Duty;
-use crate::api::MAX_PAGE;
+use crate::transfer::is_within_limits;
 use crate::wire::arrival::published_since;
 use crate::wire::chapter::{Load, Pace};
 use crate::wire::cursor::Reach;
 use crate::wire::frame::{
-    ExpiryDetail, Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question, Read, Reading, ShortId,
+    ExpiryDetail, Finding, Found, MAX_ANSWER, Print, Question, Read, Reading, ShortId,
 };
 use crate::wire::proof::SHORT_BODY;
 use crate::wire::reading::Known;
@@ -111,17 +111,13 @@ pub fn reached(me: NodeId, read: &Read) -> Stamp {
 fn query_for(me: NodeId, read: &Read, until: Stamp, foreign: Stamp) -> Result<Query, Refusal> {
     let (topic, max_bytes) = (read.topic, (read.max_bytes as usize).min(MAX_ANSWER));
     match &read.question {
-        Question::Fetch(keys) if keys.len() <= MAX_PAGE => {
+        Question::Fetch(keys) => {
             let entries = keys.iter().map(|&key| Entry { topic, key }).collect();
             Ok(Query::Fetch { entries, max_bytes })
         }
-        Question::Locate(keys) if keys.len() <= Read::most_keys(max_bytes) => {
-            Ok(Query::Locate { topic, keys: keys.clone() })
-        }
+        Question::Locate(keys) => Ok(Query::Locate { topic, keys: keys.clone() }),
         Question::Load => Ok(Query::Locate { topic, keys: Vec::new() }),
-        &Question::Scan { from, direction, limit, bare, ref late, .. }
-            if usize::from(limit) <= if bare { Read::most_keys(max_bytes) } else { MAX_PAGE } =>
-        {
+        &Question::Scan { from, direction, limit, bare, ref late, .. } => {
             let had = late.as_ref().map(|it| {
                 let mut marks = it.marks.clone();
                 if marks.get(me).is_some_and(|mark| mark < foreign) {
@@ -146,7 +142,7 @@ impl Answering {
         first_hand: bool,
         at: Position,
     ) -> Result<(Self, Query), Refusal> {
-        if read.have.len() > MAX_CACHED {
+        if !is_within_limits(read) {
             return Err(Refusal::Invalid);
         }
         let (until, passed, onward) = match &read.question {

@@ -66,6 +66,8 @@ pub trait Host {
     fn admit_stream(&mut self, link: LinkId, streams: usize) -> Result<(), Refusal>;
     /// The same for one that overhears so many `topics` here.
     fn may_overhear(&self, link: LinkId, topics: usize) -> bool;
+    /// Whether to send others `bytes` for the neighbour, unpaid. If so, they are counted.
+    fn passes_on(&mut self, link: LinkId, bytes: usize, relayed: bool) -> bool;
     /// Counts deliveries against the allowance of the neighbour's operator. With no bytes, only asks.
     fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal>;
     /// Reserves the price of deliveries against the neighbour's limits.

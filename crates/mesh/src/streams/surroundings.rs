@@ -160,6 +160,11 @@ impl Host for Surroundings<'_> {
         link.is_some_and(|it| topics < self.room().streams_of(it.member))
     }
 
+    fn passes_on(&mut self, link: LinkId, bytes: usize, relayed: bool) -> bool {
+        let (link, now) = (self.net.links.get(link), self.now.instant);
+        link.is_some_and(|it| self.net.ledger.passes_on(now, it.account, relayed, bytes))
+    }
+
     fn meter(&mut self, link: LinkId, bytes: usize, relayed: bool) -> Result<(), Refusal> {
         let link = self.net.links.get(link).ok_or(Refusal::Unreachable)?;
         self.net.ledger.set_listens_only(link.account, link.is_shortcut());

@@ -7,7 +7,7 @@
 //!
 //! Tips can be lost with a link on their way, and so can word of a dead source. An empty tip says so.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -16,7 +16,6 @@ use base::{COPIES, GROUP, Instant, Map, NodeId, Stamp, TopicId};
 use super::channel::keepers_in_turn;
 use super::host::Cx;
 use crate::machine::LinkId;
-use crate::timers::Timers;
 use crate::wire::frame::{Frame, Interest, Latest, MAX_PRINTS, Print};
 
 /// How far back a keeper tells a new listener of its messages, and of how many.
@@ -29,20 +28,24 @@ const RETRY: Duration = Duration::from_secs(10);
 const BUDGET: usize = 2048;
 /// About what a tip takes on the wire for each message.
 const BYTES: usize = 28;
+/// The same for a request for tips, and its withdrawal.
+const REQUEST_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Tips {
     ears: Map<TopicId, Box<Ear>>,
     /// How many of them each link listens at.
     taken: Map<LinkId, usize>,
-    /// Those that may need other informants, and from when.
-    unsettled: Timers<TopicId>,
+    unsettled: Unsettled,
     /// What this keeper has just stored.
     stored: Map<TopicId, Vec<(Stamp, Print)>>,
     numbers: u64,
     /// For this node's followers.
     pub news: VecDeque<Latest>,
 }
+
+/// The ears that may need other informants, each once, and from when.
+type Unsettled = BTreeSet<(Instant, TopicId)>;
 
 /// Where the messages of this node's followers come from.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +60,7 @@ struct Ear {
     own: Option<Supply>,
     listeners: Vec<(LinkId, Interest)>,
     informants: Vec<(LinkId, Interest)>,
-    is_unsettled: bool,
+    unsettled: Option<Instant>,
     /// It or a listener has lost its entry, which may have been dead for a while.
     recalls: bool,
     /// It has fewer informants than it needs, and so may be missing tips.
@@ -69,7 +72,7 @@ impl Tips {
     pub fn follow(&mut self, cx: &mut Cx, topic: TopicId, supply: Option<Supply>) {
         if self.ears.get(&topic).and_then(|ear| ear.own) != supply {
             self.ears.entry(topic).or_default().own = supply;
-            self.settle(cx, topic);
+            self.settle(cx, topic, None);
         }
     }
 
@@ -97,12 +100,13 @@ impl Tips {
             self.taken.insert(link, taken + 1);
             tell(cx, topic, (link, interest), &lately);
         }
-        self.settle(cx, topic);
+        self.settle(cx, topic, Some((link, interest)));
     }
 
     pub fn on_enough(&mut self, cx: &mut Cx, link: LinkId, (topic, number): (TopicId, u64)) {
-        self.drop_listener(link, topic, number);
-        self.settle(cx, topic);
+        if let Some(listener) = self.drop_listener(link, topic, number) {
+            self.settle(cx, topic, Some(listener));
+        }
     }
 
     pub fn on_tip(&mut self, cx: &mut Cx, link: LinkId, mut latest: Latest) {
@@ -160,22 +164,30 @@ impl Tips {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
+        debug_assert!(self.unsettled.len() <= self.ears.len());
         for _ in 0..BUDGET {
-            let Some((_, topic)) = self.unsettled.pop_due(cx.now) else { return };
-            self.ears.get_mut(&topic).into_iter().for_each(|ear| ear.is_unsettled = false);
-            self.settle(cx, topic);
+            let Some(&(_, topic)) = self.unsettled.first().filter(|it| it.0 <= cx.now) else {
+                break;
+            };
+            self.unsettled.pop_first();
+            self.ears.get_mut(&topic).into_iter().for_each(|ear| ear.unsettled = None);
+            self.settle(cx, topic, None);
         }
     }
 
-    fn drop_listener(&mut self, link: LinkId, topic: TopicId, number: u64) {
+    fn drop_listener(
+        &mut self,
+        link: LinkId,
+        topic: TopicId,
+        number: u64,
+    ) -> Option<(LinkId, Interest)> {
         let is_old = |it: &mut (LinkId, Interest)| it.0 == link && it.1.number <= number;
-        if let Some(ear) = self.ears.get_mut(&topic) {
-            ear.listeners.extract_if(.., is_old).for_each(|_| self.taken[&link] -= 1);
-        }
+        let listeners = &mut self.ears.get_mut(&topic)?.listeners;
+        listeners.extract_if(.., is_old).next().inspect(|_| self.taken[&link] -= 1)
     }
 
-    /// Gives an ear the informants that it needs, or removes it.
-    fn settle(&mut self, cx: &mut Cx, topic: TopicId) {
+    /// Gives an ear the informants that it needs, or removes it. A listener may be the `cause`.
+    fn settle(&mut self, cx: &mut Cx, topic: TopicId, cause: Option<(LinkId, Interest)>) {
         let Some(ear) = self.ears.get_mut(&topic) else { return };
         let is_far = ear.far_listeners().next().is_none() && cx.host.distance(topic) > 0;
         let (wanted, is_short) = ear.choose(cx, topic, is_far);
@@ -186,6 +198,13 @@ impl Tips {
             relayed: ear.own.is_none(),
             recalls: false,
         };
+        let recalls = ear.recalls;
+        let stands = |old: Interest| !recalls && Interest { number: 0, ..old } == interest;
+        let kept = ear.informants.iter().filter(|it| wanted.contains(&it.0) && stands(it.1));
+        if !ear.may_ask(cx, cause, wanted.len().saturating_sub(kept.count())) {
+            ear.is_short = true;
+            return ear.unsettle(&mut self.unsettled, cx.now + RETRY, topic);
+        }
         let is_new = |link: &LinkId| ear.informants.iter().all(|it| it.0 != *link);
         if std::mem::replace(&mut ear.is_short, is_short) && wanted.iter().any(is_new) {
             for (link, Interest { number, .. }) in ear.far_listeners() {
@@ -193,14 +212,11 @@ impl Tips {
             }
             self.news.extend(ear.own.map(|_| Latest { topic, number: 0, arrivals: Vec::new() }));
         }
-        let recalls = ear.recalls;
         ear.recalls &= wanted.is_empty();
         ear.entries().for_each(|link| cx.out.remove_informant(link));
         for (link, old) in std::mem::take(&mut ear.informants) {
             match wanted.contains(&link) {
-                true if !recalls && Interest { number: 0, ..old } == interest => {
-                    ear.informants.push((link, old))
-                }
+                true if stands(old) => ear.informants.push((link, old)),
                 true => {}
                 false => {
                     cx.out.send_later(cx.now, link, Frame::Enough { topic, number: old.number })
@@ -221,6 +237,7 @@ impl Tips {
         ear.informants.shrink_to_fit();
         ear.entries().for_each(|link| cx.out.add_informant(cx.now, link));
         if ear.own.is_none() && ear.listeners.is_empty() {
+            ear.unsettled.inspect(|&at| _ = self.unsettled.remove(&(at, topic)));
             self.ears.swap_remove(&topic);
         } else if is_short {
             ear.unsettle(&mut self.unsettled, cx.now + RETRY, topic);
@@ -239,10 +256,21 @@ impl Ear {
         self.informants.iter().filter(|it| !it.1.is_direct).map(|it| it.0)
     }
 
-    fn unsettle(&mut self, unsettled: &mut Timers<TopicId>, at: Instant, topic: TopicId) {
-        if !std::mem::replace(&mut self.is_unsettled, true) {
-            unsettled.set(at, topic);
+    fn unsettle(&mut self, unsettled: &mut Unsettled, at: Instant, topic: TopicId) {
+        if self.unsettled.is_none_or(|due| at < due) {
+            self.unsettled.replace(at).inspect(|&due| _ = unsettled.remove(&(due, topic)));
+            unsettled.insert((at, topic));
         }
+    }
+
+    /// Whether it may send so many `requests`. Unless our followers need them, they count against the
+    /// listener that is their `cause`, or else the first that can bear them.
+    fn may_ask(&self, cx: &mut Cx, cause: Option<(LinkId, Interest)>, requests: usize) -> bool {
+        let mut payers = cause.into_iter().chain(self.far_listeners().filter(|_| cause.is_none()));
+        requests == 0
+            || cause.is_none() && self.own.is_some()
+            || payers
+                .any(|(link, it)| cx.host.passes_on(link, requests * REQUEST_BYTES, it.relayed))
     }
 
     /// Whom to ask, and whether those are too few: keepers, or entries if it `is_far`. Where a stream's

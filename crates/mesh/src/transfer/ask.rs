@@ -6,6 +6,7 @@ use base::{Instant, Party, Refusal};
 use ledger::{Evidence, Lane};
 
 use super::credit::{Kind, grant_of};
+use super::job::{Asker, Job};
 use super::tab::wire_bytes;
 use super::tariff::Tariff;
 use super::{Failed, Leg, Legs, Net, Proven, Timer, Transfer, Word, blames_keeper};
@@ -111,6 +112,9 @@ impl Transfer {
         let ask =
             Ask { link: id, job, own, legs, open, need, paid: 0, tariff, kind, sent: net.now };
         self.asks.insert(number, ask);
+        if let Job { asker: Asker::Neighbour(bill), order, .. } = &mut self.jobs[&job] {
+            bill.on_passed(net, &order.work);
+        }
         self.send(id, Frame::Request(request));
         Ok(())
     }

@@ -8,6 +8,7 @@ use ledger::{AccountId, Lane, Ledger, Payer, Standing};
 
 use super::credit::grant;
 use super::job::{Asker, Job};
+use super::limits::is_within_limits;
 use super::origins::Serial;
 use super::tab::{Tab, Write};
 use super::tariff::Tariff;
@@ -51,6 +52,11 @@ pub struct Chore {
 }
 
 impl Bill {
+    /// Its `work` has been sent to one more neighbour.
+    pub fn on_passed(&mut self, net: &mut Net, work: &Work) {
+        self.tab.on_passed(net.now, net.ledger, self.account, work);
+    }
+
     pub fn refuse(&mut self, slots: u8, reason: Refusal) {
         match self.refusals.iter_mut().find(|it| it.0 == reason) {
             Some((_, all)) => *all |= slots,
@@ -160,6 +166,7 @@ impl Transfer {
         if !(1..=legs.len()).contains(&usize::from(*need))
             || (bill.tariff.relays() == 0 && !for_us)
             || codec::encoded_len(work) > MAX_WORK
+            || matches!(work, Work::Read(read) if !is_within_limits(read))
         {
             return Err(Refusal::Invalid);
         }

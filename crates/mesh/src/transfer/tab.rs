@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{COPIES, Instant, Lineage, Map, Refusal, Stamp, TopicId};
-use ledger::{AccountId, Ledger, Payer, Usage};
+use base::{COPIES, Instant, Lineage, Map, Refusal, Stamp, TopicId, codec};
+use ledger::{AccountId, Ledger, Payer, Unpaid, Usage};
 use store::Added;
 
 use super::Wrote;
@@ -17,13 +17,18 @@ use crate::wire::frame::Work;
 /// About what a record takes on disk beside itself, and a frame on the wire beside its records.
 const RECORD_OVERHEAD: u64 = 64;
 const FRAME_OVERHEAD: u64 = 160;
+/// What a request to one keeper takes beside its work.
+const ENVELOPE: u64 = 40;
+/// What the price of relaying a read covers.
+const PRICED_READ: u64 = 1024;
 /// How long a record's payer is remembered, and for how many. Keepers know within 15 s who else took it.
 const RECENT: Duration = Duration::from_secs(60);
 const MAX_RECENT: usize = 1 << 14;
 
 /// About what one request for `work` takes on the wire.
 pub fn wire_bytes(work: &Work) -> u64 {
-    FRAME_OVERHEAD + if let Work::Store(bundle) = work { bundle.bytes() as u64 } else { 0 }
+    let records = if let Work::Store(bundle) = work { bundle.bytes() as u64 } else { 0 };
+    (FRAME_OVERHEAD + records).max(ENVELOPE + codec::encoded_len(work) as u64)
 }
 
 pub struct Tab {
@@ -33,6 +38,9 @@ pub struct Tab {
     first_hand: bool,
     /// What is passed on is charged at the end. The disk is charged by its [`Write`].
     expected: Usage,
+    /// The bytes that have been passed on, to spares too, and those of them that a proof pays for.
+    passed: u64,
+    priced: u64,
 }
 
 impl Tab {
@@ -53,7 +61,7 @@ impl Tab {
             Work::Read(_) => (0, FRAME_OVERHEAD),
         };
         let expected = Usage { disk, answers, links: others as u64 * wire_bytes(work) };
-        Self { payer, neighbour, first_hand, expected }
+        Self { payer, neighbour, first_hand, expected, passed: 0, priced: 0 }
     }
 
     /// Whether all who may have to pay can.
@@ -64,6 +72,12 @@ impl Tab {
         account: AccountId,
         writes: &Writes,
     ) -> Result<(), Refusal> {
+        if self.is_a_strangers()
+            && self.expected.links > 0
+            && !ledger.grants_unpaid(now, account, Unpaid::Onward, false)
+        {
+            return Err(Refusal::RelayBusy);
+        }
         let disk = writes.with_those_under_way(self.payer, self.expected.disk);
         ledger.allows(now, account, self.payer, Usage { disk, ..self.expected })?;
         let links = Usage { links: self.expected.links, ..Usage::default() };
@@ -99,12 +113,36 @@ impl Tab {
         ledger.allowances_mut().charge(now, payer, usage);
     }
 
+    pub fn on_passed(
+        &mut self,
+        now: Instant,
+        ledger: &mut Ledger,
+        account: AccountId,
+        work: &Work,
+    ) {
+        let bytes = wire_bytes(work);
+        self.passed += bytes;
+        self.priced += if work.is_read() { bytes.min(PRICED_READ) } else { bytes };
+        if self.is_a_strangers() {
+            ledger.on_unpaid(now, account, Unpaid::Onward, bytes as i64);
+        }
+    }
+
     pub fn close(&self, now: Instant, ledger: &mut Ledger, account: AccountId, proven: bool) {
         if proven && !self.first_hand {
             ledger.on_passed_on(now, account, self.payer);
         }
-        let usage = Usage { links: self.expected.links, ..Usage::default() };
+        if proven && self.is_a_strangers() && self.priced > 0 {
+            ledger.on_unpaid(now, account, Unpaid::Onward, -(self.priced as i64));
+        }
+        let usage = Usage { links: self.expected.links.max(self.passed), ..Usage::default() };
         ledger.allowances_mut().charge(now, self.payer_of_links(), usage);
+    }
+
+    /// Strangers share their allowance, so it holds none of them back. What is passed on for one
+    /// counts as unpaid too, until a proof has it pay.
+    fn is_a_strangers(&self) -> bool {
+        self.neighbour == Payer::STRANGERS
     }
 
     fn payer_of_links(&self) -> Payer {

@@ -2,8 +2,8 @@
 
 use base::{Key, Now, Record, Stamp, TopicId, codec};
 use lab::adversary::{Filter, Pass};
-use mesh::frame::{Batch, Finding, Item};
-use mesh::{Frame, Output, Start};
+use mesh::frame::{Batch, Finding, Interest, Item};
+use mesh::{Frame, Input, Output, Start};
 use sim::{Node, Role, Settings, World};
 
 use crate::{SECOND, filtered, topic};
@@ -53,6 +53,52 @@ fn frames_before_a_hello_take_little_memory() {
     world.start(stranger);
     let grown = growth(|| world.run_for(SECOND * 9 / 10));
     assert!(grown < 4 * MIB, "{grown} bytes");
+}
+
+#[test]
+fn requests_for_tips_that_are_withdrawn_leave_nothing_behind() {
+    let mut world = World::running(Settings { stores: 5, relays: 0, ..Settings::default() });
+    world.kill(Node(4));
+    (0..4).for_each(|it| {
+        (0..10).for_each(|n| _ = world.publish(Node(it), &topic(n), b"a dead link shows"))
+    });
+    let member = world.add(Role::Relay);
+    // Each round withdraws the last one's, since frames may overtake each other.
+    #[derive(Default)]
+    struct Fickle(Vec<mesh::LinkId>, u64, base::Instant);
+    impl Filter for Fickle {
+        fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+            if let Input::LinkUp { link, .. } = input {
+                self.0.push(link);
+            }
+            if now.instant >= self.2.max(base::Instant(0) + 10 * SECOND) {
+                (self.1, self.2) = (self.1 + 1, now.instant + SECOND / 50);
+                let (link, number, feeder) = (self.0[0], self.1, None);
+                let interest =
+                    Interest { number, feeder, is_direct: false, relayed: false, recalls: false };
+                for topic in (0..200).map(|it| TopicId([it; 16])) {
+                    let frame = match number % 2 {
+                        1 => Frame::Overhear { topic, interest },
+                        _ => Frame::Enough { topic, number },
+                    };
+                    pass.outward(Output::Send { link, frame });
+                }
+            }
+            pass.inward(input);
+        }
+    }
+    world.set_build(member, filtered(|_| Fickle::default()));
+    world.start(member);
+    world.run_for(10 * SECOND);
+    let mut rounds = |count| {
+        for _ in 0..count {
+            world.status(member);
+            world.run_for(SECOND / 50);
+        }
+    };
+    rounds(50);
+    let grown = growth(|| rounds(400));
+    assert!(grown < MIB / 4, "{grown} bytes");
 }
 
 #[test]

@@ -1,12 +1,16 @@
 //! Traffic that nobody pays for, which must be bounded and must close no budget.
 
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-use base::{Instant, Map, NodeId, Now, Refusal, Size, Topic, TopicId};
+use base::{Instant, Key, Map, NodeId, Now, Record, Refusal, Size, Stamp, Topic, TopicId};
 use lab::adversary::{Filter, Pass, filter};
 use membership::View;
-use mesh::frame::Upstream;
+use mesh::frame::{
+    Attempt, Interest, Path, Print, Question, Read, Request, Target, Upstream, Work,
+};
+use mesh::proof::Lock;
 use mesh::{Core, Frame, Input, LinkId, Output, Start};
 use sim::{Disk, Node, Role, Settings, World};
 
@@ -212,6 +216,138 @@ fn subscribe_in_bursts(bursts: usize) -> bool {
     assert_eq!(world.publish(store, &general(), b"own").map(drop), Ok(()));
     assert!(bytes < 10_000_000);
     plan.ended.load(Relaxed)
+}
+
+/// Sends one store the frames that it is given, at its next wake.
+struct Nag {
+    store: NodeId,
+    link: Option<LinkId>,
+    frames: Arc<Mutex<Vec<Frame>>>,
+}
+
+impl Filter for Nag {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::LinkUp { link, peer, .. } if peer == self.store => self.link = Some(link),
+            Input::Wake if let Some(link) = self.link => {
+                let frames = std::mem::take(&mut *self.frames.lock().unwrap());
+                frames.into_iter().for_each(|frame| pass.outward(Output::Send { link, frame }));
+            }
+            _ => {}
+        }
+        pass.inward(input);
+    }
+}
+
+/// Counts what a node sends to these stores.
+struct Onward(Vec<NodeId>, Vec<LinkId>, Arc<AtomicU64>);
+
+impl Filter for Onward {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        if let Input::LinkUp { link, peer, .. } = input {
+            self.1.extend(self.0.contains(&peer).then_some(link));
+        }
+        pass.inward(input);
+    }
+
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if let Output::Send { link, frame } = &output
+            && self.1.contains(link)
+        {
+            self.2.fetch_add(base::codec::encoded_len(frame) as u64, Relaxed);
+        }
+        pass.outward(output);
+    }
+}
+
+/// The bytes that a store sends its fellows in 20 s, while a stranger sends it `count` of what `ask`
+/// makes twice a second. That gets the stranger's id and a new number.
+fn passed_on(count: u64, ask: impl Fn(&World, NodeId, u64) -> Vec<Frame>) -> u64 {
+    let mut world = World::new(Settings { stores: 5, relays: 0, ..Settings::default() });
+    let (stranger, frames) = (world.add(Role::Stranger), Arc::<Mutex<_>>::default());
+    let stores: Vec<_> = world.stores().into_iter().map(|it| world.id(it)).collect();
+    let (bytes, store) = (Arc::<AtomicU64>::default(), stores[0]);
+    let (to_send, sent) = (frames.clone(), bytes.clone());
+    wrap(&mut world, stranger, move || Nag { store, link: None, frames: to_send.clone() });
+    wrap(&mut world, Node(0), move || Onward(stores.clone(), Vec::new(), sent.clone()));
+    start_all(&mut world);
+    bytes.store(0, Relaxed);
+    for round in 0..40 {
+        let numbers = OWN_STREAMS + round * count..OWN_STREAMS + (round + 1) * count;
+        frames.lock().unwrap().extend(numbers.flat_map(|it| ask(&world, world.id(stranger), it)));
+        world.run_for(SECOND / 2);
+    }
+    world.publish(Node(0), &general(), b"own").unwrap();
+    bytes.load(Relaxed)
+}
+
+/// A stranger's part of the budget, and 20 s of its rate.
+const ONWARD: Range<u64> = 200_000..1_400_000;
+
+fn numbered(number: u64) -> TopicId {
+    topic(number as usize % 1000).id()
+}
+
+#[test]
+fn little_is_passed_on_for_a_stranger_that_keeps_asking_for_tips() {
+    let bytes = passed_on(1000, |_, _, number| {
+        let (topic, recalls) = (numbered(number), number.is_multiple_of(2));
+        let interest = Interest { number, feeder: None, is_direct: false, relayed: false, recalls };
+        let enough = (!recalls).then_some(Frame::Enough { topic, number });
+        [Frame::Overhear { topic, interest }].into_iter().chain(enough).collect()
+    });
+    assert!(ONWARD.contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn little_is_passed_on_for_a_stranger_that_keeps_withdrawing_its_subscriptions() {
+    let bytes = passed_on(500, |_, _, stream| {
+        let (topic, from, relayed) =
+            (numbered(stream), Upstream::Relay(1), stream.is_multiple_of(2));
+        vec![
+            Frame::Subscribe { topic, stream, from, relayed, pleads: false, after: None },
+            Frame::Unsubscribe { topic: numbered(stream - 500), stream },
+        ]
+    });
+    assert!(ONWARD.contains(&bytes), "{bytes}");
+}
+
+/// A request for any one of the other keepers, with locks that none can open.
+fn in_vain(world: &World, id: u64, work: Work) -> Vec<Frame> {
+    let target = |it| Target { keeper: Some((&world.id(Node(it))).into()), lock: Lock([0; 16]) };
+    let (attempt, path) = (Attempt { view: group(world).1, nonce: [0; 8] }, Path::new(1, 1));
+    let targets = (1..5).map(target).collect();
+    vec![Frame::Request(Request { id, attempt, path, need: 1, targets, work, credential: None })]
+}
+
+fn reads_passed_on(question: &Question, prints: usize) -> u64 {
+    passed_on(2, |world, origin, id| {
+        let (topic, question) = (general().id(), question.clone());
+        let (have, rest) = (vec![Print::of(Key::MAX); prints], <_>::default());
+        let read = Read { origin, topic, question, max_bytes: 0, only: None, have, rest };
+        in_vain(world, id, Work::Read(Box::new(read)))
+    })
+}
+
+#[test]
+fn a_read_past_a_keepers_limits_is_not_passed_on() {
+    let keys = vec![Key::MAX; 2000];
+    for (question, prints) in
+        [(Question::Load, 48_000), (Question::Fetch(keys.clone()), 0), (Question::Locate(keys), 0)]
+    {
+        let bytes = reads_passed_on(&question, prints);
+        assert!(bytes < ONWARD.start, "{bytes}");
+    }
+}
+
+#[test]
+fn a_strangers_requests_that_prove_nothing_count_at_their_true_size() {
+    let fetches = reads_passed_on(&Question::Fetch(vec![Key::MAX; mesh::MAX_PAGE]), 0);
+    let publishes = passed_on(2, |world, origin, id| {
+        let record = Record::decoy(general().id(), origin, Stamp(1), 0, &[0; 20_000]);
+        in_vain(world, id, Work::Store(record.into()))
+    });
+    assert!(ONWARD.contains(&fetches) && ONWARD.contains(&publishes), "{fetches} {publishes}");
 }
 
 #[test]

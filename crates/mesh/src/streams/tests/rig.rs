@@ -310,6 +310,10 @@ impl Host for Node {
         topics < self.room.streams_of(true)
     }
 
+    fn passes_on(&mut self, _: LinkId, _: usize, _: bool) -> bool {
+        true
+    }
+
     fn meter(&mut self, _: LinkId, _: usize, _: bool) -> Result<(), Refusal> {
         Ok(())
     }
