@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use base::{Identity, Instant, Message, NodeId, Now, OperatorId, Record, Stamp, Topic};
-pub use ledger::Lane;
+pub use ledger::{Lane, Price};
 use membership::{Charter, Credential, Directory};
 use store::{Answer, Append, Condition, Expiry, Query, StoreError};
 
 use crate::api::{Call, Command, Reply};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Urgency};
 
 /// What a shell drives: the [`Core`](crate::Core), or something that wraps it.
 pub trait Machine: Send {
@@ -109,6 +109,11 @@ pub enum Input {
     Sent {
         bytes: u64,
     },
+    /// Frames with this much [fare](Output::Fare) in all have begun to leave. It comes before any answer to them.
+    Leaving {
+        link: LinkId,
+        fare: Price,
+    },
     /// This much of the next [`Input::Sent`] was second copies.
     Copied {
         bytes: u64,
@@ -158,6 +163,12 @@ pub enum Output {
     Send {
         link: LinkId,
         frame: Frame,
+    },
+    /// The price of the frame that was just sent. Answered by [`Input::Leaving`], unless the link ends first.
+    Fare {
+        link: LinkId,
+        urgency: Urgency,
+        fare: Price,
     },
     /// How the shell should rank this link's traffic when it is short: 0 first, 3 last.
     Rank {

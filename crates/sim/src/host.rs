@@ -240,6 +240,9 @@ impl Host {
             Output::Send { link, frame } => self.transport.send(turn, link, frame),
             // The wires are never short of room.
             Output::Rank { .. } | Output::Member { .. } => {}
+            Output::Fare { link, fare, .. } => {
+                turn.schedule(turn.now, Event::Input(Box::new(Input::Leaving { link, fare })))
+            }
             // Simulated users have no quotas.
             Output::Reply { reply: Reply::Tried { .. }, .. } => {}
             Output::Reply { call, reply: Reply::Again { .. } } if call.session != SHARED => {}

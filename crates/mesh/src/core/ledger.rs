@@ -1,7 +1,7 @@
 //! Routes what the ledger wants done.
 
 use base::Lineage;
-use ledger::Service;
+use ledger::{Price, Service};
 use membership::Credential;
 
 use super::Core;
@@ -79,6 +79,12 @@ impl Core {
                     self.overlay.dial_soon(self.now.instant);
                 }
             }
+        }
+    }
+
+    pub(super) fn on_leaving(&mut self, id: LinkId, fare: Price) {
+        if let Some(link) = self.links.get(id) {
+            self.ledger.earn(self.now.instant, link.account, fare);
         }
     }
 

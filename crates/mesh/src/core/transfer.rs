@@ -9,7 +9,7 @@ use ledger::Lane;
 use super::Core;
 use super::saved::Shelf;
 use crate::link::Link;
-use crate::machine::LinkId;
+use crate::machine::{LinkId, Output};
 use crate::transfer::{Action, Net, Served, Transfer, Wrote};
 use crate::wire::frame::Frame;
 
@@ -23,6 +23,11 @@ impl Core {
         let Some(action) = self.transfer.poll() else { return false };
         match action {
             Action::Send { link, frame } => self.send(link, frame),
+            Action::SendPage { link, frame, fare } => {
+                let urgency = frame.urgency();
+                self.send(link, frame);
+                self.out.push(Output::Fare { link, urgency, fare });
+            }
             Action::Serve(service) => self.serve(service),
             Action::Outcome(ticket, outcome) => self.client_on_outcome(ticket, outcome),
             Action::Dead(link) => self.streams_on_stall(link),

@@ -288,7 +288,10 @@ impl Transfer {
         for Proven { leg, proof, reading, queued, hops, .. } in bill.proofs.drain(..) {
             let body = reading.as_ref().map_or(0, |it| it.body.len());
             let price = bill.tariff.price(leg.keeper, bill.paid == 0, body);
-            net.ledger.earn(net.now, account, price);
+            let is_page = reading.is_some();
+            if !is_page {
+                net.ledger.earn(net.now, account, price);
+            }
             bill.tab.on_proof(net.now, net.ledger, hops == 0, body);
             bill.paid += 1;
             bill.reserved -= price.total();
@@ -297,7 +300,10 @@ impl Transfer {
             let grant = grant(delay, || net.ledger.patience(account));
             let frame =
                 Frame::Done { id, slot: leg.slot, relays: hops, queued, grant, proof, reading };
-            self.actions.push_back(Action::Send { link, frame });
+            self.actions.push_back(match is_page {
+                true => Action::SendPage { link, frame, fare: price },
+                false => Action::Send { link, frame },
+            });
         }
         for (reason, slots) in bill.refusals.drain(..).filter(|_| bill.paid < bill.need) {
             self.actions

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Budget, Fading, Instant, Map, NodeId, Refusal, TopicId};
-use ledger::{Lane, Ledger};
+use ledger::{Lane, Ledger, Price};
 use membership::{Charter, Credential, Directory};
 
 use self::ask::Ask;
@@ -65,6 +65,13 @@ pub enum Action {
     Send {
         link: LinkId,
         frame: Frame,
+    },
+    /// Notes about checkpoints pass a page that waits. So its `fare` stays reserved, and is earned only
+    /// as it leaves.
+    SendPage {
+        link: LinkId,
+        frame: Frame,
+        fare: Price,
     },
     /// This node is the keeper. Answered through [`Transfer::handle_served`].
     Serve(Service),
@@ -305,7 +312,7 @@ impl Transfer {
         for (id, peer) in &self.peers {
             assert_eq!((peer.reserved, peer.asked), sums.swap_remove(id).unwrap_or_default());
             let link = net.links.get(*id).expect("a peer goes with its link");
-            // Live deliveries reserve the rest.
+            // Live deliveries and pages that wait reserve the rest.
             assert!(net.ledger.reserved(link.account) >= peer.reserved);
         }
         assert!(sums.is_empty());

@@ -38,6 +38,11 @@ pub enum Event {
         link: LinkId,
         overdue: bool,
     },
+    /// See [`mesh::Input::Leaving`].
+    Leaving {
+        link: LinkId,
+        fare: mesh::Price,
+    },
     /// See [`mesh::Input::Slow`].
     Slow {
         link: LinkId,
@@ -76,6 +81,7 @@ impl Event {
             }
             Self::Down { link } => Input::LinkDown { link },
             Self::Overdue { link, overdue } => Input::Overdue { link, overdue },
+            Self::Leaving { link, fare } => Input::Leaving { link, fare },
             Self::Slow { link, delay } => Input::Slow { link, delay },
             Self::DialFailed { address } => Input::DialFailed { address },
             Self::KnockAnswered { address } => Input::KnockAnswered { address },

@@ -531,6 +531,9 @@ impl Transport {
                 let usual = age.and_then(|age| self.usual_age.reached(now, age));
                 self.send(now, link, Handling::of(&frame, usual), encode);
             }
+            Output::Fare { link, urgency, fare } => {
+                self.links.touch(link).into_iter().for_each(|it| it.channel.add_fare(urgency, fare))
+            }
             Output::Rank { link, rank } => self.rank(link, rank),
             Output::Member { link, family } => self.identify(link, family),
             other => return Some(other),
@@ -551,6 +554,8 @@ impl Transport {
                 ((&mut self.socket, &mut self.buffer), &mut self.traffic),
             );
             self.writers.on_sent(now, sent);
+            self.events
+                .extend(link.channel.take_fare().map(|fare| Event::Leaving { link: id, fare }));
             if link.is_over(now) { self.abort(now, id, "closed") } else { self.links.settle(id) }
         }
         self.wrap_packets(now);

@@ -166,6 +166,16 @@ impl Channel {
         length
     }
 
+    /// Gives the price of the frame that was last pushed with this urgency.
+    pub fn add_fare(&mut self, urgency: mesh::Urgency, fare: mesh::Price) {
+        self.outbox.add_fare(urgency, fare);
+    }
+
+    /// That of all the frames which have begun to leave since the last call.
+    pub fn take_fare(&mut self) -> Option<mesh::Price> {
+        self.outbox.take_fare()
+    }
+
     /// The later either end is, the fewer and fuller are the packets between them.
     fn merging_until(&self, now: Instant, handling: Handling) -> Option<Instant> {
         let backlog = self.trip.backlog(now).max(self.own_backlog);

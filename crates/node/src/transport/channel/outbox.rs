@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use base::Instant;
 use bytes::Bytes;
-use mesh::Urgency;
 use mesh::frame::Purpose;
+use mesh::{Price, Urgency};
 
 use super::contents::{CHUNK_OVERHEAD, Chunk, Delay, Flow, Part};
 use super::{BATCH_COST, WINDOW};
@@ -61,12 +61,26 @@ pub struct Outbox {
     read: u64,
     /// Numbers the batches that are cut into parts.
     parted: u32,
+    /// Of the batches that have begun to leave, until it is taken.
+    fare: Price,
 }
 
 struct Batch {
     body: Body,
     needs: Needs,
     since: Instant,
+    /// Until it begins to leave.
+    fare: Price,
+}
+
+impl Batch {
+    fn new(body: Body, needs: Needs, since: Instant) -> Self {
+        Self { body, needs, since, fare: Price::default() }
+    }
+}
+
+fn class_of(urgency: Urgency) -> usize {
+    URGENCIES.iter().position(|each| each.0 == urgency).expect("all are listed")
 }
 
 enum Body {
@@ -84,12 +98,11 @@ impl Outbox {
         most: usize,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let class = URGENCIES.iter().position(|each| each.0 == urgency).expect("all are listed");
-        let queue = &mut self.queues[class];
+        let queue = &mut self.queues[class_of(urgency)];
         if !matches!(queue.back(), Some(Batch { body: Body::Open(it), .. }) if it.len() < most) {
             let body = Body::Open(Vec::with_capacity(self.usual.min(most) + 128));
             queue.reserve_exact(usize::from(queue.capacity() == 0));
-            queue.push_back(Batch { body, needs, since });
+            queue.push_back(Batch::new(body, needs, since));
         }
         let Some(Batch { body: Body::Open(batch), needs: joint, .. }) = queue.back_mut() else {
             unreachable!("an open batch was just added");
@@ -99,12 +112,22 @@ impl Outbox {
         let length = batch.len() - start;
         if start > 0 && batch.len() > most {
             let body = Body::Open(batch.split_off(start));
-            queue.push_back(Batch { body, needs, since });
+            queue.push_back(Batch::new(body, needs, since));
         } else {
             *joint = joint.and(needs);
         }
         self.queued += length;
         length
+    }
+
+    pub fn add_fare(&mut self, urgency: Urgency, fare: Price) {
+        let sum =
+            self.queues[class_of(urgency)].back_mut().map_or(&mut self.fare, |it| &mut it.fare);
+        *sum = *sum + fare;
+    }
+
+    pub fn take_fare(&mut self) -> Option<Price> {
+        Some(std::mem::take(&mut self.fare)).filter(|it| it.total() > 0)
     }
 
     /// The class whose first batch is next, unless the peer has no room for it.
@@ -136,7 +159,8 @@ impl Outbox {
 
     fn cut_chunk(&mut self, class: usize, most: usize) -> (Chunk, Needs) {
         let (queue, flow) = (&mut self.queues[class], Flow::of(URGENCIES[class].0));
-        let Batch { body, needs, since } = queue.pop_front().expect("the class has a batch");
+        let Batch { body, needs, since, fare } = queue.pop_front().expect("the class has a batch");
+        self.fare = self.fare + fare;
         let (mut rest, part) = match body {
             Body::Leaving(rest, part) => (rest, Some(part)),
             Body::Open(batch) => {
@@ -153,7 +177,7 @@ impl Outbox {
             Some(part) => {
                 let (bytes, offset) = (rest.split_to(most), part.offset + most as u32);
                 let body = Body::Leaving(rest, Part { offset, ..part });
-                queue.push_front(Batch { body, needs, since });
+                queue.push_front(Batch::new(body, needs, since));
                 bytes
             }
             None => rest,
