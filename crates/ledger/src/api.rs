@@ -50,6 +50,9 @@ pub enum Evidence {
     Busy,
     /// Never answered, though the peer could have finished it alone and it succeeded another way.
     Dropped,
+    /// Busy or dropped, over a link whose queues explain that. It counts as dropped once the peer has
+    /// taken too much without serving.
+    Delayed,
     /// Answered with a false proof or delivery.
     Forged,
     /// Produced a message that it had acknowledged.

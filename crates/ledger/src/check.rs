@@ -60,12 +60,17 @@ struct Round {
     refused: u16,
     busy: u16,
     dropped: u16,
+    delayed: u16,
 }
 
 impl Round {
     /// A slow answer counts as dropped and then as served, so slowness alone passes.
     fn passed(&self) -> bool {
         self.served > 0 && self.dropped / 2 <= self.served
+    }
+
+    fn is_excused(&self) -> bool {
+        self.delayed > 0 && (self.refused, self.busy, self.dropped) == (0, 0, 0)
     }
 
     fn flatly_refused(&self) -> bool {
@@ -93,6 +98,12 @@ pub(crate) struct Check {
     /// Units taken since the peer last served or was probed.
     #[serde(skip)]
     untested: u64,
+    /// Units taken since the peer last served.
+    #[serde(skip)]
+    unrequited: u64,
+    /// Its link's queues have excused the last round.
+    #[serde(skip)]
+    excused: bool,
     #[serde(skip)]
     next_probe: Instant,
     /// Probes since the peer last served.
@@ -119,6 +130,8 @@ impl Default for Check {
             round: None,
             took: false,
             untested: 0,
+            unrequited: 0,
+            excused: false,
             next_probe: Instant::default(),
             probes: 0,
             insistence: Insistence::default(),
@@ -189,7 +202,19 @@ impl Check {
         self.untested = self.untested.saturating_add(units);
     }
 
+    pub fn unrequited(&self) -> u64 {
+        self.unrequited
+    }
+
+    /// Queues excuse it no longer. Probes have grown rare meanwhile, which must not put the verdict off.
+    pub fn end_excuse(&mut self) {
+        if std::mem::take(&mut self.excused) {
+            (self.probes, self.next_probe) = (self.probes.min(2), Instant::default());
+        }
+    }
+
     pub fn on_earned(&mut self, price: Price, large: bool) {
+        self.unrequited = self.unrequited.saturating_add(price.total());
         let first = if large { UNTESTED_PROBE_UNITS } else { FIRST_WEIGHT };
         let weight = if price.send < price.total() && !self.served { first } else { 1 };
         self.on_taken(price.total().saturating_mul(weight));
@@ -220,8 +245,9 @@ impl Check {
             Evidence::Refused => &mut round.refused,
             Evidence::Busy => &mut round.busy,
             Evidence::Dropped => &mut round.dropped,
+            Evidence::Delayed => &mut round.delayed,
             _ => {
-                (self.served, self.untested, self.probes) = (true, 0, 0);
+                (self.served, self.untested, self.unrequited, self.probes) = (true, 0, 0, 0);
                 self.insistence = Insistence::default();
                 self.next_probe = self.next_probe.min(now + ROUND);
                 &mut round.served
@@ -234,12 +260,12 @@ impl Check {
     pub fn judge(&mut self, now: Instant) {
         let Some(round) = self.round.take_if(|round| round.ends <= now) else { return };
         let took = std::mem::take(&mut self.took);
-        self.failed_last = !round.passed();
+        (self.failed_last, self.excused) = (!round.passed(), round.is_excused());
         if round.passed() {
             self.audit_penalty = self.audit_penalty.saturating_sub(1);
             self.flat_refusals = 0;
             self.set_score((self.score + 1).min(PROVEN));
-        } else if took || self.is_on_trial() {
+        } else if (took || self.is_on_trial()) && !self.excused {
             // A peer that is down takes nothing, so an outage of any length costs it one round.
             let fall = if self.served { 1 } else { 2 };
             self.set_score((self.score - fall).max(FAILING.min(self.score)));

@@ -31,6 +31,9 @@ const FIRST_WORK: Duration = Duration::from_secs(2);
 const SMALL_NETWORK: usize = 32;
 /// A peer that has been held for this many requests is worth the probes that would convict it.
 const PRESSING: u64 = 32;
+/// Anybody can make a link slow. So queues excuse a member only until it has taken one part in this
+/// many of the opening limit without serving.
+const EXCUSED: u64 = 4;
 
 /// One node's accounts with all its neighbours. After any call, [`poll`](Self::poll) it until it
 /// has nothing more to do.
@@ -214,7 +217,10 @@ impl Ledger {
         if evidence == Evidence::AuditFailed {
             self.convicts.insert(self.accounts[account].peer);
         }
+        let is_excused = self.may_be_excused(account);
         let check = &mut self.accounts[account].state.check;
+        let evidence =
+            if evidence == Evidence::Delayed && !is_excused { Evidence::Dropped } else { evidence };
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
         let (after, on_trial) = ((check.served, check.round_ends()), check.is_on_trial());
@@ -222,6 +228,12 @@ impl Ledger {
         if evidence != Evidence::Served || before != after {
             self.review(now, account);
         }
+    }
+
+    fn may_be_excused(&self, account: AccountId) -> bool {
+        let account = &self.accounts[account];
+        !account.is_stranger()
+            && account.state.check.unrequited() < self.config.opening_limit / EXCUSED
     }
 
     pub fn standing(&self, account: AccountId) -> Standing {

@@ -54,6 +54,9 @@ impl Ledger {
         if state.dunning.on_earned(units, &state.book, state.limits.soft) {
             self.demand_checkpoint(now, id);
         }
+        if !self.may_be_excused(id) {
+            self.accounts[id].state.check.end_excuse();
+        }
         self.on_work(now, id, units);
     }
 

@@ -363,3 +363,23 @@ fn a_probe_that_is_left_undone_is_followed_up_before_the_peer_asks_again() {
     }
     assert_eq!(ledger.counters().probes, 2);
 }
+
+#[test]
+fn a_slow_link_excuses_a_member_for_a_quarter_of_its_opening_limit_and_a_stranger_not_at_all() {
+    for (is_member, expected) in [(true, 16_000..18_000), (false, 0..2000)] {
+        let mut net = Net::new(1, 2, Config::default());
+        (net.nodes[1].serves, net.nodes[1].delayed) = (false, true);
+        if !is_member {
+            net.nodes[1].admission = ledger::Admission::Stranger;
+        }
+        net.connect(0, 1);
+        for _ in 0..3000 {
+            if net.report(0, 1).trusted {
+                _ = net.request(1, 0, PUBLISH);
+                net.run(ms(50));
+            }
+        }
+        let report = net.report(0, 1);
+        assert!(!report.trusted && expected.contains(&report.took), "{report:?}");
+    }
+}

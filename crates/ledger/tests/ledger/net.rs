@@ -37,6 +37,8 @@ pub struct Node {
     pub serves: bool,
     /// Its excuse for not serving.
     pub busy: bool,
+    /// Its link is so slow that no answer could come in time.
+    pub delayed: bool,
     pub signs: bool,
     pub disk: Disk,
     unsynced: VecDeque<(NodeId, Option<Vec<u8>>)>,
@@ -81,6 +83,7 @@ impl Net {
             admission: Admission::Member { operator: identity(index).operator_id() },
             serves: true,
             busy: false,
+            delayed: false,
             signs: true,
             disk: Disk::new(),
             unsynced: VecDeque::new(),
@@ -228,6 +231,7 @@ impl Net {
 
     fn handle(&mut self, at: usize, from: usize, event: Event) {
         let refusal = if self.nodes[from].busy { Evidence::Busy } else { Evidence::Refused };
+        let refusal = if self.nodes[from].delayed { Evidence::Delayed } else { refusal };
         let (now, node) = (self.now, &mut self.nodes[at]);
         let account = || node.links[&from];
         match event {

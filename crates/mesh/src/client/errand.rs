@@ -342,6 +342,9 @@ impl Errand {
             && asked - failed < ALIBI
             && let Some(link) = cx.net.links.get(relay)
         {
+            let is_delayed =
+                evidence != Evidence::Refused && cx.transfer.is_backed_up(cx.net.now, relay);
+            let evidence = if is_delayed { Evidence::Delayed } else { evidence };
             cx.net.ledger.observe(cx.net.now, link.account, evidence);
         }
         done

@@ -71,7 +71,9 @@ impl Transfer {
         // Our own queue for that link.
         let busy = if from == LOCAL { kind.backlogged() } else { Refusal::RelayBusy };
         let asker = net.links.get(from).map(|link| link.account);
-        let borne = net.ledger.bears(net.now, asker, Lane::Ordinary, self.delay(id, kind.lane));
+        let is_token = self.jobs[&job].bill().is_some_and(|it| it.is_token);
+        let queue = if is_token { Duration::ZERO } else { self.delay(id, kind.lane) };
+        let borne = net.ledger.bears(net.now, asker, Lane::Ordinary, queue);
         borne.map_err(|reason| if from == LOCAL { reason.shed_as(busy) } else { busy })?;
         self.blocks(id, kind).map_or(Ok(()), Err)?;
         let (number, peer) = (self.next_number(), self.peers.entry(id).or_default());

@@ -37,6 +37,8 @@ pub struct Bill {
     serial: Option<Serial>,
     /// What is left of its reservation.
     pub reserved: u64,
+    /// It is a member's token of service, which one queue on its way onward must let through as well.
+    pub is_token: bool,
     /// The proofs that it has asked for, and has been sent.
     need: u8,
     paid: u8,
@@ -54,6 +56,7 @@ pub struct Chore {
 impl Bill {
     /// Its `work` has been sent to one more neighbour.
     pub fn on_passed(&mut self, net: &mut Net, work: &Work) {
+        self.is_token = false;
         self.tab.on_passed(net.now, net.ledger, self.account, work);
     }
 
@@ -109,6 +112,7 @@ impl Transfer {
             tab,
             serial,
             reserved: 0,
+            is_token: false,
             need,
             paid: 0,
             proofs,
@@ -198,6 +202,7 @@ impl Transfer {
             let haste = if bill.lane == Lane::Hot { Lane::Ordinary } else { ways.lane };
             let borne = net.ledger.bears(net.now, Some(link.account), haste, peer.delay(bill.lane));
             borne.map_err(|reason| reason.shed_as(busy))?;
+            bill.is_token = peer.delay(bill.lane) > net.ledger.patience(link.account);
             let admitted = net.ledger.admit(net.now, link.account, ceiling);
             admitted.map_err(|reason| reason.shed_as(Refusal::Unsettled))?;
         }

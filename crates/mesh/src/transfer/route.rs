@@ -83,6 +83,11 @@ impl Transfer {
         self.slowness(now, link) > SWAMPED + 2 * self.pace.lateness()
     }
 
+    /// Whether a request and its answer wait so long on their way that none could come in time.
+    pub fn is_backed_up(&self, now: Instant, link: LinkId) -> bool {
+        self.slowness(now, link) + self.longest_delay(link) > SWAMPED
+    }
+
     pub fn is_stalled(&self, link: LinkId) -> bool {
         self.peers.get(&link).is_some_and(|peer| peer.stalled.is_some())
     }

@@ -413,3 +413,15 @@ fn two_swamped_homes_are_both_passed_over_unless_all_round_trips_are_as_late() {
         assert_eq!(relay.request(), asked);
     }
 }
+
+#[test]
+fn a_relay_with_a_queue_on_every_link_still_serves_each_member_now_and_then() {
+    let (mut relay, queue) = (Relay::new(), Duration::from_secs(3));
+    for link in (1..=5).map(LinkId).chain([ORIGIN]) {
+        relay.run(|transfer, net| transfer.handle_delay(net, link, Lane::Ordinary, queue));
+        relay.run(|transfer, net| transfer.handle_delay(net, link, Lane::Hot, queue));
+    }
+    assert_eq!(relay.request(), [Ask(0)]);
+    assert_eq!(relay.prove(0)[0], Done(0));
+    assert_eq!(relay.request(), [Refused(0b11111, Refusal::RelayBusy)]);
+}

@@ -1,0 +1,143 @@
+//! Nobody is judged by work that still waits in a queue, and feigning one buys little.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Instant, NodeId, Now};
+use lab::adversary::{Filter, Pass, filter};
+use lab::workload::AdversaryKind;
+use mesh::{Command, Core, Frame, Input, LinkId, Machine, Output, Start};
+use sim::{Node, Settings, World};
+
+use crate::{SECOND, account, topic};
+
+const ONSET: Instant = Instant(20_000_000);
+const RELAY: Node = Node(5);
+
+/// From the [`ONSET`], holds some outputs back.
+struct Queue {
+    core: Box<dyn Machine>,
+    holds: fn(&Output) -> bool,
+    delay: Duration,
+    held: VecDeque<(Instant, Output)>,
+}
+
+impl Machine for Queue {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
+        let mut new = Vec::new();
+        self.core.handle(now, input, &mut new);
+        let held = new.extract_if(.., |it| now.instant >= ONSET && (self.holds)(it));
+        self.held.extend(held.map(|it| (now.instant + self.delay, it)));
+        out.extend(std::iter::from_fn(|| {
+            Some(self.held.pop_front_if(|it| it.0 <= now.instant)?.1)
+        }));
+        out.append(&mut new);
+    }
+
+    fn next_wake(&self) -> Instant {
+        self.core.next_wake().min(self.held.front().map_or(Instant::MAX, |first| first.0))
+    }
+}
+
+fn queue(
+    world: &mut World,
+    node: Node,
+    kind: AdversaryKind,
+    delay: Duration,
+    holds: fn(&Output) -> bool,
+) {
+    let build = move |setup, now| -> Box<dyn Machine> {
+        let core = lab::adversary::wrap(kind, Core::new(setup, now));
+        Box::new(Queue { core, holds, delay, held: VecDeque::new() })
+    };
+    world.set_build(node, Arc::new(build));
+}
+
+/// The unchanged core.
+const HONEST: AdversaryKind = AdversaryKind::Taker;
+
+fn start(world: &mut World) {
+    world.nodes().for_each(|node| world.start(node));
+    world.run_for(ONSET - Instant(0));
+}
+
+#[test]
+fn a_reader_is_not_held_to_pages_that_wait_for_the_stores_uplink() {
+    let mut world = World::new(Settings { stores: 5, relays: 1, ..Settings::default() });
+    for store in world.stores() {
+        queue(&mut world, store, HONEST, 60 * SECOND, |it| {
+            matches!(
+                it,
+                Output::Send { frame: Frame::Done { reading: Some(_), .. }, .. }
+                    | Output::Fare { .. }
+            )
+        });
+    }
+    start(&mut world);
+    (0..10).for_each(|_| _ = world.publish(Node(0), &topic(0), &[7; 20_000]).unwrap());
+    for limit in 10..110 {
+        let (topic, start, max_bytes) = (topic(0), Start::Latest, 1 << 20);
+        world.command(RELAY, Command::History { topic, start, limit, max_bytes, partial: false });
+        world.run_for(SECOND / 2);
+        for store in world.stores() {
+            let it = account(&mut world, store, RELAY);
+            assert!(it.trusted && it.throttled_total + it.refused_total == 0, "{it:?}");
+        }
+    }
+    let all: Vec<_> = world.stores().into_iter().map(|it| account(&mut world, it, RELAY)).collect();
+    assert!(all.iter().all(|it| it.took == 0), "{all:?}");
+    assert!(all.iter().any(|it| it.live.reserved > 1000), "{all:?}");
+}
+
+/// Reports the relay's line as a store's transport would.
+struct Gauge(NodeId, Option<LinkId>);
+
+const LINE: Duration = Duration::from_secs(3);
+
+impl Filter for Gauge {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        match input {
+            Input::LinkUp { link, peer, .. } if peer == self.0 => self.1 = Some(link),
+            Input::Frame { link, .. } if Some(link) == self.1 && now.instant >= ONSET + LINE => {
+                pass.inward(Input::Slow { link, delay: LINE })
+            }
+            _ => {}
+        }
+        pass.inward(input);
+    }
+}
+
+/// For a minute, a relay publishes through a full line. Returns the most that it had taken from a
+/// store as it lost its trust, if it did.
+fn taken_until_distrusted(kind: AdversaryKind) -> Option<u64> {
+    let mut world = World::new(Settings { stores: 5, relays: 1, ..Settings::default() });
+    let relay = world.id(RELAY);
+    for store in world.stores() {
+        let build = move |setup, now| filter(Box::new(Core::new(setup, now)), Gauge(relay, None));
+        world.set_build(store, Arc::new(build));
+    }
+    queue(&mut world, RELAY, kind, LINE, |it| matches!(it, Output::Send { .. }));
+    start(&mut world);
+    let mut taken = [None; 5];
+    for number in 0..120 {
+        world.send(RELAY, &topic(number), &[7; 60_000]);
+        world.run_for(SECOND / 2);
+        for (store, taken) in world.stores().into_iter().zip(&mut taken) {
+            let it = account(&mut world, store, RELAY);
+            *taken = taken.or((!it.trusted).then_some(it.took));
+        }
+    }
+    taken.into_iter().flatten().max()
+}
+
+#[test]
+fn a_relay_on_a_full_line_keeps_its_standing() {
+    assert_eq!(taken_until_distrusted(HONEST), None);
+}
+
+#[test]
+fn a_freeloader_on_a_full_line_does_not() {
+    let taken = taken_until_distrusted(AdversaryKind::Freeloader);
+    assert!(matches!(taken, Some(..20_000)), "{taken:?}");
+}
