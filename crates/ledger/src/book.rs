@@ -34,6 +34,9 @@ pub(crate) struct Book {
     pub wasted: u64,
     /// How much of `stale` the peer's later signatures allow us to write off.
     excused: u64,
+    /// Work proven since our start, less what has been forgiven. A peer may sign for any sum.
+    #[serde(skip)]
+    unforgiven: u64,
     /// The least that any checkpoint has left `unsigned`, and since when.
     #[serde(skip)]
     passed_over: (u64, Instant),
@@ -103,6 +106,7 @@ impl Book {
     pub fn earn(&mut self, units: u64) {
         self.reserved = self.reserved.saturating_sub(units);
         self.unsigned = capped_sum(self.unsigned, units);
+        self.unforgiven = capped_sum(self.unforgiven, units);
     }
 
     pub fn release(&mut self, units: u64, wasted: u64) {
@@ -187,13 +191,13 @@ impl Book {
         (self.debt().max(0) as u64).saturating_sub(kept).min(MAX_TOTAL - self.ours.forgiven)
     }
 
-    /// Spends a gift on losses, then on debt. Returns the part that forgave debt.
+    /// Spends a gift on losses, then on debt. Returns the part that forgave debt for work that we did.
     pub fn give(&mut self, mut units: u64) -> u64 {
         units -= take(&mut self.wasted, units);
         units -= take(&mut self.stale, take(&mut self.excused, units));
         let forgiven = units.min(self.forgivable(0));
         self.ours.forgiven += forgiven;
-        forgiven
+        take(&mut self.unforgiven, forgiven)
     }
 }
 

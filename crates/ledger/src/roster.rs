@@ -66,7 +66,8 @@ impl Roster {
         self.find(&surplus?.peer)
     }
 
-    /// The one that has signed for the least debt, so that pushing a debt out takes greater ones.
+    /// The one that has signed for the least debt, so that pushing a debt out takes greater ones. Any
+    /// sum can be signed, so what the pool has really lent counts first.
     /// Among equals, the longest gone of those that never served.
     fn surplus_stranger(&self, signed: bool) -> Option<&Account> {
         let many = if signed { MAX_SIGNED_STRANGERS } else { MAX_UNSIGNED_STRANGERS };
@@ -78,7 +79,8 @@ impl Roster {
             return None;
         }
         remembered().min_by_key(|it| {
-            (it.state.book.signed_balance().max(0), it.state.check.served, it.since)
+            let debt = it.state.book.signed_balance().max(0) as u64;
+            (debt.min(it.state.starter), debt, it.state.check.served, it.since)
         })
     }
 

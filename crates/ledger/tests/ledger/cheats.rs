@@ -383,3 +383,19 @@ fn a_slow_link_excuses_a_member_for_a_quarter_of_its_opening_limit_and_a_strange
         assert!(!report.trusted && expected.contains(&report.took), "{report:?}");
     }
 }
+
+#[test]
+fn a_debt_that_was_signed_for_no_work_raises_no_limit() {
+    for admission in [Net::pair(1).nodes[1].admission, Admission::Stranger] {
+        let mut net = Net::new(1, 2, Config::default());
+        net.nodes[1].admission = admission;
+        net.connect(0, 1);
+        net.load(&[(1, 0), (0, 1)], 10, ms(5_000));
+        let (now, account, most) = (net.now, net.account(1, 0), 1 << 59);
+        net.nodes[1].ledger.owe(now, account, Price { relay: most, send: most, store: most });
+        net.load(&[(1, 0), (0, 1)], 10, ms(70_000));
+        let report = net.report(0, 1);
+        assert!(report.balance > 1 << 60 && report.soft_limit < 40_000, "{report:?}");
+        assert_eq!(report.standing, Standing::CutOff);
+    }
+}
