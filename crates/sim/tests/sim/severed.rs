@@ -59,3 +59,15 @@ fn a_relay_is_not_blamed_in_an_hour_without_the_stores_and_is_trusted_after_it()
         assert!(doubting.is_none(), "seed {seed}: {doubting:?}");
     }
 }
+
+#[test]
+fn a_relay_that_reaches_only_one_store_passes_its_ratio_check() {
+    let mut world = World::running(Settings { stores: 24, relays: 1, ..Settings::default() });
+    let (stores, relays) = (world.stores(), world.relays());
+    crate::offer(&mut world, &relays, 20, 10 * SECOND);
+    let _cut = world.sever(&relays, &stores[1..]);
+    for _ in 0..120 {
+        crate::offer(&mut world, &relays, 50, SECOND);
+        assert!(crate::account(&mut world, stores[0], relays[0]).trusted, "it fails the check");
+    }
+}

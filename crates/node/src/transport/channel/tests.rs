@@ -581,3 +581,22 @@ fn a_node_that_waits_for_its_own_cpu_keeps_a_silent_link_for_eight_seconds() {
         assert_eq!(pair.ends[0].broken.is_none(), is_kept);
     }
 }
+
+#[test]
+fn a_fare_is_due_once_its_frame_begins_to_leave() {
+    let (mut outbox, fare) = (Outbox::default(), |send| mesh::Price { send, ..<_>::default() });
+    let needs = Needs {
+        ack_within: <_>::default(),
+        request: false,
+        copy: false,
+        purpose: Purpose::History,
+    };
+    for (urgency, units) in [(Urgency::Hot, 1), (Urgency::Normal, 2), (Urgency::Normal, 4)] {
+        outbox.push(Instant(0), (urgency, needs), 1000, |batch| batch.extend([0; 900]));
+        outbox.add_fare(urgency, fare(units));
+    }
+    assert_eq!(outbox.take_fare(), None);
+    let due: Vec<_> = std::iter::from_fn(|| outbox.cut(300).map(|_| outbox.take_fare())).collect();
+    let due: Vec<_> = (0..).zip(due).filter_map(|(packet, it)| Some((packet, it?))).collect();
+    assert_eq!(due, [(0, fare(2)), (3, fare(4)), (6, fare(1))]);
+}
