@@ -123,7 +123,7 @@ impl Outbox {
     pub fn add_fare(&mut self, urgency: Urgency, fare: Price) {
         let sum =
             self.queues[class_of(urgency)].back_mut().map_or(&mut self.fare, |it| &mut it.fare);
-        *sum = *sum + fare;
+        *sum += fare;
     }
 
     pub fn take_fare(&mut self) -> Option<Price> {
@@ -160,7 +160,7 @@ impl Outbox {
     fn cut_chunk(&mut self, class: usize, most: usize) -> (Chunk, Needs) {
         let (queue, flow) = (&mut self.queues[class], Flow::of(URGENCIES[class].0));
         let Batch { body, needs, since, fare } = queue.pop_front().expect("the class has a batch");
-        self.fare = self.fare + fare;
+        self.fare += fare;
         let (mut rest, part) = match body {
             Body::Leaving(rest, part) => (rest, Some(part)),
             Body::Open(batch) => {
