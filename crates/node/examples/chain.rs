@@ -119,6 +119,7 @@ fn station(
                 }
                 Event::Overdue { .. }
                 | Event::Slow { .. }
+                | Event::Leaving { .. }
                 | Event::KnockAnswered { .. }
                 | Event::DialGap(_)
                 | Event::CalledBack { .. }
