@@ -17,7 +17,7 @@ import {
   startNetwork,
 } from "./rooms-page.ts";
 
-const { cluster, relay, store, person, pair } = await startNetwork();
+const { cluster, relay, store, person, pair, invited } = await startNetwork();
 
 test("an import asks before it replaces an account that has a waiting request", async (t) => {
   const [ada, bob] = [await person(t, relay, "Ada"), await person(t, store, "Bob")];
@@ -67,4 +67,28 @@ test("a refused search leaves no earlier results", async (t) => {
   await press(page, "Search");
   await dialog(page).locator("[role=alert]:not(:empty)").waitFor();
   await eventually(async () => assert.equal(await dialog(page).locator(".text").count(), 0));
+});
+
+test("a ban brings up no invitation that came to a member", async (t) => {
+  const { ada, bob, room } = await pair(t, "public");
+  await ada.api.call("invite", { room, who: bob.id });
+  // This request follows it through his inbox.
+  await ada.api.call("direct", { who: bob.id });
+  await invitationOf(bob.api);
+  await ada.api.call("remove", { room, who: bob.id, ban: true });
+  await bob.page.getByText("You have been banned").waitFor();
+  await eventually(async () =>
+    assert(!(await me(bob.api)).invitations.some((it) => it.room === room)),
+  );
+});
+
+test("the last owner cannot leave a room to one who declined", async (t) => {
+  const { ada, bob, room, invitation } = await invited(t);
+  const cy = await person(t, store, "Cy");
+  await cy.api.call("join", await ada.api.call("link", { room }));
+  await bob.api.call("decline", { invitation });
+  const left = ada.api
+    .call("set_role", { room, who: bob.id, role: "owner" })
+    .then(() => ada.api.call("leave", { room }));
+  await assert.rejects(left, { code: "invalid" });
 });

@@ -66,7 +66,15 @@ export async function startNetwork(...flags: string[]) {
     return { ada, bob, room };
   }
 
-  return { cluster, relay, store, person, pair };
+  /** Ada has invited Bob to a private room. */
+  async function invited(t: TestContext) {
+    const [ada, bob] = [await person(t, relay, "Ada"), await person(t, store, "Bob")];
+    const { room } = await ada.api.call("create", { name: "Garden", kind: "private" });
+    await ada.api.call("invite", { room, who: bob.id });
+    return { ada, bob, room, invitation: await invitationOf(bob.api) };
+  }
+
+  return { cluster, relay, store, person, pair, invited };
 }
 
 export async function beginReply(page: Page) {

@@ -14,8 +14,8 @@ use super::{Done, Driver, Slot};
 use crate::backup::Fact;
 use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
-    Account, AccountId, Address, Error, Invited, Level, MAX_ROOMS, Mark, Network, RecordId, Room,
-    RoomId,
+    Account, AccountId, Address, Error, Invited, Kind, Level, MAX_ROOMS, Mark, Network, RecordId,
+    Room, RoomId,
 };
 
 impl Account {
@@ -186,10 +186,16 @@ impl<E: Clone> Driver<E> {
         all.into_iter().filter(move |(invitation, it)| {
             let room = invitation.body.address.id();
             self.room(id, room).is_err()
+                && !self.is_surely_banned(id, invitation.body.address)
                 && !self.blocked.accounts.contains(&it.from)
                 && !self.blocked.nodes.contains(&it.origin)
                 && listed.insert((room, it.from))
         })
+    }
+
+    /// One who is out of a private room may lack the key under which their ban was lifted.
+    fn is_surely_banned(&self, id: AccountId, room: Address) -> bool {
+        room.kind != Kind::Private && self.standing(id, room.id()) == Some(Standing::Banned)
     }
 
     /// Those that are listed, and those whose answer may be repeated.

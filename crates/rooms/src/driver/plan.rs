@@ -532,7 +532,14 @@ impl<'a, E> Draft<'a, E> {
 
     fn check_other_owner(&self) -> Result<(), Error<E>> {
         let owners = self.room.roster.holders().filter(|it| it.1 == Role::Owner).map(|it| it.0);
-        if owners.eq([self.account.id()]) { Err(Error::LastOwner) } else { Ok(()) }
+        // One who was only invited may have declined, which nobody is told.
+        let me = self.account.id();
+        let has_joined = |id| self.room.member(id).is_some_and(|it| it.name.is_some());
+        if owners.filter(|id| *id == me || has_joined(*id)).eq([me]) {
+            Err(Error::LastOwner)
+        } else {
+            Ok(())
+        }
     }
 
     fn check_room(&self) -> Result<(), Error<E>> {
