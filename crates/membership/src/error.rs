@@ -20,6 +20,10 @@ pub enum Error {
     NotInviter,
     #[error("that would leave fewer than three stores, and stop the network; add a store first")]
     LastStores,
+    #[error(
+        "this node reaches fewer than three of the stores that would be left; start or add stores, or use another node"
+    )]
+    OutOfReach,
     #[error("this node has not met the network yet; use a node that is ready")]
     Uninformed,
     #[error("this node's disk has not saved it; repeat it through another node")]

@@ -66,6 +66,14 @@ impl Absent {
         self.is_given_up(&id) && !self.here.contains(&id) && push(&mut self.here, id)
     }
 
+    /// If our operator gave `id` up before we knew any life of it, the first that we hear of is no return.
+    pub fn on_life(&mut self, lives: &Lives, id: NodeId) {
+        let unknown = self.given_up.iter_mut().find(|(it, term)| *it == id && term.life == 0);
+        if let Some((_, term)) = unknown.filter(|_| self.here.contains(&id)) {
+            *term = lives.of(&id).term();
+        }
+    }
+
     /// Forgets the stores that are back, or that `matter` no more. Returns whether any was given up.
     pub fn prune(&mut self, lives: &Lives, matter: impl Fn(&NodeId) -> bool) -> bool {
         self.cleared.retain(|(_, (id, term))| lives.of(id).fenced() == Some(*term) && matter(id));

@@ -180,6 +180,7 @@ impl Context {
     /// Takes what somebody knows of another store. See [`Saves::pledges`].
     pub fn learn(&mut self, id: NodeId, known: Known) {
         if id != self.me && self.knows(&id) && self.lives.learn(id, known) {
+            self.absent.on_life(&self.lives, id);
             self.saves.pledges = self.saves.request();
         }
     }

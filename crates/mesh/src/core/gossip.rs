@@ -18,6 +18,10 @@ impl Core {
 
     /// It is confirmed only once it is on disk, since no other node may have heard of it.
     pub(super) fn revoke(&mut self, call: Call, revocation: membership::Revocation) {
+        let record = membership::Directory::with([revocation.clone().into()]);
+        if self.health().would_strand(&self.directory().and(&record)) {
+            return self.reply(call, Reply::Revoked(Err(membership::Error::OutOfReach)));
+        }
         if let Err(error) = self.gossip.revoke(self.now.instant, revocation) {
             return self.reply(call, Reply::Revoked(Err(error)));
         }

@@ -40,15 +40,8 @@ impl Core {
         peers
     }
 
-    pub(super) fn status(&self) -> Status {
-        let mut store = self.keeper.as_ref().map(|it| it.status());
-        if let (Some(store), Some(credential)) = (&mut store, &self.credential) {
-            // One that waits to be listed keeps nothing either.
-            let has_departed = store.leaving || self.gossip.directory().is_revoked(credential);
-            store.replica.handed_over &=
-                has_departed && !self.gossip.owes_farewell(self.now.instant, credential);
-        }
-        let health = Health {
+    pub(super) fn health(&self) -> Health<'_> {
+        Health {
             id: self.id,
             now: self.now,
             started: self.started,
@@ -63,7 +56,18 @@ impl Core {
             mismatches: &self.mismatches,
             keeper: self.keeper.as_deref(),
             save_fault: self.save_fault,
-        };
+        }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        let mut store = self.keeper.as_ref().map(|it| it.status());
+        if let (Some(store), Some(credential)) = (&mut store, &self.credential) {
+            // One that waits to be listed keeps nothing either.
+            let has_departed = store.leaving || self.gossip.directory().is_revoked(credential);
+            store.replica.handed_over &=
+                has_departed && !self.gossip.owes_farewell(self.now.instant, credential);
+        }
+        let health = self.health();
         let spent = self.ledger.allowances().is_spent(self.now.instant);
         let is_timely = self.clocks.is_shared(self.now, &self.links, health.directory);
         Status {

@@ -1,7 +1,7 @@
 //! Operators with several nodes, and their revocation.
 
 use membership::Allowance;
-use membership::mint::Mint;
+use membership::mint::{self, Mint};
 use mesh::{Command, Reply};
 use sim::{Node, Role, Settings, World};
 
@@ -92,4 +92,70 @@ fn among_three_stores_a_replacement_takes_the_serial_of_one_that_is_given_up() {
         assert_eq!(crate::ids(&world.history(relay, &topic(20)).unwrap()), [sent]);
         serves(&mut world, relay)
     });
+}
+
+#[test]
+fn a_new_store_remembers_that_it_gave_up_one_of_which_it_knew_nothing() {
+    for_each_seed(|seed| {
+        let mut world =
+            World::running(Settings { seed, stores: 3, relays: 0, ..Settings::default() });
+        serves(&mut world, Node(0))?;
+        let dead = [Node(1), Node(2)];
+        dead.into_iter().for_each(|it| world.kill(it));
+        world.run_for(SECOND);
+        let new = [world.add(Role::Store), world.add(Role::Store)];
+        new.into_iter().for_each(|it| world.start(it));
+        for (on, lost) in [(new[1], dead[0]), (Node(0), dead[1]), (new[0], dead[1])] {
+            let is_taken = (0..3000).any(|_| {
+                world.run_for(SECOND / 100);
+                world.give_up(on, lost)
+            });
+            assert!(is_taken);
+        }
+        world.run_for(60 * SECOND);
+        serves(&mut world, Node(0))
+    });
+}
+
+/// So many `stores`, a relay, and `N` more stores, each with the command that revokes it.
+fn revocable<const N: usize>(stores: usize) -> (World, [Command; N]) {
+    let mut world = World::running(Settings { stores, relays: 1, ..Settings::default() });
+    let mut founder = invite(0, 1).0;
+    let commands = std::array::from_fn(|number| {
+        let (key, allowance) =
+            (mint::identity(0, "op", number), Allowance { operators: 1, nodes: 1 });
+        let mut operator = founder.invite(key, allowance, Vec::new()).unwrap();
+        add_stores(&mut world, &mut operator, 1);
+        Command::Revoke(Box::new(founder.revoke(operator.chain()).unwrap()))
+    });
+    (world, commands)
+}
+
+#[test]
+fn a_revocation_counts_on_no_store_that_is_out_of_reach() {
+    for is_cut_off in [false, true] {
+        let (mut world, [revoke]) = revocable(3);
+        let node = if is_cut_off { world.relays()[0] } else { Node(0) };
+        match is_cut_off {
+            true => _ = world.sever(&[node], &world.stores()),
+            false => world.kill(Node(1)),
+        }
+        _ = world.publish(node, &topic(0), b"hi");
+        world.run_for(20 * SECOND);
+        let call = world.command(node, revoke);
+        assert!(matches!(world.wait(call), Reply::Revoked(Err(_))), "cut off: {is_cut_off}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "too few stores are left")]
+fn revocations_at_once_through_two_nodes_leave_three_stores() {
+    let (mut world, [one, other]) = revocable(3);
+    world.command(Node(2), Command::Leave);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.status(Node(0)).stores, 4);
+    world.command(Node(0), one);
+    world.command(Node(1), other);
+    world.run_for(30 * SECOND);
+    assert!(world.status(Node(0)).stores >= 3, "too few stores are left");
 }

@@ -1,0 +1,15 @@
+# A revocation counts only the stores in reach
+
+**Found by** two models that tested the operator's tools (`cut_off_revoke_stops_network`, `revoke_counts_a_dead_store`).
+
+**How it showed.** `revoke` succeeded and left two working stores, which stopped the network. Either another store was dead, or the node was cut off and had missed a leave.
+
+**Cause.** The node counted the stores in its own directory, however old that was and whether they ran or not.
+
+**Fix.** A revocation that takes a store is refused if the node is cut off, or knows that it cannot reach three of the rest.
+
+**Cost.** A store cannot be revoked during such an outage. An invitation without stores still can.
+
+**Test.** `a_revocation_counts_on_no_store_that_is_out_of_reach`.
+
+**What is left.** Two nodes can each take a revocation before they hear of the other's: `revocations_at_once_through_two_nodes_leave_three_stores`. The directory has no agreement by which one could be refused. An idle relay may also not know yet that it is cut off.
