@@ -56,3 +56,21 @@ mod beyond_the_assumptions {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "they hold all its copies")]
+fn three_operators_cannot_choose_keys_that_make_them_a_topics_homes() {
+    let (mut mint, topic) = (mint::Mint::new("test", 1, 1), 1 << 63);
+    let honest = (0..60).map(|n| mint::identity(1, "node", n));
+    let mut chosen: Vec<_> = (0..5000).map(|n| mint::identity(1, "chosen", n)).collect();
+    chosen.sort_by_cached_key(|it| crate::ring::position(&it.id(), 0).wrapping_sub(topic));
+    let keys: Vec<_> = chosen.into_iter().take(3).chain(honest).collect();
+    // Each lists itself as if it were the first, and so takes its first place.
+    let listed = |(key, port): (&base::Identity, u16)| {
+        let store = (key, mint.credential(&key.id()), ([10, 0, 0, 1], port).into());
+        Vec::from_iter(mint::provision(mint.charter(), [store]).records())
+    };
+    let directory = Directory::with(keys.iter().zip(1..).flat_map(listed));
+    let homes = &directory.group(topic).keepers[..COPIES];
+    assert!(keys[..3].iter().any(|it| !homes.contains(&it.id())), "they hold all its copies");
+}

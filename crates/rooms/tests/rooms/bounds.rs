@@ -169,3 +169,37 @@ fn a_plain_members_removal_or_promotion_is_refused_before_any_message_is_listed(
     }
     assert_eq!(world.nodes[eve.node].lists, 0);
 }
+
+/// The padded ones take the memory of about 170,000 plain deletions.
+#[test]
+#[should_panic(expected = "the deleted message is back")]
+fn a_deletion_holds_however_many_more_its_author_makes() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let password = world.say(bob, room, "my password");
+    world.act(bob, room, Action::Delete(password));
+    let modified = Modified::of(&world, bob, room);
+    for length in 62_000..63_200 {
+        let change = record::Change { under: None, act: record::Act::Delete([].into()) };
+        let padded = Padded(change, vec![0; length].into());
+        let item = Item::Change(record::Signed::sign(&modified.keys[0], &room, padded).bytes);
+        modified.publish_items(&mut world, &[item]);
+    }
+    world.run(5 * SECOND);
+    assert!(world.texts(ada, room).is_empty(), "the deleted message is back");
+}
+
+#[test]
+#[should_panic(expected = "his ban is void")]
+fn a_moderator_who_has_stepped_down_cannot_take_a_ban_back() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    world.act(ada, room, appoint(bob, record::Role::Moderator));
+    world.act(bob, room, ban(mal));
+    world.act(bob, room, appoint(bob, record::Role::Member));
+    let mut modified = Modified::of(&world, bob, room);
+    let again = modified.removal(bob.id, record::Sanction::Demote(record::Role::Member));
+    modified.publish(&mut world, record::Act::Remove(again));
+    world.run(5 * SECOND);
+    assert_eq!(world.standing(mal, room), Some(Standing::Banned), "his ban is void");
+}

@@ -336,3 +336,17 @@ mod beyond_the_assumptions {
         assert_eq!(world.settle(120 * SECOND), Ok(()));
     }
 }
+
+#[test]
+#[should_panic(expected = "pages are refused")]
+fn pages_are_served_though_a_revoked_stores_last_copies_fit_nowhere() {
+    let (mut world, sent) = revoked_when_full(0, 5);
+    for store in [Node(1), Node(2)] {
+        world.power_cut(store);
+        world.swap_disk(store, Default::default());
+        world.log_mut(store).max_bytes = 200_000;
+        world.start(store);
+    }
+    world.run_for(60 * SECOND);
+    assert_eq!(refusals(&mut world, &sent), [], "pages are refused");
+}

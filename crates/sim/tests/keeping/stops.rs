@@ -56,3 +56,17 @@ fn a_store_of_three_that_is_stopped_and_started_beside_a_dead_one_serves_pages()
     world.run_for(60 * SECOND);
     assert_eq!(world.history(Node(0), &topic(0)).err(), None, "it waits for the dead store");
 }
+
+#[test]
+#[should_panic(expected = "it is not ready")]
+fn a_store_that_is_restarted_beside_two_dead_ones_is_ready_within_a_second() {
+    let mut world = World::running(Settings { stores: 5, relays: 0, ..Settings::default() });
+    for dead in [Node(3), Node(4)] {
+        world.power_cut(dead);
+        world.run_for(60 * SECOND);
+    }
+    world.stop(Node(0));
+    world.start(Node(0));
+    world.run_for(SECOND);
+    assert_eq!(world.status(Node(0)).not_ready, None, "it is not ready");
+}

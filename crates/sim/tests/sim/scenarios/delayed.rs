@@ -6,7 +6,7 @@ use base::{Now, Refusal};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::Work;
 use mesh::{Command, Core, Frame, Input, Reply};
-use sim::{Settings, World};
+use sim::{Node, Settings, World};
 
 use crate::readers::keepers;
 use crate::{SECOND, ids, topic};
@@ -28,7 +28,7 @@ impl Filter for Queue {
 }
 
 /// A void message is sent again with a new stamp, so its user would see both.
-fn assert_that_a_void_try_stays_so(restarts: bool) {
+fn assert_that_a_void_try_stays_so(fault: Option<fn(&mut World, Node)>) {
     const AHEAD_MS: i64 = 3_600_000;
     let mut world = World::new(Settings::default());
     let (origin, home, held) = (world.relays()[0], keepers(&world)[0], Arc::default());
@@ -47,9 +47,9 @@ fn assert_that_a_void_try_stays_so(restarts: bool) {
     });
     assert!(matches!(retry, Reply::Published(Err(Refusal::NeverStored))), "{retry:?}");
 
-    if restarts {
-        world.kill(home);
-        world.start(home);
+    let restarts = fault.is_some();
+    if let Some(fault) = fault {
+        fault(&mut world, home);
         world.settle(60 * SECOND).unwrap();
         // This shows the origin's new link.
         world.publish(origin, &topic(0), b"later").unwrap();
@@ -70,12 +70,15 @@ fn assert_that_a_void_try_stays_so(restarts: bool) {
 
 #[test]
 fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() {
-    assert_that_a_void_try_stays_so(false);
+    assert_that_a_void_try_stays_so(None);
 }
 
 #[test]
 fn a_try_that_was_called_void_stays_so_though_its_keeper_restarts() {
-    assert_that_a_void_try_stays_so(true);
+    assert_that_a_void_try_stays_so(Some(|world, home| {
+        world.kill(home);
+        world.start(home);
+    }));
 }
 
 /// Its user has not heard that it was void.
@@ -92,4 +95,15 @@ fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
         assert_eq!(result.map(drop), expected);
         world.run_for(90 * SECOND);
     }
+}
+
+#[test]
+#[should_panic(expected = "the void try is in history")]
+fn a_try_that_was_called_void_stays_so_though_its_keeper_loses_its_disk() {
+    assert_that_a_void_try_stays_so(Some(|world, home| {
+        world.power_cut(home);
+        world.swap_disk(home, <_>::default());
+        world.start(home);
+        world.run_for(120 * SECOND);
+    }));
 }

@@ -93,8 +93,7 @@ fn an_expiry_that_only_two_absent_homes_admit_is_told_once_they_are_back() {
 }
 
 /// A node in debt may be refused by all keepers but that one and another.
-#[test]
-fn a_store_with_a_short_retention_that_loses_its_state_file_makes_no_cursor_expire() {
+fn beside_a_short_retention_without_its_state() -> (World, Cursor) {
     let (mut world, short) = (World::new(Settings { stores: 5, ..Settings::default() }), Node(0));
     world.setup_mut(short).store.as_mut().unwrap().retention = 10 * SECOND;
     start_all(&mut world);
@@ -107,6 +106,12 @@ fn a_store_with_a_short_retention_that_loses_its_state_file_makes_no_cursor_expi
     world.swap_disk(short, disk);
     start_all(&mut world);
     (2..5).for_each(|store| world.kill(Node(store)));
+    (world, cursor)
+}
+
+#[test]
+fn a_store_with_a_short_retention_that_loses_its_state_file_makes_no_cursor_expire() {
+    let (mut world, cursor) = beside_a_short_retention_without_its_state();
     assert_not_told(&mut world, cursor);
 }
 
@@ -164,4 +169,15 @@ mod beyond_the_assumptions {
         world.kill(Node(1));
         assert_not_told(&mut world, cursor);
     }
+}
+
+#[test]
+fn a_store_with_a_short_retention_that_loses_its_state_file_makes_no_stream_expire() {
+    let (mut world, cursor) = beside_a_short_retention_without_its_state();
+    let stream = world.command(
+        world.relays()[0],
+        mesh::Command::Subscribe { topic: topic(0), after: Some(cursor) },
+    );
+    world.run_for(20 * SECOND);
+    assert!(!world.notices(stream).contains(&mesh::Notice::Expired), "it says expired");
 }
