@@ -10,4 +10,4 @@
 
 **Test.** `a_user_who_was_added_again_and_revoked_does_not_return_with_the_lost_file`.
 
-**What is left.** By the code, an older file in place of the lost one still allows this.
+An older file in place of the lost one [allowed this too](a-restored-list-of-users-begins-an-era.md).

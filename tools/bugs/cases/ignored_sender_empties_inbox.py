@@ -4,7 +4,7 @@ An inbox keeps 200, and past that drops the oldest of the node that has sent mos
 Each repeat of `direct` is a new invitation, though `me` lists only one, and an ignored person's count though it lists none.
 So Eve, with only Bob's id, calls `direct` 200 times, and Ada's invitation and Cy's request are gone, with no word to anybody.
 
-With --control she calls it 150 times.
+With --accounts each call is from a new account. With --control she calls it 150 times.
 """
 
 import sys
@@ -22,11 +22,11 @@ with cluster("--nodes 4 --stores 3") as net:
     cy.do("send", room=cy.do("direct", who=who)["room"], text="are you there?")
     need(within(10, lambda: senders() == ["ada", "cy"]), "set-up: the invitations did not come")
     first, began = bob.do("me")["invitations"][0]["id"], time.monotonic()
-    for _ in range(150 if CONTROL else 200):
-        eve.do("direct", who=who)
+    for turn in range(150 if CONTROL else 200):
+        (Person(net.relays[0], f"eve{turn}") if "--accounts" in sys.argv else eve).do("direct", who=who)
     print(f"Eve took {time.monotonic() - began:.0f} s")
     time.sleep(5)
-    left = senders()
+    left = [it for it in senders() if it in ("ada", "cy")]
     print(f"Bob's invitations are from {left}, and accepting the first gets {bob.ask('accept', invitation=first)}")
 print(f"lost={2 - len(left)} of 2")
 sys.exit(len(left) < 2)

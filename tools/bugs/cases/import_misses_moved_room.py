@@ -4,7 +4,7 @@ Ada sends a message while Bob's node is off. Only stopped stores' folders keep i
 Bob's node returns, and Ada removes Cy, which moves the room to a new topic. Over a minute later the folder is imported. Bob's whole pages
 go on lacking the message, while Ada's have it, until his node is restarted.
 
---control removes nobody.
+--updates looks for it in `updates`, and reads no page. --control removes nobody.
 """
 
 import shutil
@@ -36,8 +36,12 @@ with network() as net:
     time.sleep(66)
     need(bob.texts(room) == ["later"], "Bob's page is not as expected before the import")
 
+    cursor = bob.do("me")["cursor"]
     done = keepers[0].cli("import", folders[1])
     need(done.returncode == 0, done.stderr)
     say(done.stdout.strip())
+    if "--updates" in sys.argv:
+        is_given = within(30, lambda: bob.do("updates", after=cursor)["messages"], 1)
+        verdict(not is_given, f"updates gave {int(is_given)} of 1 imported messages")
     has_it = within(30, lambda: "apart" in bob.texts(room), 1)
     verdict(not has_it, f"after the import Ada's page has {ada.texts(room)}, and Bob's {bob.texts(room)}")

@@ -4,21 +4,27 @@ One of six stores is stopped, and its folder is imported at once, before repair 
 for a new retention. A message and its deletion are in different topics, so for some rooms it renews only the message. Once the deletion has
 expired, whoever joins the room is shown the message. The retention is 60 s, and all clocks are right.
 
---control: the store is stopped, and nothing is imported.
+--old: the other stores run 0.3.0. --control: the store is stopped, and nothing is imported.
 """
 
+import os
+import sys
 import time
 
-from founded import network
+from founded import network, ready
 from harness import each, ledgerpost, need
 from leads_net import CONTROL, Person, finish, start
 from room import enter
 
 enter()
 with network() as net:
-    *stores, one, two = start(
-        net, 6, 2, edit=lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "60s"\n')
-    )
+    edit = lambda text: text.replace("\n[store]\n", '\n[store]\nretention = "60s"\n')
+    *stores, one, two = start(net, 6, 2, edit=edit, program="--old" in sys.argv and os.environ["LEDGERPOST_OLD"])
+    for node in (stores[1], one, two) if "--old" in sys.argv else ():
+        node.stop()
+        node.program = None
+        node.start()
+        ready(node)
     ada, bob, cy = Person(one, "ada", rate=1000), Person(one, "bob", rate=1000), Person(two, "cy", rate=1000)
     texts = lambda person, room: [it["text"] for it in person.messages(room)]
     time.sleep(5)

@@ -1,9 +1,11 @@
 """IRC's `REDACT` takes only the first line of a deleted message. The others have no msgid, and nothing tells of them.
 
-The client keeps each line until a REDACT names it. --control: the message has one line.
+The client keeps each line until a REDACT names it.
+--quoted: a reply quotes the message. --edited: its edits have 2,200 lines. --control: the message has one line.
 """
 
 import re
+import sys
 import time
 
 from founded import network
@@ -26,6 +28,12 @@ with network() as net:
     hear(" JOIN ")
     message = bob.do("send", room=room, text="the door code is" + (" " if CONTROL else "\n") + "swordfish")["id"]
     hear("swordfish")
+    if "--quoted" in sys.argv:
+        bob.do("send", room=room, text="noted", reply_to=message)
+        hear("noted")
+    for turn in range(220 if "--edited" in sys.argv else 0):
+        bob.do("edit", room=room, message=message, text="\n".join([f"swordfish {turn}"] * 10))
+        hear(f"swordfish {turn}")
     bob.do("delete", room=room, message=message)
     time.sleep(6)
     hear(" REDACT ")

@@ -6,19 +6,23 @@ That also leaves `rooms.db-wal`, which every kill leaves and no clean backup has
 `messages` then answers 200 without the 30, also after a restart, and health has no warning. When Ada removes Bob, with no purge,
 her node lists only what it has, and the 30 are void on every node. With more in the WAL, the file is malformed and all rooms stay out of service.
 
---control deletes `rooms.db-wal` and `rooms.db-shm` at the restore.
+With --old the node runs 0.3.0 until the kill. --control deletes `rooms.db-wal` and `rooms.db-shm` at the restore.
 """
 
+import os
 import shutil
 import sys
 import time
 
-from operator_rooms import User, back_up, confirm, need, node, stores, verdict
-from ops import network, say, within
+from operator_rooms import User, back_up, confirm, need, stores, verdict
+from ops import BINARY, network, say, within
 
 with network() as net:
     a, b, _ = stores(net)
-    relay = node(net, "relay")
+    net.invite("relay")
+    relay = net.join("relay", "relay", None)
+    relay.binary = os.environ["LEDGERPOST_OLD"] if "--old" in sys.argv else BINARY
+    relay.start()
     need(within(30, relay.ready), "the relay is not ready")
     ada, bob, cy = User(relay, "ada"), User(a, "bob"), User(b, "cy")
     room = ada.do("create", name="Garden", kind="public")["room"]
@@ -43,6 +47,7 @@ with network() as net:
     time.sleep(15)
     send(0)
     relay.kill()
+    relay.binary = BINARY
 
     shutil.copytree(backup, relay.home, dirs_exist_ok=True)
     if "--control" in sys.argv:

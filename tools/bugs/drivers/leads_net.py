@@ -1,6 +1,7 @@
 """Users, rooms, IRC and partitions on a network of founded.py."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -13,12 +14,12 @@ CONTROL = "--control" in sys.argv
 
 
 class Logged(Node):
-    env = None
+    env = program = None
 
     def start(self):
         with open(self.home / "log.txt", "a") as log:
             self.child = subprocess.Popen(
-                [binary(), "node", "--config", self.config], stdout=log, stderr=log, env=self.env
+                [self.program or binary(), "node", "--config", self.config], stdout=log, stderr=log, env=self.env
             )
         self.pid = self.child.pid
 
@@ -30,7 +31,7 @@ class Logged(Node):
         return (self.home / "log.txt").read_text()
 
 
-def add(net, operator, *flags, rtt=None, edit=lambda text: text, env=None):
+def add(net, operator, *flags, rtt=None, edit=lambda text: text, env=None, program=None):
     """As Network.add, with IRC, a log and a file of blocked peers."""
     port, home = free_port() if net.nodes else net.first, net.folder / f"n{len(net.nodes)}"
     invitation, address, irc = net.folder / f"{operator}.json", f"127.0.0.1:{port}", f"127.0.0.1:{free_port()}"
@@ -63,6 +64,7 @@ def add(net, operator, *flags, rtt=None, edit=lambda text: text, env=None):
             "irc": irc,
             "home": home,
             "env": env,
+            "program": program,
             "config": str(config),
             "data": home / "data",
             "token": (home / "admin.token").read_text().strip(),
@@ -82,6 +84,13 @@ def start(net, stores, relays=0, size="1GB", **options):
     ready(*nodes)
     time.sleep(2)
     return nodes
+
+
+def old_relay(net):
+    """A relay that runs the case's earlier release."""
+    relay = add(net, "old", program=os.environ["LEDGERPOST_OLD"])
+    ready(relay)
+    return relay
 
 
 def busiest_source(stores, work):
