@@ -63,7 +63,8 @@ with network() as net:
     home.kill()
     check = "ok"
     if file.read_bytes().startswith(b"SQLite"):
-        check = "malformed"
+        # A copy, or this check would play the journal itself.
+        check, file = "malformed", shutil.copy(file, net.folder / "checked.db")
         with suppress(sqlite3.DatabaseError):
             check = " ".join(sqlite3.connect(file).execute("PRAGMA integrity_check").fetchone()[0].split())[:100]
     verdict(count or check != "ok", f"{count} of {len(old)} users did not get their account, and the file is: {check}")
