@@ -19,6 +19,8 @@ const ROUND: Duration = Duration::from_secs(1);
 const FORGER: i8 = -8;
 const FAILING: i8 = 0;
 const ACQUITTED: i8 = 4;
+/// Even a peer that has never served has two more rounds from here.
+const SLIPPING: i8 = 6;
 const UNTESTED: i8 = 8;
 const PROVEN: i8 = 12;
 /// Rounds of prompt refusals in a row, on an unbroken link, for which a failing peer is blamed.
@@ -143,6 +145,10 @@ impl Default for Check {
 impl Check {
     pub fn failing(&self) -> bool {
         self.failing
+    }
+
+    pub fn is_slipping(&self) -> bool {
+        self.score <= SLIPPING && self.flat_refusals == 0
     }
 
     pub fn blamed(&self) -> bool {

@@ -250,6 +250,11 @@ impl Ledger {
         self.accounts[account].blamed()
     }
 
+    /// Whether the peer is halfway to failing the ratio check, for what may be no fault of its own.
+    pub fn is_slipping(&self, account: AccountId) -> bool {
+        self.accounts[account].state.check.is_slipping()
+    }
+
     /// Whether the peer has ever done anything for us.
     pub fn has_served(&self, account: AccountId) -> bool {
         self.accounts[account].state.check.served

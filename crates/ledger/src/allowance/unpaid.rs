@@ -123,6 +123,21 @@ mod tests {
     use super::*;
     use crate::Config;
 
+    /// Nothing tells them from as many honest strangers.
+    #[test]
+    #[should_panic(expected = "they use it up")]
+    fn strangers_at_many_machines_leave_some_to_another() {
+        let stranger =
+            |number: u8| Asker::Stranger { key: NodeId([number; 32]), machine: number.into() };
+        let (mut allowances, now) = (Allowances::new(&Config::default(), Instant(0)), Instant(0));
+        for taker in (1..=8).map(stranger) {
+            while allowances.affords_unpaid(now, taker, Unpaid::Onward) {
+                allowances.on_unpaid(now, taker, Unpaid::Onward, 10_000);
+            }
+        }
+        assert!(allowances.affords_unpaid(now, stranger(0), Unpaid::Onward), "they use it up");
+    }
+
     #[test]
     fn strangers_that_take_all_they_may_leave_some_to_another_key_and_another_machine() {
         let stranger = |key, machine| Asker::Stranger { key: NodeId([key; 32]), machine };

@@ -5,7 +5,8 @@
 //!
 //! A relay can finish a probe only if some keeper will take it on credit, which none does for a
 //! peer that is cut off or held, or a stranger in a flood. A keeper therefore sends such a peer a probe
-//! for a topic of its own, and takes it back whatever the peer's limits.
+//! for a topic of its own, and takes it back whatever the peer's limits. So it does before a member
+//! fails the check, since that may reach no other keeper.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -49,7 +50,8 @@ pub fn plan(
     // are not spent on a flood of strangers, on a peer that is already blamed, or while our own
     // strain would void the evidence.
     let nothing_to_lose = untried || strained || ledger.blamed(link.account) || !needs_evidence;
-    let own = if lacks_credit { own_position_in(cx, rng, cell) } else { None };
+    let may_be_cut_off = link.member && needs_evidence && ledger.is_slipping(link.account);
+    let own = if lacks_credit || may_be_cut_off { own_position_in(cx, rng, cell) } else { None };
     cx.transfer.expect_probe(id, own.is_some());
 
     let position = own.unwrap_or_else(|| cell.pick(rng.u64(..)));

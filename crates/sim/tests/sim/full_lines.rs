@@ -108,9 +108,9 @@ impl Filter for Gauge {
     }
 }
 
-/// For a minute, a relay publishes through a full line. Returns the most that it had taken from a
+/// For so many `minutes`, a relay publishes through a full line. Returns the most that it had taken from a
 /// store as it lost its trust, if it did.
-fn taken_until_distrusted(kind: AdversaryKind) -> Option<u64> {
+fn taken_until_distrusted(kind: AdversaryKind, minutes: usize) -> Option<u64> {
     let mut world = World::new(Settings { stores: 5, relays: 1, ..Settings::default() });
     let relay = world.id(RELAY);
     for store in world.stores() {
@@ -120,7 +120,7 @@ fn taken_until_distrusted(kind: AdversaryKind) -> Option<u64> {
     queue(&mut world, RELAY, kind, LINE, |it| matches!(it, Output::Send { .. }));
     start(&mut world);
     let mut taken = [None; 5];
-    for number in 0..120 {
+    for number in 0..120 * minutes {
         world.send(RELAY, &topic(number), &[7; 60_000]);
         world.run_for(SECOND / 2);
         for (store, taken) in world.stores().into_iter().zip(&mut taken) {
@@ -133,11 +133,16 @@ fn taken_until_distrusted(kind: AdversaryKind) -> Option<u64> {
 
 #[test]
 fn a_relay_on_a_full_line_keeps_its_standing() {
-    assert_eq!(taken_until_distrusted(HONEST), None);
+    assert_eq!(taken_until_distrusted(HONEST, 1), None);
+}
+
+#[test]
+fn it_does_however_long_that_lasts() {
+    assert_eq!(taken_until_distrusted(HONEST, 10), None, "it is held");
 }
 
 #[test]
 fn a_freeloader_on_a_full_line_does_not() {
-    let taken = taken_until_distrusted(AdversaryKind::Freeloader);
+    let taken = taken_until_distrusted(AdversaryKind::Freeloader, 1);
     assert!(matches!(taken, Some(..20_000)), "{taken:?}");
 }

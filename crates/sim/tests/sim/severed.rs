@@ -61,7 +61,6 @@ fn a_relay_is_not_blamed_in_an_hour_without_the_stores_and_is_trusted_after_it()
 }
 
 #[test]
-#[should_panic(expected = "it fails the check")]
 fn a_relay_that_reaches_only_one_store_passes_its_ratio_check() {
     let mut world = World::running(Settings { stores: 24, relays: 1, ..Settings::default() });
     let (stores, relays) = (world.stores(), world.relays());
