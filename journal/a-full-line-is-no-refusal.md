@@ -13,8 +13,20 @@ Anybody can make a link slow, so that holds only for a member, and until it has 
 **Wrong guesses.** Having the honest side stop asking would give cheats nothing, but a peer on trial falls whether it asks or not.
 In the first version probes grew rare during the excuse, so a cheat took 28,210 units where 16,000 were meant. Their pace now starts anew as it ends.
 
-**Tests.** Two in `sim/tests/sim/full_lines.rs`, `a_slow_link_excuses_a_member…` and `a_relay_with_a_queue_on_every_link…`.
+**Tests.** Those of a full line in `sim/tests/sim/full_lines.rs`, `a_slow_link_excuses_a_member…` and `a_relay_with_a_queue_on_every_link…`.
 
 **Cost.** A member that feigns a slow link gets up to 16,000 more units on it before it is judged, and again after each request that it serves. Its hard limit, probation and allowance are as before.
 
-**Left.** An honest relay that takes more than that and can finish no probe is still held, without blame. So is one that refuses everything for another reason.
+**Left.** An honest relay that takes more than that and can finish no probe still fails the check (`…however_much_it_takes`).
+The tests also showed an older fault. A probe waits for as long as its link is slow, so at 4 s its errand ends with no evidence, and a freeloader is never judged (`…however_slow_its_link_seems`).
+A shorter wait would mend that, but would also hold honest relays on such lines.
+
+## A relay that reaches only one store
+
+Such a relay takes through that store, and can pass none of its probes on. Among 24 stores it failed the check.
+
+**Fix.** A store already gave a failing peer probes that come back to itself. A member now gets those from a score of 6, unless it refuses flatly. A cheat gains no more than by serving one request a second, which has always passed.
+
+**Test.** `a_relay_that_reaches_only_one_store_passes_its_ratio_check`.
+
+**Left.** A neighbour that is no store has no such probe to give, so it still holds a relay that reaches no keeper.

@@ -31,4 +31,4 @@ The same mistake was in publishes with false locks, which cost one unit at any s
 
 **Cost.** A stranger starts about 2,600 streams at once at one node, and then 55 a second.
 
-**Left.** Four keys at two machines can still use up what strangers share. A witness's first report is not counted against the stranger whose subscription caused it.
+**Left.** Four keys at two machines can still use up what strangers share (`strangers_at_many_machines…`). A witness's first report is not counted against the stranger whose subscription caused it.
