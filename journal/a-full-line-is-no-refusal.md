@@ -17,8 +17,7 @@ In the first version probes grew rare during the excuse, so a cheat took 28,210 
 
 **Cost.** A member that feigns a slow link gets up to 16,000 more units on it before it is judged, and again after each request that it serves. Its hard limit, probation and allowance are as before.
 
-**Left.** An honest relay that takes more than that and can finish no probe still fails the check (`…however_much_it_takes`).
-The tests also showed an older fault. A probe waits for as long as its link is slow, so at 4 s its errand ends with no evidence, and a freeloader is never judged (`…however_slow_its_link_seems`).
+**Left.** The tests showed an older fault. A probe waits for as long as its link is slow, so at 4 s its errand ends with no evidence, and a freeloader is never judged (`…however_slow_its_link_seems`).
 A shorter wait would mend that, but would also hold honest relays on such lines.
 
 ## A relay that reaches only one store
@@ -27,6 +26,6 @@ Such a relay takes through that store, and can pass none of its probes on. Among
 
 **Fix.** A store already gave a failing peer probes that come back to itself. A member now gets those from a score of 6, unless it refuses flatly. A cheat gains no more than by serving one request a second, which has always passed.
 
-**Test.** `a_relay_that_reaches_only_one_store_passes_its_ratio_check`.
+**Test.** `a_relay_that_reaches_only_one_store_passes_its_ratio_check`. Such probes also clear a relay on a full line whose excuse has run out (`…however_much_it_takes`).
 
 **Left.** A neighbour that is no store has no such probe to give, so it still holds a relay that reaches no keeper.

@@ -138,9 +138,8 @@ fn a_relay_on_a_full_line_keeps_its_standing() {
     assert_eq!(taken_until_distrusted(HONEST, 5000, SECOND), None);
 }
 
-/// It can finish no probe, and so looks like the freeloader below.
+/// Its excuse runs out, but it can still hand a probe back.
 #[test]
-#[should_panic(expected = "it is held")]
 fn a_relay_on_a_full_line_keeps_its_standing_however_much_it_takes() {
     assert_eq!(taken_until_distrusted(HONEST, 60_000, SECOND), None, "it is held");
 }
