@@ -12,4 +12,6 @@
 
 **Test.** `a_revocation_counts_on_no_store_that_is_out_of_reach`.
 
+**Slow machines** gave no verdict, since other work saturated the host. With this and that hour's other fixes, 21% were acknowledged at 195 packets a publish. Without any of them, minutes later, it was 45% at 132. That load makes no revocation.
+
 **What is left.** Two nodes can each take a revocation before they hear of the other's: `revocations_at_once_through_two_nodes_leave_three_stores`. The directory has no agreement by which one could be refused. An idle relay may also not know yet that it is cut off.

@@ -86,9 +86,9 @@ def start(net, stores, relays=0, size="1GB", **options):
     return nodes
 
 
-def old_relay(net):
+def old_relay(net, **options):
     """A relay that runs the case's earlier release."""
-    relay = add(net, "old", program=os.environ["LEDGERPOST_OLD"])
+    relay = add(net, "old", program=os.environ["LEDGERPOST_OLD"], **options)
     ready(relay)
     return relay
 
