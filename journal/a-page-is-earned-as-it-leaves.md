@@ -23,3 +23,11 @@ A delivery whose receipt never comes, as after an unsubscribe, stays reserved fo
 **Tests.** `a_reader_is_not_held_to_pages_that_wait_for_the_stores_uplink` and `a_fare_is_due_once_its_frame_begins_to_leave`.
 
 **Cost.** One more event for each link and turn in which pages leave. No format changed.
+The event first forced a turn, which ended a busy node's rest. It now waits for the next.
+
+Before that, on slow machines whose host was saturated by others, three pairs of runs gave these. The build had other changes to streams too, and the difference was not traced.
+
+| build | acknowledged | packets a publish |
+|---|---|---|
+| before | 47%, 95%, 79% | 133, 113, 116 |
+| after | 4%, 99%, 84% | 109, 156, 151 |

@@ -155,7 +155,9 @@ impl Transport {
 
     /// When the next turn is due, if no packet comes first.
     pub fn next_turn(&mut self, now: Instant) -> Instant {
-        let pending = !self.readers.is_empty() || !self.events.is_empty() || self.links.has_dirty();
+        // A fare need only come before the next frame.
+        let has_news = self.events.iter().any(|it| !matches!(it, Event::Leaving { .. }));
+        let pending = !self.readers.is_empty() || has_news || self.links.has_dirty();
         if pending {
             return now;
         }
