@@ -95,6 +95,7 @@ impl Health<'_> {
         (self
             .twin
             .warning()
+            .or_else(|| self.revoked_relay())
             .or_else(|| self.mismatches.describe(self.now.instant, self.links))
             .or_else(|| self.whereabouts.trouble())
             .or_else(|| self.shortfall()))
@@ -123,6 +124,14 @@ impl Health<'_> {
     /// Whether neighbours take this node for a stranger, because its invitation was revoked.
     fn is_barred(&self) -> bool {
         self.credential.is_some_and(|it| self.directory.is_revoked(it))
+    }
+
+    /// A store says so as the reason why it is not ready.
+    fn revoked_relay(&self) -> Option<String> {
+        (self.is_barred() && self.keeper.is_none()).then(|| {
+            "its invitation was revoked, so it has only a stranger's credit, and only open rooms hear its users; join again with a new invitation"
+                .to_owned()
+        })
     }
 
     fn dismissed(&self, store: &StoreStatus) -> Option<String> {

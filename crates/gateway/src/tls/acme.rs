@@ -3,10 +3,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use futures_util::StreamExt;
+use parking_lot::RwLock;
 use rustls_acme::acme::ACME_TLS_ALPN_NAME;
 use rustls_acme::caches::DirCache;
 use rustls_acme::{
@@ -20,44 +21,68 @@ use crate::Acme;
 use crate::workers::Workers;
 
 const FOLDER: &str = "acme";
+/// The library works the time of renewal out once, and then sleeps on the steady clock. So it begins anew
+/// once the wall clock has gained this much, by a step or while the machine slept.
+const MAX_GAIN: Duration = Duration::from_secs(3600);
+const CLOCK_CHECK: Duration = Duration::from_secs(10);
 
 /// The library serves a new certificate before it saves it. A crash between the two would leave a
 /// node that has served with none, for as long as its authority is away.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct OnceSaved {
-    certificates: Arc<dyn ResolvesServerCert>,
-    may_serve: AtomicBool,
+    ordering: RwLock<Option<Arc<dyn ResolvesServerCert>>>,
+    serving: RwLock<Option<Arc<dyn ResolvesServerCert>>>,
 }
 
 impl ResolvesServerCert for OnceSaved {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
-        let may_answer = self.may_serve.load(Ordering::Relaxed) || is_tls_alpn_challenge(&hello);
-        may_answer.then(|| self.certificates.resolve(hello))?
+        let source = if is_tls_alpn_challenge(&hello) { &self.ordering } else { &self.serving };
+        source.read().as_ref()?.resolve(hello)
     }
 }
 
 /// Handshakes fail until the first certificate has come, and is saved or cannot be.
 pub fn start(acme: &Acme, data: &Path, workers: &Workers) -> Result<TlsAcceptor> {
-    let mut orders = AcmeConfig::new_with_client_config(&acme.domains, client::system_trust())
-        .directory(&acme.directory)
-        .contact(acme.email.iter().map(|email| format!("mailto:{email}")))
-        .cache(DirCache::new(data.join(FOLDER)))
-        .state();
-    let resolver = Arc::new(OnceSaved { certificates: orders.resolver(), may_serve: false.into() });
+    let (acme, folder, resolver) = (acme.clone(), data.join(FOLDER), Arc::<OnceSaved>::default());
     let mut config = super::server()?.with_cert_resolver(resolver.clone());
     config.alpn_protocols = [&b"http/1.1"[..], b"irc", ACME_TLS_ALPN_NAME].map(Vec::from).into();
     workers.spawn(async move {
-        while let Some(event) = orders.next().await {
-            if let Ok(EventOk::Cert(_, CertEventOk::DeployedCachedCert | CertEventOk::CacheStore))
-            | Err(EventError::Cert(_, CertEventError::CacheStore(_))) = event
-            {
-                resolver.may_serve.store(true, Ordering::Relaxed);
-            }
-            match event {
-                Ok(event) => tracing::info!(?event, "api.acme"),
-                Err(error) => tracing::warn!("api.acme failed, and will try again: {error}"),
+        loop {
+            tokio::select! {
+                () = order(&acme, &folder, &resolver) => break,
+                () = wall_clock_gains() => {}
             }
         }
     });
     Ok(Arc::new(config).into())
+}
+
+async fn order(acme: &Acme, folder: &Path, resolver: &OnceSaved) {
+    let mut orders = AcmeConfig::new_with_client_config(&acme.domains, client::system_trust())
+        .directory(&acme.directory)
+        .contact(acme.email.iter().map(|email| format!("mailto:{email}")))
+        .cache(DirCache::new(folder.to_owned()))
+        .state();
+    *resolver.ordering.write() = Some(orders.resolver());
+    while let Some(event) = orders.next().await {
+        if let Ok(EventOk::Cert(_, CertEventOk::DeployedCachedCert | CertEventOk::CacheStore))
+        | Err(EventError::Cert(_, CertEventError::CacheStore(_))) = event
+        {
+            *resolver.serving.write() = Some(orders.resolver());
+        }
+        match event {
+            Ok(event) => tracing::info!(?event, "api.acme"),
+            Err(error) => tracing::warn!("api.acme failed, and will try again: {error}"),
+        }
+    }
+}
+
+async fn wall_clock_gains() {
+    let steady = Instant::now();
+    let began = || SystemTime::now() - steady.elapsed();
+    let mut earliest = began();
+    while began() < earliest + MAX_GAIN {
+        earliest = earliest.min(began());
+        tokio::time::sleep(CLOCK_CHECK).await;
+    }
 }
