@@ -16,7 +16,9 @@
 | `TCP_DEFER_ACCEPT` | *reasoned*: connections made with SYN cookies pass it, and so does one byte |
 | a cap for each address | *reasoned*: it fails behind a proxy. Taking from the largest is there just the old order. |
 
-**Tests.** `silent_sockets_take_no_place_from_a_guest_who_speaks` in `gateway/tests/api/bystanders.rs`, and the two in `door/guests.rs`.
+**A wrong guess** was that the queue for those places would empty once it had no grace to wait for. With one byte on each of the 9,000 sockets, a publish still took 0.76 s in a debug build, since the flood refilled the queue as fast as it moved. In a flood, newcomers now pass it, and the median is 0.01 s.
+
+**Tests.** `silent_sockets_take_no_place_from_a_guest_who_speaks` in `gateway/tests/api/bystanders.rs`, and the three in `door/`.
 
 **Cost.** In a flood, a client at the flood's own address has only as long as 2,048 more sockets take to come. So has one who is outnumbered by single sockets from thousands of addresses. A socket that never sends is closed after 120 s on every port, with no word.
 

@@ -59,23 +59,27 @@ impl Guests {
         self.remove(origin, number);
     }
 
+    pub fn is_flood(&self, now: Instant) -> bool {
+        self.in_vain(now) > MAX_HEARD
+    }
+
+    fn in_vain(&self, now: Instant) -> usize {
+        self.shown_out_at.filter(|at| now <= *at + 2 * GRACE).map_or(0, |_| self.in_vain)
+    }
+
     /// Ends the oldest connection of the largest party, or says when to try again.
     ///
     /// The grace keeps a crowd of honest clients from evicting each other. In a flood of connections
     /// that never show a token, it would only keep newcomers waiting behind those.
     pub fn show_out(&mut self, now: Instant) -> Result<(), Instant> {
         let &(_, Reverse(number), origin) = self.ranks.last().ok_or(now + GRACE)?;
-        if self.shown_out_at.is_some_and(|at| now > at + 2 * GRACE) {
-            self.in_vain = 0;
-        }
         let (due, evicted) = &self.parties[&origin][&number];
-        let is_flood = self.in_vain > MAX_HEARD && self.count >= MAX_HEARD;
-        if now < *due && !is_flood {
+        if now < *due && (self.count < MAX_HEARD || !self.is_flood(now)) {
             return Err(*due);
         }
         evicted.cancel();
         self.remove(origin, number);
-        (self.in_vain, self.shown_out_at) = ((self.in_vain + 1).min(2 * MAX_HEARD), Some(now));
+        (self.in_vain, self.shown_out_at) = ((self.in_vain(now) + 1).min(2 * MAX_HEARD), Some(now));
         Ok(())
     }
 

@@ -121,6 +121,11 @@ pub struct Stall {
 impl Seat {
     /// Waits until there is memory for reading one more guest.
     pub async fn await_hearing(&self) {
+        let is_flood = self.door.state.lock().heard.is_flood(Instant::now());
+        // A flood keeps the queue full, however fast that moves.
+        if is_flood && self.try_hearing().is_ok() {
+            return;
+        }
         let _turn = self.door.queue.lock().await;
         loop {
             let freed = self.door.freed.notified();
@@ -178,5 +183,26 @@ impl Drop for Seat {
         state.heard.remove(self.origin, self.hearing.load(Relaxed));
         state.members.remove(&self.number);
         self.door.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn in_a_flood_a_newcomer_passes_the_queue() {
+        let (door, from) = (Door::new(1, 1024), IpAddr::from([192, 0, 2, 1]));
+        // The flood is not over, however slowly this runs.
+        let (now, later) = (Instant::now(), Instant::now() + Duration::from_secs(3600));
+        for number in 0..=MAX_HEARD as u64 {
+            let heard = &mut door.state.lock().heard;
+            heard.add(now, from.into(), number, CancellationToken::new());
+            heard.show_out(later).unwrap();
+        }
+        let _first_in_line = door.queue.lock().await;
+        assert!(door.enter(from).await.await_hearing().now_or_never().is_some());
     }
 }
