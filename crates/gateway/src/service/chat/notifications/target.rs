@@ -1,7 +1,7 @@
 //! What Web Push (RFC 8030, 8291 and 8292) and Standard Webhooks send, and what their answers mean.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use aws_lc_rs::hmac;
@@ -11,8 +11,8 @@ use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD as BASE64_URL, Eng
 use bytes::Bytes;
 use client::Refusal;
 use client::notifications::Notification;
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
-use hyper::{Method, Request};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, DATE, RETRY_AFTER};
+use hyper::{HeaderMap, Method, Request};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use url::Url;
@@ -135,14 +135,13 @@ impl Delivery {
                 Err(error) => return Outcome::Failed(self.report(&error), Duration::ZERO),
             };
         let problem = format!("it answered {}", head.status);
-        let wait = head.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
         match head.status.as_u16() {
             200..300 => Outcome::Delivered,
             410 => Outcome::Gone,
             // A webhook's server says this too while it is being deployed.
             404 if self.target.is_push() => Outcome::Gone,
             400 | 413 | 422 => Outcome::Rejected(problem),
-            _ => Outcome::Failed(problem, Duration::from_secs(wait.unwrap_or(0))),
+            _ => Outcome::Failed(problem, asked_pause(&head.headers).unwrap_or_default()),
         }
     }
 
@@ -196,6 +195,37 @@ impl Delivery {
     }
 }
 
+/// `Retry-After` is in seconds, or a date by the receiver's clock (RFC 9110, section 10.2.3).
+fn asked_pause(headers: &HeaderMap) -> Option<Duration> {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(text(name)?).ok();
+    match text(RETRY_AFTER)?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => {
+            date(RETRY_AFTER)?.duration_since(date(DATE).unwrap_or_else(SystemTime::now)).ok()
+        }
+    }
+}
+
 fn origin(url: &Url) -> String {
     url.origin().ascii_serialization()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_asked_for_in_seconds_or_by_a_date() {
+        let pause = |headers: &[(hyper::header::HeaderName, &str)]| {
+            let headers = headers.iter().map(|(name, it)| (name.clone(), it.parse().unwrap()));
+            asked_pause(&headers.collect()).map(|it| it.as_secs())
+        };
+        let (early, late) = ("Tue, 05 Jan 2027 09:30:00 GMT", "Tue, 05 Jan 2027 09:31:00 GMT");
+        assert_eq!(pause(&[(RETRY_AFTER, "60")]), Some(60));
+        assert_eq!(pause(&[(RETRY_AFTER, late), (DATE, early)]), Some(60));
+        assert_eq!(pause(&[(RETRY_AFTER, early), (DATE, late)]), None);
+        let soon = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(600));
+        assert!(matches!(pause(&[(RETRY_AFTER, &soon)]), Some(500..=600)));
+    }
 }
