@@ -259,9 +259,11 @@ impl Channels {
 }
 
 fn tell_of_refused(channel: &Channel, message: Key, out: &mut Output) {
-    let sent = time(message.sent_at);
-    let text = format!("Your message of {sent} was refused, but others may see it all the same");
-    out.send("NOTICE", &[channel.name(), &text]);
+    out.send("NOTICE", &[channel.name(), &seen_though_refused(message.sent_at)]);
+}
+
+pub fn seen_though_refused(sent_at: base::Stamp) -> String {
+    format!("Your message of {} was refused, but others may see it all the same", time(sent_at))
 }
 
 /// No node knows who reads a topic, so a client sees only itself.

@@ -13,7 +13,7 @@ use super::history::{Edge, Query};
 use super::input::Command;
 use super::output::Output;
 use super::publish::Publish;
-use super::rooms::{PREFIX, Rooms};
+use super::rooms::Rooms;
 use super::{Goodbye, info};
 use crate::service::{Outcome, Session};
 
@@ -64,9 +64,7 @@ impl Client {
             _ if Rooms::target(command).is_some() => {
                 return self.is_idle() && !self.rooms.is_starting();
             }
-            "JOIN" if self.rooms.is_starting() && command.params.concat().contains(PREFIX) => {
-                return false;
-            }
+            _ if Rooms::concern(command) && self.rooms.is_starting() => return false,
             "PRIVMSG" | "NOTICE" => (1..MAX_PUBLISHES).contains(&self.publishes.len()),
             "CHATHISTORY" => (1..MAX_QUERIES).contains(&self.queries.len()),
             "JOIN" => self.channels.is_joining() && command.params.first() != Some(&"0"),

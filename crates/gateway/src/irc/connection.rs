@@ -70,7 +70,13 @@ impl Connection {
                         next = client.session.next_ready();
                     }
                 }
-                event = client.rooms.next() => client.rooms.on_event(event, &mut self.out),
+                event = client.rooms.next() => {
+                    client.rooms.on_event(event, &mut self.out);
+                    // The lists of many rooms come all at once.
+                    if self.out.unsent() > FULL_OUTPUT && self.out.held.is_empty() {
+                        self.out.held.extend(client.session.lease(self.out.unsent())?);
+                    }
+                }
                 Some(marked) = OptionFuture::from(client.marking.as_mut()) => {
                     client.on_marked(marked, &mut self.out);
                 }

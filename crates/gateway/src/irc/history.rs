@@ -199,6 +199,9 @@ impl Client {
         };
         let (subject, plan): (_, Vec<_>) = if subcommand == "TARGETS" {
             let latest = |channel: &Channel| (channel.clone(), Point::END.towards(Point::START, 1));
+            if let Some(refusal) = self.rooms.unknown() {
+                warn_of_gap("*", &format!("Your rooms are left out: {refusal}"), out);
+            }
             let subject = Subject::Targets(windows[0], self.rooms.latest().collect());
             (subject, self.channels.joined().map(latest).collect())
         } else if let Some(channel) = Channel::parse(params[1]) {
@@ -529,12 +532,7 @@ impl Query {
         let mut incomplete: Vec<_> =
             scans.iter().filter(|scan| !scan.is_complete).map(|scan| scan.channel.name()).collect();
         incomplete.dedup();
-        for channel in incomplete {
-            match out.caps.knows_fail() {
-                true => out.send("WARN", &[VERB, "INCOMPLETE", channel, INCOMPLETE]),
-                false => out.send("NOTICE", &[channel, INCOMPLETE]),
-            }
-        }
+        incomplete.into_iter().for_each(|channel| warn_of_gap(channel, INCOMPLETE, out));
         let batch = match &subject {
             Subject::Messages(channel) => out.open(label, &["chathistory", channel.name()]),
             Subject::Targets(..) => out.open(label, &["draft/chathistory-targets"]),
@@ -548,6 +546,13 @@ impl Query {
             out.send("WARN", &[VERB, "LATE_MESSAGES", channel.name(), why]);
         }
         out.held.extend(scans.into_iter().flat_map(|scan| scan.memory));
+    }
+}
+
+fn warn_of_gap(target: &str, text: &str, out: &mut Output) {
+    match out.caps.knows_fail() {
+        true => out.send("WARN", &[VERB, "INCOMPLETE", target, text]),
+        false => out.send("NOTICE", &[target, text]),
     }
 }
 

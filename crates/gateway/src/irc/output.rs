@@ -224,7 +224,8 @@ fn write_line(text: &mut String, source: &str, verb: &str, params: &[&str]) {
         // Some clients find the text of other lines only after a colon, and of these only without.
         let bare = matches!(verb, "BATCH" | "JOIN") && is_word(last);
         text.push_str(if bare { " " } else { " :" });
-        text.extend(last.chars().filter(|char| !char.is_control()));
+        let spaced = last.chars().map(|char| if matches!(char, '\n' | '\t') { ' ' } else { char });
+        text.extend(spaced.filter(|char| !char.is_control()));
     }
     text.truncate(text.floor_char_boundary(limit));
     text.push_str("\r\n");
@@ -239,6 +240,13 @@ fn is_word(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lines_of_a_text_do_not_run_together() {
+        let mut line = String::new();
+        write_line(&mut line, "server", "TOPIC", &["&a", "seeds\r\ntools"]);
+        assert_eq!(line, ":server TOPIC &a :seeds tools\r\n");
+    }
 
     #[test]
     fn any_parameters_make_one_valid_line() {

@@ -35,6 +35,8 @@ pub struct User {
     pub(super) buffers: Option<Arc<Share>>,
     /// For what resumed streams remember. `None` for the admin.
     pub(super) streams: Option<Arc<Share>>,
+    /// For what IRC connections know of rooms. It is in no pool, since it lasts as long as they do.
+    pub(super) seats: Arc<Share>,
     /// The bytes of the longest page lately.
     pub(super) recent_page: AtomicUsize,
     retried: Arc<retried::Retried>,
@@ -73,6 +75,7 @@ impl User {
             backlogs: share(&pools.backlogs, pools.in_flight.quarter()),
             buffers: buffers(),
             streams: buffers(),
+            seats: share(&Pool::new(usize::MAX), pools.buffers.quarter()),
             retried: Arc::default(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
@@ -97,6 +100,7 @@ impl User {
             backlogs: self.backlogs.clone(),
             buffers: self.buffers.clone(),
             streams: self.streams.clone(),
+            seats: self.seats.clone(),
             retried: self.retried.clone(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),

@@ -654,3 +654,167 @@ async fn a_token_for_some_rooms_neither_reads_nor_moves_a_topics_read_mark() {
     }
     assert_eq!(own.ask("MARKREAD #general", "MARKREAD #general :").await, old);
 }
+
+#[tokio::test]
+async fn a_refused_message_that_two_stores_hold_comes_as_a_notice_and_not_as_an_echo() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, _, _) = pair(&cluster, "public").await;
+    let mut irc = Irc::log_in(&ada, "echo-message").await;
+    let channel = irc.after(" JOIN ").await;
+    irc.ask(&format!("PRIVMSG {channel} :calm"), ":calm").await;
+    cluster.kill(0);
+    irc.ask(&format!("PRIVMSG {channel} :on two"), "FAIL PRIVMSG").await;
+    let next = irc.after(&format!("{channel} :")).await;
+    assert!(next.contains("was refused, but others may see it"), "{:#?}", irc.heard);
+}
+
+#[tokio::test]
+async fn rooms_that_cannot_be_loaded_are_not_denied_and_what_came_meanwhile_is_told_of() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let channel = format!("&garden-{}", &room[..8]);
+    bob.say(&room, "unread").await;
+    ada.sees(&room, &["unread"]).await;
+    cluster.kill(RELAYS[0]);
+    let (file, aside) = (ada.node.data.join("rooms.db"), ada.node.data.join("aside"));
+    std::fs::rename(&file, &aside).unwrap();
+    std::os::unix::fs::symlink("nowhere/rooms.db", &file).unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+    eventually(true, async || client::Client::connect(ada.endpoint()).await.is_ok()).await;
+    let mut irc = Irc::log_in(&ada, "echo-message").await;
+    for command in
+        [format!("CHATHISTORY LATEST {channel} * 9"), format!("NAMES {channel}"), TARGETS.into()]
+    {
+        let answer = irc.all(&command).await.pop().unwrap_or_default();
+        assert!(answer.contains("cannot serve rooms now"), "{command}: {answer}");
+    }
+    std::fs::rename(&aside, &file).unwrap();
+    let advice = irc.after("them: /quote CHATHISTORY ").await;
+    assert!(advice.contains(&channel));
+}
+
+const TARGETS: &str =
+    "CHATHISTORY TARGETS timestamp=2000-01-01T00:00:00.000Z timestamp=2100-01-01T00:00:00.000Z 9";
+
+#[tokio::test]
+async fn lists_that_are_asked_for_with_the_login_have_the_rooms() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    ada.say(&room, "hello").await;
+    for (command, part) in [(TARGETS, "TARGETS &garden"), ("LIST", " 322 ada &garden")] {
+        let stream = BufReader::new(TcpStream::connect(ada.node.irc).await.unwrap());
+        let lines = format!("PASS {}\nNICK x\nUSER x 0 * :x\n{command}", ada.token);
+        let said = Irc { stream, heard: Vec::new() }.all(&lines).await;
+        assert!(said.concat().contains(part), "{said:#?}");
+    }
+}
+
+/// Ada and Bob in a direct room, each on a relay.
+async fn talk(cluster: &lab::cluster::Cluster) -> (Person, Person, String) {
+    let (ada, bob, _) = pair(cluster, "public").await;
+    let room = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    (ada, bob, room)
+}
+
+#[tokio::test]
+async fn a_direct_room_that_is_opened_again_brings_no_old_line() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = talk(&cluster).await;
+    let mut early = Irc::log_in(&bob, "sasl").await;
+    early.after(" JOIN ").await;
+    ada.say(&room, "old").await;
+    early.after(":old").await;
+    bob.call("leave", json!({ "room": room })).await;
+    while !early.all(TARGETS).await.is_empty() {}
+    let mut late = Irc::log_in(&bob, "sasl").await;
+    late.after(" JOIN ").await;
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    ada.say(&room, "new").await;
+    for irc in [&mut early, &mut late] {
+        assert_eq!(irc.after(" PRIVMSG bob :").await, "new", "{:#?}", irc.heard);
+    }
+}
+
+#[tokio::test]
+async fn a_direct_room_answers_to_the_others_earlier_nick() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = talk(&cluster).await;
+    ada.call("rename", json!({ "name": "Lovelace" })).await;
+    ada.say(&room, "hello").await;
+    eventually(true, async || each(&bob.me().await["rooms"], "name").contains(&"Lovelace".into()))
+        .await;
+    let mut irc = Irc::log_in(&bob, "sasl").await;
+    let said = irc.history(&format!("LATEST ada|{} * 9", &ada.id().await[..8])).await;
+    assert!(said.ends_with("hello"), "{said}");
+}
+
+#[tokio::test]
+async fn a_message_that_is_shown_again_is_no_live_line_though_none_has_come_after_it() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let who = bob.id().await;
+    ada.call("set_role", json!({ "room": room, "who": who, "role": "moderator" })).await;
+    let mut early = Irc::log_in(&ada, "sasl").await;
+    early.after(" JOIN ").await;
+    let message = ada.say(&room, "old").await;
+    early.after(":old").await;
+    bob.call("delete", json!({ "room": room, "message": message })).await;
+    ada.sees(&room, &[]).await;
+    let mut late = Irc::log_in(&ada, "sasl").await;
+    late.after(" JOIN ").await;
+    ada.call("remove", json!({ "room": room, "who": who, "undo": true })).await;
+    ada.say(&room, "new").await;
+    for irc in [&mut early, &mut late] {
+        assert!(irc.after(" PRIVMSG ").await.ends_with(":new"), "{:#?}", irc.heard);
+        assert!(irc.heard.concat().contains("/quote CHATHISTORY LATEST &garden"));
+    }
+}
+
+#[tokio::test]
+async fn an_echo_goes_ahead_of_a_long_backlog_only_after_a_notice() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let mut irc = Irc::log_in(&ada, "echo-message").await;
+    let channel = irc.after(" JOIN ").await;
+    // The client reads nothing meanwhile, so its node falls behind with it.
+    for batch in 0..20 {
+        let texts: Vec<_> =
+            (0..10).map(|it| format!("{batch} {it} {}", "x".repeat(15_000))).collect();
+        futures_util::future::join_all(texts.iter().map(|it| ada.say(&room, it))).await;
+    }
+    ada.say(&room, "last").await;
+    irc.ask(&format!("PRIVMSG {channel} :own"), ":own").await;
+    if !irc.heard.iter().any(|it| it.contains(":last")) {
+        assert!(irc.heard.iter().any(|it| it.contains("are held up")), "it overtook in silence");
+        irc.after("live again").await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_users_connections_keep_of_rooms_is_limited() {
+    let (cluster, _dir) = network(&["api.max_buffers=16KiB"]).await;
+    let (ada, _, _) = pair(&cluster, "public").await;
+    let mut open = Vec::new();
+    let mut last = loop {
+        let mut irc = Irc::log_in(&ada, "sasl").await;
+        if irc.all("LIST").await.concat().contains("follow too many rooms") {
+            break irc;
+        }
+        open.push(irc);
+        assert!(open.len() < 20, "they count for nothing");
+    };
+    open.clear();
+    last.after(" JOIN ").await;
+}
+
+#[tokio::test]
+async fn one_who_joins_by_a_link_is_told_of_the_history() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    ada.say(&room, "earlier").await;
+    let link = text(&ada.call("link", json!({ "room": room })).await["link"]);
+    let mut irc = Irc::log_in(&Person::new(&ada.node, "cy").await, "sasl").await;
+    let advice = irc.ask(&format!("JOIN &{link}"), "them: /quote CHATHISTORY ").await;
+    assert!(irc.history(&advice).await.ends_with("earlier"));
+}

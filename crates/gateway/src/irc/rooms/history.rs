@@ -66,8 +66,9 @@ impl Task {
 
     pub async fn history(&mut self, way: &str, params: &[&str]) -> Outcome {
         let (way, target) = (way.to_ascii_uppercase(), self.target.clone());
-        let id = self.room().map_err(|_| fail("INVALID_TARGET", &[&way, &target, NO_ROOM]))?.id;
         let refused = |it: Refusal| fail("MESSAGE_ERROR", &[&way, &target, &it.to_string()]);
+        self.unknown.take().map_or(Ok(()), Err).map_err(refused)?;
+        let id = self.room().map_err(|_| fail("INVALID_TARGET", &[&way, &target, NO_ROOM]))?.id;
         let found = self.find(id, &way, params).await.map_err(refused)?;
         let found = found.ok_or_else(|| fail("INVALID_PARAMS", &[&way, USAGE]))?;
         self.batch = Some("chathistory");

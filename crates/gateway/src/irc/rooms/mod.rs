@@ -7,6 +7,7 @@
 //! | `task` | one command under way, and its refusals |
 //! | `talk`, `members`, `history` | the calls that each command makes |
 //! | `news` | tells the client what has happened |
+//! | `refused` | the client's messages that may be stored though they were refused |
 //! | `seat`, `people` | a room and an account in IRC's terms |
 //! | `words` | splits what is said to the service |
 
@@ -14,6 +15,7 @@ mod history;
 mod members;
 mod news;
 mod people;
+mod refused;
 mod seat;
 mod talk;
 mod task;
@@ -31,9 +33,11 @@ use rooms::{RecordId, RoomId};
 use super::input::Command;
 use super::numeric;
 use super::output::{Label, Output};
+use crate::service::Lease;
 use crate::service::chat::answer::Invitation;
 use crate::service::chat::{Caller, find};
 use news::{News, Reader};
+use refused::Refused;
 use seat::Seat;
 use task::Task;
 
@@ -46,14 +50,24 @@ const ONE_AT_A_TIME: &str = "Name one room and one nick at a time";
 
 pub struct Rooms {
     reader: Reader,
+    /// At the login, as far as the node knew.
+    had_account: bool,
     seats: BTreeMap<RoomId, Seat>,
+    /// That of the seats.
+    memory: Option<Lease>,
     /// Those that the client has been told of.
     invitations: Vec<Invitation>,
     posts: Told,
     deletions: Told,
-    /// Whether the client has been told that updates are refused, and that the network is held up.
-    is_held_up: bool,
+    refused: Refused,
+    /// The direct rooms that the user has left, with the position of each one's last message.
+    closed: BTreeMap<RoomId, u64>,
+    /// Why updates are refused, as the client has been told.
+    hold_up: Option<Refusal>,
+    /// Whether it has been told that the network is held up.
     is_cut_off: bool,
+    /// The last echo that has gone ahead of the updates, until they bring its message.
+    ahead: Option<RecordId>,
     news: BoxFuture<'static, Event>,
     /// Updates wait for it, so that the client's own message is known by the time they bring it.
     command: Option<BoxFuture<'static, Event>>,
@@ -61,6 +75,8 @@ pub struct Rooms {
 
 pub enum Event {
     News(Result<Box<News>, Refusal>),
+    /// A hold-up has ended, and the user turns out to have no account.
+    NoAccount,
     Answer(Label, Box<Task>),
 }
 
@@ -72,9 +88,24 @@ impl Rooms {
     pub fn new(caller: Caller) -> Self {
         let reader = Reader::new(caller);
         let news = reader.clone().listen(Duration::ZERO);
-        let (seats, invitations, posts, deletions, is_held_up, is_cut_off, command) =
-            Default::default();
-        Self { reader, seats, invitations, posts, deletions, is_held_up, is_cut_off, news, command }
+        let (seats, invitations, posts, deletions, refused, closed) = Default::default();
+        let (hold_up, is_cut_off, ahead, command, memory) = Default::default();
+        Self {
+            had_account: reader.is_starting(),
+            reader,
+            seats,
+            memory,
+            invitations,
+            posts,
+            deletions,
+            refused,
+            closed,
+            hold_up,
+            is_cut_off,
+            ahead,
+            news,
+            command,
+        }
     }
 
     /// The room or the nick that `command` is about, if it is one for [`obey`](Self::obey).
@@ -103,13 +134,35 @@ impl Rooms {
         self.seats.get(id).filter(|it| it.is_channel())
     }
 
+    /// The direct room with the account whose id a `nick` ends in. That may have another name by now.
+    fn by_peer(&self, nick: &str) -> Option<&Seat> {
+        let peers = self.seats.values().filter_map(|it| it.room.peer);
+        let peer = find("account", nick.rsplit_once('|')?.1, peers).ok()?;
+        self.seats.values().find(|it| it.room.peer == Some(peer))
+    }
+
     pub fn is_busy(&self) -> bool {
         self.command.is_some()
     }
 
     /// Whether the client is about to be put in its rooms, as it has just logged in.
     pub fn is_starting(&self) -> bool {
-        !self.is_held_up && self.reader.is_starting()
+        self.hold_up.is_none() && self.reader.is_starting()
+    }
+
+    /// Why the client could not be put in its rooms so far. Until it is, nothing may be said of them.
+    pub fn unknown(&self) -> Option<&Refusal> {
+        self.hold_up.as_ref().filter(|_| self.reader.is_starting())
+    }
+
+    /// Whether the answer to a `command` that has no [`target`](Self::target) depends on the rooms.
+    pub fn concern(command: &Command) -> bool {
+        match (&*command.verb, &command.params[..]) {
+            ("CHATHISTORY", [first, ..]) => first.eq_ignore_ascii_case("TARGETS"),
+            ("JOIN", params) => params.concat().contains(PREFIX),
+            ("LIST", _) | ("INVITE", []) => true,
+            _ => false,
+        }
     }
 
     pub fn obey(&mut self, command: &Command, target: &str, label: Label, out: &Output) {
@@ -132,12 +185,18 @@ impl Rooms {
                 task.answer(label, self, out);
             }
             Event::News(news) => {
-                let was_held_up = std::mem::replace(&mut self.is_held_up, news.is_err());
-                match news {
-                    Ok(news) => self.on_news(*news, out),
-                    Err(_) if was_held_up => {}
-                    Err(refusal) => tell([format!("Your rooms are held up: {refusal}")], out),
+                match (news, self.hold_up.is_some()) {
+                    (Ok(news), _) => self.on_news(*news, out),
+                    (Err(refusal), is_told) => {
+                        tell((!is_told).then(|| format!("Your rooms are held up: {refusal}")), out);
+                        self.hold_up = Some(refusal);
+                    }
                 }
+                self.listen();
+            }
+            Event::NoAccount => {
+                self.hold_up = None;
+                tell([news::LIVE_AGAIN], out);
                 self.listen();
             }
         }
@@ -163,7 +222,7 @@ impl Rooms {
 
     /// Drops any news that is on its way, and asks anew.
     fn listen(&mut self) {
-        self.news = self.reader.clone().listen(REST * u32::from(self.is_held_up));
+        self.news = self.reader.clone().listen(REST * u32::from(self.hold_up.is_some()));
     }
 }
 

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use ::client::Refusal;
 use base::Stamp;
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rooms::{Kind, RoomId};
+use rooms::{Kind, RecordId, RoomId};
 
 use super::history::page;
 use super::people::Source;
 use super::seat::{self, Seat};
-use super::{Event, PREFIX, Rooms, SERVICE, tell};
+use super::{Event, MAX_TOLD, PREFIX, Rooms, SERVICE, tell};
 use crate::irc::Post;
 use crate::irc::caps::Cap;
 use crate::irc::history::MAX_MESSAGES;
@@ -24,10 +23,12 @@ use crate::service::chat::answer::{
 };
 use crate::service::chat::lines::{Aside, MAX_DELETED_LINES};
 use crate::service::chat::{Call, Caller, Login};
-use crate::service::clock;
+use crate::service::{Lease, clock};
 
 const REBUILT: &str =
     "The node has read your rooms again. Their history has anything that you missed";
+pub const LIVE_AGAIN: &str = "Your rooms are live again";
+const HELD_UP: &str = "Messages in your rooms are held up";
 
 /// Asks for what a client has not been told.
 #[derive(Clone)]
@@ -46,6 +47,8 @@ pub struct News {
     members: BTreeMap<RoomId, Members>,
     /// The last messages of those that are new.
     ends: BTreeMap<RoomId, Page>,
+    /// That of `me`, and of each list and page.
+    memory: Vec<Lease>,
 }
 
 impl Reader {
@@ -55,7 +58,7 @@ impl Reader {
     }
 
     pub fn is_starting(&self) -> bool {
-        self.cursor.is_none() && self.caller.has_account()
+        self.cursor.is_none() && self.caller.may_have_account()
     }
 
     /// Moves on past `news`, and returns whether there is more.
@@ -65,14 +68,20 @@ impl Reader {
     }
 
     pub fn listen(self, rest: Duration) -> BoxFuture<'static, Event> {
-        let news = async move {
-            if !rest.is_zero() {
+        Box::pin(async move {
+            let was_held_up = !rest.is_zero();
+            if was_held_up {
                 tokio::time::sleep(rest).await;
             }
+            if let Err(refusal) = Box::pin(self.caller.await_load()).await {
+                return Event::News(Err(refusal));
+            }
+            if was_held_up && !self.caller.may_have_account() {
+                return Event::NoAccount;
+            }
             self.caller.await_account().await;
-            Box::pin(self.read(true)).await
-        };
-        news.map(Event::News).boxed()
+            Event::News(Box::pin(self.read(true)).await)
+        })
     }
 
     pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
@@ -85,9 +94,10 @@ impl Reader {
         };
         let (mut members, mut ends) = <(BTreeMap<_, _>, BTreeMap<_, _>)>::default();
         if !updates.me && !updates.rebuilt {
-            return Ok(News { updates, me: None, members, ends }.into());
+            return Ok(News { updates, me: None, members, ends, memory: Vec::new() }.into());
         }
         let me: Me = caller.ask(Call::Me {}).await?;
+        let mut memory = vec![caller.remember(me.rooms.iter().map(seat::size).sum())?];
         // The repeats could be a month's.
         if cursor.is_none() || updates.rebuilt && updates.more {
             let (rebuilt, rooms) = (updates.rebuilt, known.keys().copied().collect());
@@ -96,20 +106,30 @@ impl Reader {
         for Room { id, peer, .. } in me.rooms.iter().filter(|it| it.role.is_some()) {
             let is_followed = known.get(id);
             if peer.is_none() && is_followed.is_none_or(|it| *it && updates.rooms.contains(id)) {
-                let list = caller.ask(Call::Members { room: id.to_string(), after: None }).await;
-                members.extend(list.map(|it| (*id, it)));
+                let call = Call::Members { room: id.to_string(), after: None };
+                if let Ok(list) = caller.ask::<Members>(call).await {
+                    memory.push(caller.remember(seat::MEMBER_BYTES * list.members.len())?);
+                    members.insert(*id, list);
+                }
             }
             if is_followed.is_none() {
                 // Updates need not bring what was written to the user before they accepted.
                 let limit = if peer.is_some() && cursor.is_some() { MAX_MESSAGES } else { 1 };
-                ends.extend(caller.ask(page(*id, limit, &[])).await.map(|it| (*id, it)));
+                if let Ok(end) = caller.ask::<Page>(page(*id, limit, &[])).await {
+                    memory.push(caller.remember(base::codec::encoded_len(&end))?);
+                    ends.insert(*id, end);
+                }
             }
         }
-        Ok(News { updates, me: Some(me), members, ends }.into())
+        Ok(News { updates, me: Some(me), members, ends, memory }.into())
     }
 }
 
 impl News {
+    pub fn brings(&self, message: RecordId) -> bool {
+        self.updates.messages.iter().any(|it| it.id == message)
+    }
+
     /// Takes out the messages that stand after `sent`, and all that may be about them.
     pub fn split_after(&mut self, sent: &Message) -> Updates {
         let Updates { messages, asides, deleted, cursor, rebuilt, .. } = &mut self.updates;
@@ -127,13 +147,19 @@ impl News {
 
 impl Rooms {
     pub(super) fn on_news(&mut self, mut news: News, out: &mut Output) {
+        let was_live = self.is_live();
         if let Some(me) = news.me.take() {
+            self.refused.account = Some(me.account);
             self.tell_of_hold_up(&me, out);
             self.leave_all_but(&me.rooms, out);
             for room in me.rooms.into_iter().filter(|it| it.role.is_some()) {
                 self.follow(room, &news, out);
             }
             self.tell_of_invitations(me.invitations, out);
+            self.memory = news.memory.pop();
+            self.memory
+                .iter_mut()
+                .for_each(|it| it.settle(self.seats.values().map(Seat::size).sum()));
             self.reader.known =
                 Arc::new(self.seats.iter().map(|it| (*it.0, !it.1.is_large)).collect());
         }
@@ -142,11 +168,26 @@ impl Rooms {
             self.reader.login = Arc::new(Login { at: self.reader.login.at, rooms });
         }
         self.reader.pass(&news);
+        self.hold_up = None;
+        self.ahead.take_if(|it| !news.updates.more || news.brings(*it));
+        tell((self.is_live() && !was_live).then_some(LIVE_AGAIN), out);
         tell(news.updates.rebuilt.then_some(REBUILT), out);
         self.tell_of_messages(&news.updates, out);
         for it in news.updates.unread {
             self.seats.entry(it.room).and_modify(|seat| seat.follow_mark(it.counts.read, out));
         }
+    }
+
+    /// As far as the client knows.
+    fn is_live(&self) -> bool {
+        self.hold_up.is_none() && !self.is_cut_off && self.ahead.is_none()
+    }
+
+    /// Says that the echo of `message` comes ahead of earlier ones.
+    pub(super) fn overtake(&mut self, message: RecordId, out: &mut Output) {
+        let text = format!("{HELD_UP}: many that came before your own have yet to be shown");
+        tell(self.is_live().then_some(text), out);
+        self.ahead = Some(message);
     }
 
     pub(super) fn tell_of_messages(&mut self, updates: &Updates, out: &mut Output) {
@@ -163,15 +204,16 @@ impl Rooms {
             let Some(seat) = self.seats.get_mut(&message.room) else { continue };
             let is_repeat = updates.rebuilt && message.position <= seat.latest;
             seat.latest = seat.latest.max(message.position);
-            seat.is_advised &= message.position <= seat.shown;
+            let is_old = message.position <= seat.shown;
+            seat.is_advised &= is_old;
             seat.shown = seat.shown.max(message.position);
             if self.posts.remove(message.id) || is_repeat {
                 continue;
             }
-            if message.position < seat.shown {
+            if is_old {
                 seat.advise(out);
             } else {
-                out.post(&seat.post(caller, message, out));
+                seat.show(caller, message, &mut self.refused, out);
             }
         }
         // Each has the time of the room's last message, so that history from there skips nothing.
@@ -216,12 +258,8 @@ impl Rooms {
 
     fn tell_of_hold_up(&mut self, me: &Me, out: &mut Output) {
         let hold_up = me.rooms.iter().find_map(|room| room.held_up.as_ref());
-        match (mem::replace(&mut self.is_cut_off, hold_up.is_some()), hold_up) {
-            (false, Some(reason)) => {
-                tell([format!("Messages in your rooms are held up: {reason}")], out)
-            }
-            (true, None) => tell(["Your rooms are live again"], out),
-            _ => {}
+        if !mem::replace(&mut self.is_cut_off, hold_up.is_some()) {
+            tell(hold_up.map(|reason| format!("{HELD_UP}: {reason}")), out);
         }
     }
 
@@ -229,7 +267,7 @@ impl Rooms {
         self.seats.retain(|id, seat| {
             match rooms.iter().find(|room| room.id == *id && !room.left) {
                 Some(room) if room.role.is_some() => return true,
-                _ if !seat.is_channel() => {}
+                _ if !seat.is_channel() => _ = self.closed.insert(*id, seat.latest),
                 None => out.relay("PART", &[&seat.name]),
                 Some(room) => {
                     let reason = if room.banned { "Banned" } else { "Removed" };
@@ -238,6 +276,9 @@ impl Rooms {
             }
             false
         });
+        while self.closed.len() > MAX_TOLD {
+            self.closed.pop_first();
+        }
     }
 
     /// Puts the client in a room, or tells it what has changed there.
@@ -264,24 +305,36 @@ impl Rooms {
         seat.latest = end.last().map_or(0, |it| it.position);
         if seat.is_channel() {
             seat.join(people, out);
-            // The cursor may have passed these while the user was out of the room.
-            let absence = self.reader.login.at.0..=seat.room.counts.read;
-            if self.reader.cursor.is_some() && absence.contains(&seat.latest) {
+            let has_missed = match self.reader.cursor.is_some() || !self.had_account {
+                // The cursor may have passed these while the user was out of the room.
+                true => (1..=seat.room.counts.read).contains(&seat.latest),
+                // The first cursor is from after the hold-up.
+                false => {
+                    self.hold_up.is_some()
+                        && (seat.latest >= self.reader.login.at.0 || seat.room.counts.unread > 0)
+                }
+            };
+            if has_missed {
                 seat.advise(out);
             }
         } else {
             let (counts, has_begun) = (seat.room.counts, self.reader.cursor.is_some());
-            let unread = end.iter().filter(|it| has_begun && it.position > counts.read);
-            for message in unread.clone() {
-                if !self.posts.remove(message.id) {
-                    out.post(&seat.post(caller, message, out));
+            // A room that is opened again has lost its read mark, and has an earlier talk.
+            let is_request = self.invitations.iter().any(|it| it.room == seat.room.id);
+            let start = if is_request || !has_begun { 0 } else { self.reader.login.at.0 };
+            let start = start.max(self.closed.remove(&seat.room.id).unwrap_or(0));
+            // The node may have yet to read that talk, and the updates then bring it.
+            seat.shown = start;
+            let mut from_peer = 0;
+            for message in end.iter().filter(|it| has_begun && it.position > counts.read) {
+                if !self.posts.remove(message.id) && message.position > start {
+                    seat.show(caller, message, &mut self.refused, out);
+                    from_peer += u32::from(Some(message.account) == seat.room.peer);
                 }
                 self.posts.add(message.id);
-                seat.shown = message.position;
+                seat.shown = start.max(message.position);
             }
-            if counts.unread as usize
-                > unread.filter(|it| Some(it.account) == seat.room.peer).count()
-            {
+            if counts.unread > from_peer {
                 let (nick, count) = (&seat.name, counts.unread);
                 let advice = seat.history_command();
                 tell(

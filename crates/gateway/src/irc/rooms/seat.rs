@@ -7,8 +7,10 @@ use rooms::record::Role;
 use rooms::{AccountId, Kind, RoomId};
 
 use super::people::Source;
+use super::refused::Refused;
 use super::{PREFIX, tell};
 use crate::irc::caps::Cap;
+use crate::irc::channels::seen_though_refused;
 use crate::irc::history::MAX_MESSAGES;
 use crate::irc::output::Output;
 use crate::irc::{Post, numeric};
@@ -18,6 +20,8 @@ use crate::service::chat::{Caller, handle};
 
 /// Each change of members costs each client a whole list, so larger rooms are listed only on request.
 const MAX_FOLLOWED: usize = 250;
+/// The memory of a member, roughly.
+pub const MEMBER_BYTES: usize = 192;
 /// How a notice is stored, so that it reads well outside IRC.
 pub const STORED_NOTICE: &str = "/notice ";
 /// The bytes of names that fit in any line.
@@ -71,6 +75,11 @@ pub fn people(caller: &Caller, list: &[Person], here: &base::NodeId) -> People {
     list.iter().filter(|it| it.name.is_some() || it.role.is_none()).map(member).collect()
 }
 
+/// The memory of a seat without its members, roughly.
+pub fn size(room: &Room) -> usize {
+    2 * size_of::<Seat>() + 2 * room.name.len() + room.description.len()
+}
+
 pub fn channel(name: &str, id: RoomId) -> String {
     format!("{PREFIX}{}", handle(name, &id)).to_ascii_lowercase()
 }
@@ -88,6 +97,10 @@ impl Seat {
         let (people, count, is_large, latest, edge, shown, is_advised) = Default::default();
         let borrowed = None;
         Self { room, name, people, count, is_large, latest, edge, shown, borrowed, is_advised }
+    }
+
+    pub fn size(&self) -> usize {
+        size(&self.room) + MEMBER_BYTES * self.people.as_ref().map_or(0, People::len)
     }
 
     pub fn is_channel(&self) -> bool {
@@ -140,11 +153,27 @@ impl Seat {
     pub fn advise(&mut self, out: &mut Output) {
         let (name, command) = (&self.name, self.history_command());
         let text = format!("Earlier messages have come in {name}. To read them: {command}");
-        match std::mem::replace(&mut self.is_advised, true) {
-            true => {}
-            false if self.is_channel() => out.send("NOTICE", &[name, &text]),
-            false => tell([text], out),
+        if !std::mem::replace(&mut self.is_advised, true) {
+            self.notice(&text, out);
         }
+    }
+
+    /// Shows a message as a live line, unless the client has been told that it was refused.
+    pub fn show(
+        &self,
+        caller: &Caller,
+        message: &Message,
+        refused: &mut Refused,
+        out: &mut Output,
+    ) {
+        match refused.remove(message) {
+            true => self.notice(&seen_though_refused(Stamp(message.position)), out),
+            false => out.post(&self.post(caller, message, out)),
+        }
+    }
+
+    fn notice(&self, text: &str, out: &mut Output) {
+        if self.is_channel() { out.send("NOTICE", &[&self.name, text]) } else { tell([text], out) }
     }
 
     pub fn tell_mark(&self, out: &mut Output) {

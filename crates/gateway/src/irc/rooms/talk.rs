@@ -45,7 +45,12 @@ impl Task {
             None if self.target.starts_with(PREFIX) => self.target.clone(),
             None => self.open_talk().await?.to_string(),
         };
-        let sent: Message = self.ask(Call::Send { room, text, key: None, reply_to: None }).await?;
+        let call = Call::Send { room: room.clone(), text: text.clone(), key: None, reply_to: None };
+        let sent: Message = self.ask(call).await.inspect_err(|refusal| {
+            if refusal.may_have_stored() {
+                self.then(|rooms, _| rooms.refused.add(room, text));
+            }
+        })?;
         // A client goes on from the last line that it saw, so an echo must not overtake others' messages.
         self.catch_up_to(&sent).await;
         self.then(move |rooms, out| {

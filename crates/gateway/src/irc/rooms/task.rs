@@ -44,6 +44,10 @@ pub struct Task {
     pub batch: Option<&'static str>,
     /// The message that it has sent, which the news must leave out.
     sent: Option<RecordId>,
+    /// The news has not got as far as that.
+    overtakes: bool,
+    /// See [`Rooms::unknown`].
+    pub unknown: Option<Refusal>,
     news: Vec<Result<Box<News>, Refusal>>,
     effects: Vec<Effect>,
     /// The news that is told after the answer.
@@ -85,6 +89,10 @@ impl Task {
             rooms.invitations.iter().filter(|it| name(it).eq_ignore_ascii_case(target));
         let invitations: BTreeMap<_, _> = invitations.map(|it| (it.room, it.id)).collect();
         let seat = seat.or_else(|| rooms.by_id(target).filter(|_| invitations.is_empty()));
+        // For a message, the node looks among all whom the user knows.
+        let is_about_talk = matches!(&*command.verb, "CHATHISTORY" | "MARKREAD" | "REDACT");
+        let seat = seat
+            .or_else(|| rooms.by_peer(target).filter(|_| is_about_talk && invitations.is_empty()));
         // Eight digits can be matched by trying keys. The node refuses a nick that fits two people.
         let has_double = |seat: &Seat| {
             rooms.seats.values().filter(|it| it.name.eq_ignore_ascii_case(&seat.name)).count() > 1
@@ -102,6 +110,8 @@ impl Task {
             invitations,
             batch: None,
             sent: None,
+            overtakes: false,
+            unknown: rooms.unknown().cloned(),
             news: Vec::new(),
             effects: Vec::new(),
             later: Vec::new(),
@@ -123,6 +133,9 @@ impl Task {
         // Only to `JOIN` is the news itself the answer.
         if self.verb != "JOIN" {
             news.by_ref().for_each(|it| rooms.on_event(it, out));
+        }
+        if let Some(id) = self.sent.filter(|_| self.overtakes) {
+            rooms.overtake(id, out);
         }
         let write = |out: &mut Output| {
             news.for_each(|it| rooms.on_event(it, out));
@@ -146,11 +159,12 @@ impl Task {
             }
             ("PRIVMSG", [_, text, ..]) if is_for_service => self.serve(text).await,
             ("NOTICE", _) if is_for_service => Ok(()),
+            ("CHATHISTORY", [way, _, rest @ ..]) => self.history(way, rest).await,
+            _ if let Some(refusal) = self.unknown.take() => Err(refusal.unsent().into()),
             ("PRIVMSG" | "NOTICE", [_, text, ..]) => self.send(text).await,
             ("REDACT", [_, id, reason @ ..]) => self.redact(id, reason.first().copied()).await,
             ("TOPIC", [_, rest @ ..]) => self.topic(rest.first().copied()).await,
             ("MARKREAD", [_, rest @ ..]) => self.mark_read(rest.first().copied()).await,
-            ("CHATHISTORY", [way, _, rest @ ..]) => self.history(way, rest).await,
             ("JOIN", _) => self.join().await,
             // Clients part from a channel when its window is closed, which must not cost a membership.
             ("PART", [name, ..]) => self.id().and_then(|_| {
@@ -205,22 +219,24 @@ impl Task {
         });
     }
 
-    /// Has the client told, before the answer, what has happened so far.
-    pub async fn catch_up(&mut self) {
+    /// Has the client told, before the answer, what has happened so far. Returns whether there is more.
+    pub async fn catch_up(&mut self) -> bool {
         for _ in 0..MAX_READS {
             let news = self.reader.read(false).await;
             let has_more = news.as_ref().is_ok_and(|it| self.reader.pass(it));
             self.news.push(news);
             if !has_more {
-                return;
+                return false;
             }
         }
+        true
     }
 
     /// The same, so that the answer stands in the place of the message that it has `sent`.
     pub async fn catch_up_to(&mut self, sent: &Message) {
         self.sent = Some(sent.id);
-        self.catch_up().await;
+        self.overtakes =
+            self.catch_up().await && !self.news.iter().flatten().any(|it| it.brings(sent.id));
         self.later.extend(self.news.iter_mut().flatten().map(|it| it.split_after(sent)));
     }
 

@@ -35,6 +35,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// The pause after a failure of the disk.
 const REST: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(600);
+pub(super) const OUT_OF_SERVICE: &str = "this node cannot serve rooms now; tell its operator";
 
 pub struct Engine {
     pub service: Arc<Service>,
@@ -87,10 +88,7 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
                 next_report = Instant::now() + REPORT_INTERVAL;
                 tracing::error!("rooms are out of service: {error:#}");
             }
-            let refusal = Refusal::new(
-                Code::Unavailable,
-                "this node cannot serve rooms now; tell its operator",
-            );
+            let refusal = Refusal::new(Code::Unavailable, OUT_OF_SERVICE);
             let retry_at = Instant::now() + REST;
             while let Ok(errand) = timeout_at(retry_at, errands.recv()).await {
                 let Some(Errand { reply, .. }) = errand else { return };
@@ -447,6 +445,11 @@ impl Engine {
                 self.service.chat.bell(&owner.key).send_replace(true);
             }
             self.wake_subscriptions(account)?;
+        }
+        let chat = &self.service.chat;
+        if !*chat.is_loaded.borrow() {
+            self.unserved.iter().for_each(|key| _ = chat.bell(key).send_replace(true));
+            chat.is_loaded.send_replace(true);
         }
         Ok(())
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use client::Refusal;
+use client::{Code, Refusal};
 use rooms::AccountId;
 
 use super::answer::Me;
+use super::engine::OUT_OF_SERVICE;
 use super::{Call, Caller};
-use crate::service::User;
+use crate::service::{DEADLINE, Lease, User};
 
 impl Caller {
     /// `None` for an account of another node, or of a user who has been revoked.
@@ -16,8 +17,31 @@ impl Caller {
         users.get(&account).filter(|it| it.is_admin || it.check().is_ok()).map(|it| it.name.clone())
     }
 
-    pub fn has_account(&self) -> bool {
-        *self.service.chat.bell(&self.user.key).borrow()
+    /// Until the accounts have been loaded, anybody may.
+    pub fn may_have_account(&self) -> bool {
+        let chat = &self.service.chat;
+        !*chat.is_loaded.borrow() || *chat.bell(&self.user.key).borrow()
+    }
+
+    /// Waits until the node knows who has an account, or says why it does not.
+    pub async fn await_load(&self) -> Result<(), Refusal> {
+        let mut is_loaded = self.service.chat.is_loaded.subscribe();
+        let has_failed = || self.service.chat.faults.lock().failure.is_some();
+        if !has_failed() {
+            _ = tokio::time::timeout(DEADLINE, is_loaded.wait_for(|it| *it)).await;
+        }
+        let problem = match has_failed() {
+            _ if *is_loaded.borrow() => return Ok(()),
+            true => OUT_OF_SERVICE,
+            false => "the node is still loading its rooms; retry shortly",
+        };
+        Err(Refusal::new(Code::Unavailable, problem))
+    }
+
+    /// Memory for what a connection keeps of its user's rooms.
+    pub fn remember(&self, bytes: usize) -> Result<Lease, Refusal> {
+        let problem = "this user's connections follow too many rooms and members; close some";
+        self.user.seats.take(bytes).ok_or_else(|| self.service.shed(Code::Overloaded, problem))
     }
 
     /// It counts in the caller's rate, so that nobody goes through all names.

@@ -85,6 +85,8 @@ pub struct Chat {
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
     bells: Mutex<HashMap<String, watch::Sender<bool>>>,
+    /// Whether the bells know of all accounts.
+    is_loaded: watch::Sender<bool>,
     /// Whose each of this node's accounts is. A user may have been revoked since the engine looked.
     users: Mutex<HashMap<rooms::AccountId, Arc<User>>>,
     sign_ups: Semaphore,
@@ -108,6 +110,7 @@ impl Chat {
             notifications: config.notifications.clone(),
             engine: Mutex::default(),
             bells: Mutex::default(),
+            is_loaded: watch::Sender::new(!host.home.join(registry::FILE).exists()),
             users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             uploads: Window::default(),

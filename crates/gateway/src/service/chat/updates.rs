@@ -74,7 +74,8 @@ impl Engine {
                 // A join counts all before it as read.
                 let is_unread = kept.message.post.body.content.amendment().is_none()
                     && (kept.position > Some(self.account(asker).mark(room))
-                        || kept.message.sent_at >= login.at);
+                        || kept.message.sent_at >= login.at
+                        || self.timeline.is_reviewed(&kept));
                 updates.left_out.extend(is_unread.then_some(room));
                 continue;
             }
@@ -125,7 +126,7 @@ impl Engine {
             .ok_or_else(|| Refusal::new(Code::Unavailable, problem))
     }
 
-    /// Whether the post came with its room's history, and was sent before the `login` or the join.
+    /// Whether the post came with its room's history or is shown again, and was sent before the `login` or the join.
     fn precedes(&self, asker: &Asker, kept: &Kept, login: &Login) -> bool {
         let joined = &self.account(asker).rooms[&kept.room];
         // What came with a request is delivered as that is accepted.
@@ -136,6 +137,8 @@ impl Engine {
         } else if arrival.is_none_or(|it| kept.number <= it.backlog_end) {
             // The network had it by the join. One that came later is live, however slow its sender's clock.
             joined.at
+        } else if kept.is_placed() && self.timeline.is_reviewed(kept) {
+            login.at.max(joined.at)
         } else {
             return false;
         };

@@ -18,7 +18,8 @@ mod reading;
 mod rows;
 mod writing;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -113,6 +114,8 @@ pub struct Timeline {
     digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
     imports: arrivals::Imports,
+    /// The numbers that the last reviews gave out, the latest first.
+    reviews: VecDeque<RangeInclusive<u64>>,
     /// The last number that was given out, the last that was written, and the last that was synced.
     number: u64,
     saved: u64,
@@ -234,6 +237,7 @@ impl Timeline {
     /// One that knows nothing yet of what is in the file.
     fn over(database: Database) -> Self {
         Self {
+            reviews: VecDeque::new(),
             database,
             rooms: HashMap::new(),
             unsaved: BTreeSet::new(),

@@ -17,6 +17,7 @@ const LATE: Duration = Duration::from_secs(10);
 /// History that was sent within this time before the file was made is news, since it may have been on
 /// its way.
 const OVERLAP: Duration = Duration::from_secs(60);
+const MAX_REVIEWS: usize = 256;
 
 impl Timeline {
     /// Unless it `is_told`, no client hears of a post that is hidden or that belongs to the history.
@@ -95,6 +96,7 @@ impl Timeline {
             let Listed { row, origin, post, is_shown } = listed?;
             flipped.extend((shows(origin, &post) != is_shown).then_some(row));
         }
+        let before = self.number();
         for row in flipped {
             self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
             let kept = self.row(room, row)?;
@@ -103,7 +105,16 @@ impl Timeline {
                 self.tell(&kept)?;
             }
         }
+        if self.number() > before {
+            self.reviews.truncate(MAX_REVIEWS - 1);
+            self.reviews.push_front(before + 1..=self.number());
+        }
         Ok(())
+    }
+
+    /// Whether a post has its number from one of the last reviews, and not from its coming.
+    pub fn is_reviewed(&self, kept: &Kept) -> bool {
+        self.reviews.iter().any(|it| it.contains(&kept.number))
     }
 
     /// Says that the node was in the room before this file was made.
