@@ -12,4 +12,4 @@ Authors and mentions are indexed at once, so counts stay exact. A search waits u
 
 **Cost.** `rooms.db` has version 3, with the table `unindexed`. A message that is indexed later is written twice. A run of over 192 characters after an `@` is no mention.
 
-**Tests.** The script, `time_is_shared_evenly_…` and `a_flood_of_long_messages_is_indexed_later_…`.
+**Tests.** The script, `time_is_shared_evenly_…`, `a_room_that_has_overrun_its_node_…` and `a_flood_of_long_messages_is_indexed_later_…`.

@@ -1,6 +1,6 @@
 //! Why a request was refused.
 
-use crate::{MAX_DESCRIPTION, MAX_MEMBERS, MAX_NAME, MAX_ROOMS, MAX_TEXT};
+use crate::{AccountId, MAX_DESCRIPTION, MAX_KEYS, MAX_MEMBERS, MAX_NAME, MAX_ROOMS, MAX_TEXT};
 
 /// `E` is the node's own reason for a publish or a read that failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +59,8 @@ pub enum Error<E> {
     Stale,
     #[error("the node has yet to read this room from the network")]
     Unread,
+    #[error("the room has over {MAX_KEYS} keys; a moderator must remove {0}, with a purge")]
+    Flooded(AccountId),
     #[error("this node's copy of that is damaged; tell its operator")]
     Damaged,
     #[error("that could not be confirmed, and may have taken effect; retry")]

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::crypto::{self, Rng, Secret};
 use crate::record::{Act, Change, Key, Signed};
 use crate::roster::Roster;
-use crate::{AccountId, KeyId};
+use crate::{AccountId, KeyId, MAX_KEYS};
 
 const PURPOSE: &str = "ledgerpost 3 room key";
 /// So many copies, or old keys, fit in one record.
@@ -69,6 +69,8 @@ pub(crate) struct Keyring {
     /// Those that they may still be sending under.
     pub in_use: BTreeSet<KeyId>,
     pub checked: Checked,
+    /// One of the [`flooders`].
+    pub flooder: Option<AccountId>,
 }
 
 impl Keyring {
@@ -79,7 +81,7 @@ impl Keyring {
         secrets: &Secrets,
         known: &Checked,
     ) -> Self {
-        Self::with(used(roster, records.clone(), secrets), roster, records, secrets, known)
+        Self::with(&BTreeSet::new(), roster, records, secrets, known)
     }
 
     /// As it will be under `roster`. It passes on the keys that count now, whatever becomes of their makers.
@@ -89,17 +91,18 @@ impl Keyring {
         records: impl Iterator<Item = &'a Signed<Change>> + Clone,
         secrets: &Secrets,
     ) -> Self {
-        let used = &used(roster, records.clone(), secrets) | &self.used;
-        Self::with(used, roster, records, secrets, &self.checked)
+        Self::with(&self.used, roster, records, secrets, &self.checked)
     }
 
     fn with<'a>(
-        used: BTreeSet<KeyId>,
+        kept: &BTreeSet<KeyId>,
         roster: &Roster,
-        records: impl Iterator<Item = &'a Signed<Change>>,
+        records: impl Iterator<Item = &'a Signed<Change>> + Clone,
         secrets: &Secrets,
         known: &Checked,
     ) -> Self {
+        let flooders = flooders(roster, records.clone());
+        let mut used = &used(roster, records.clone(), secrets, &flooders) | kept;
         let (mut keys, mut listed) = (Vec::new(), BTreeSet::new());
         for record in records.filter(|it| roster.has_member(it.author)) {
             match &record.body.act {
@@ -114,6 +117,7 @@ impl Keyring {
         let held = keys.iter().filter_map(|key| Some((*key, secrets.get(&key.id)?.0)));
         let current = held.clone().filter(|(key, _)| is_present(key)).min_by_key(|(key, _)| key.id);
         let id = current.map(|(key, _)| key.id);
+        used.extend(id);
 
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for key in keys.iter().filter(|key| Some(key.id) == id) {
@@ -150,6 +154,7 @@ impl Keyring {
                 .collect(),
             in_use: in_use.map(|(key, _)| key.id).collect(),
             checked,
+            flooder: flooders.first().copied(),
             used,
         }
     }
@@ -173,18 +178,51 @@ impl Keyring {
     }
 }
 
+/// Those in good standing whose keys do not fit beside all who name fewer. Their word does not count.
+pub(crate) fn flooders<'a>(
+    roster: &Roster,
+    records: impl Iterator<Item = &'a Signed<Change>>,
+) -> BTreeSet<AccountId> {
+    let mut named = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+    for Signed { author, body, .. } in records {
+        if matches!(body.act, Act::Key(_) | Act::OldKeys { .. })
+            && roster.is_in_good_standing(*author)
+        {
+            match (&body.act, named.entry(*author).or_default()) {
+                (Act::Key(key), (ids, _)) => _ = ids.insert(key.id),
+                (Act::OldKeys { keys, .. }, (ids, seen)) if ids.len() <= MAX_KEYS => {
+                    ids.extend(keys.iter().filter(|it| seen.insert(it.0.0)).map(|it| it.0.id()));
+                }
+                _ => {}
+            }
+        }
+    }
+    let mut named = Vec::from_iter(named.into_iter().map(|(author, (ids, _))| (author, ids)));
+    named.sort_by_key(|(_, ids)| ids.len());
+    let (mut all, mut flooders) = (BTreeSet::new(), BTreeSet::new());
+    for (author, ids) in named {
+        match all.len() + ids.difference(&all).count() <= MAX_KEYS {
+            true => all.extend(ids),
+            false => _ = flooders.insert(author),
+        }
+    }
+    flooders
+}
+
 fn used<'a>(
     roster: &Roster,
     records: impl Iterator<Item = &'a Signed<Change>>,
     secrets: &Secrets,
+    flooders: &BTreeSet<AccountId>,
 ) -> BTreeSet<KeyId> {
+    let is_believed = |it| roster.is_in_good_standing(it) && !flooders.contains(&it);
     let (mut used, mut doubtful) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for Signed { id, author, body, .. } in records {
         match &body.act {
-            Act::OldKeys { keys, .. } if roster.is_in_good_standing(*author) => {
+            Act::OldKeys { keys, .. } if is_believed(*author) => {
                 used.extend(keys.iter().map(|(secret, _)| secret.id()));
             }
-            Act::Key(key) if roster.is_in_good_standing(*author) => used.extend([key.id]),
+            Act::Key(key) if is_believed(*author) => used.extend([key.id]),
             Act::Key(key) if roster.person(*author).was_spared(*id) => used.extend([key.id]),
             Act::Key(key) => {
                 let maker = roster.people.contains_key(author).then_some(author);

@@ -45,6 +45,8 @@ pub use room::{Member, Message, Room, Scope};
 
 /// The most members of a private room.
 pub const MAX_MEMBERS: usize = 1000;
+/// The most keys of a private room. Each removal or leave adds one, with a topic to read, for two retentions.
+pub const MAX_KEYS: usize = 4096;
 /// The most rooms of one account.
 pub const MAX_ROOMS: usize = 1000;
 /// The most bytes of a message's text. The rest of a payload is for its signature and its sender.

@@ -138,6 +138,17 @@ impl Person {
         self.grants.iter().find(|it| it.id == grant).map(|it| it.rank)
     }
 
+    /// Whether they have made `change` as a moderator or above, and no removal has voided it.
+    pub fn moderates_by(&self, change: &Record) -> bool {
+        let grant = self.grants.iter().find(|it| it.id == change.body.under);
+        grant.is_some_and(|it| it.rank.role >= Role::Moderator && self.spares(&it.ends, change.id))
+    }
+
+    /// Whether each of these removals lets the change stand.
+    fn spares(&self, ends: &[RecordId], change: RecordId) -> bool {
+        ends.iter().all(|end| self.removals[end].changes.contains(&change))
+    }
+
     pub fn beaten(&self) -> &Ids {
         &self.beaten
     }
@@ -300,8 +311,7 @@ impl<'a> Judge<'a> {
         while let Some((rank, id, holder, after)) = self.grants.pop() {
             let ends = self.ends(holder, id, rank, after);
             let person = self.people.entry(holder).or_default();
-            let stands =
-                |it: &&Record| ends.iter().all(|end| person.removals[end].changes.contains(&it.id));
+            let stands = |it: &&Record| person.spares(&ends, it.id);
             standing.extend(self.under.remove(&(holder, id)).into_iter().flatten().filter(stands));
             person.grants.push(Grant { id, rank, after: after.clone(), ends });
             // Equals are all judged before any of them acts, since none can remove another.

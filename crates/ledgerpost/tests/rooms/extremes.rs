@@ -61,3 +61,34 @@ async fn unread_answers_use_up_their_own_users_memory_until_their_connections_en
     drop(links);
     assert_eq!(eve.texts(&room).await.len(), 2);
 }
+
+/// Sends so many messages, each of about so many `bytes`.
+async fn flood(person: &Person, room: &str, count: usize, bytes: usize) {
+    let lane = async |lane| {
+        for number in (lane..count).step_by(16) {
+            person.say(room, &format!("spam {number:bytes$}")).await;
+        }
+    };
+    futures_util::future::join_all((0..16).map(lane)).await;
+}
+
+#[tokio::test]
+async fn nobody_sees_half_of_a_purge_that_takes_many_turns() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    flood(&bob, &room, 900, 2000).await;
+    let unread = async || ada.me().await["rooms"][0]["unread"].as_u64().unwrap();
+    eventually(900, unread).await;
+    let purge = async {
+        ada.call("purge", json!({ "room": room, "who": bob.id().await })).await;
+        assert_eq!(unread().await, 0);
+    };
+    let watch = async {
+        while let count @ 1.. = unread().await {
+            assert_eq!(count, 900);
+        }
+    };
+    tokio::join!(purge, watch);
+    assert_eq!(ada.call("search", json!({ "text": "spam" })).await["messages"], json!([]));
+    bob.sees(&room, &[]).await;
+}

@@ -130,6 +130,14 @@ impl Ticket {
         }
     }
 
+    pub fn has_caller(&self) -> bool {
+        self.caller.is_some()
+    }
+
+    pub fn is_of_log(&self) -> bool {
+        matches!(self.source, Source::Log(_))
+    }
+
     /// `None` if it is for an inbox or a backup.
     pub fn room(&self) -> Option<RoomId> {
         let (Source::Log(room) | Source::Messages(room, _)) = self.source else { return None };

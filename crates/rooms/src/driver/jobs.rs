@@ -58,7 +58,7 @@ pub(super) struct Job<E> {
 
 enum Stage<E> {
     Waiting,
-    Listing(Ticket),
+    Listing(Ticket, Listed),
     Listed(Listed),
     /// The publishes that remain, the next one last.
     Publishing(Option<Ticket>, Vec<Publish>, Next),
@@ -136,7 +136,7 @@ impl<E> Job<E> {
     fn is_waiting_send(&self) -> bool {
         matches!(
             (&self.task, &self.stage),
-            (Task::Act(Action::Send { .. }), Stage::Waiting | Stage::Listing(_))
+            (Task::Act(Action::Send { .. }), Stage::Waiting | Stage::Listing(..))
         )
     }
 
@@ -203,26 +203,28 @@ impl<E: Clone> Space<E> {
         Ok(())
     }
 
-    pub fn on_listed<X>(
+    pub fn on_listed(
         &mut self,
         ticket: Ticket,
-        mut posts: impl Iterator<Item = Result<Byline, X>>,
-    ) -> Result<(), X> {
-        let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it) if it == ticket);
-        let Some(job) = self.jobs.iter_mut().find(awaits) else { return Ok(()) };
-        job.stage = if job.is_waiting_send() {
-            self.room.list_own(job.account);
-            posts.try_for_each(|post| post.map(|it| self.room.note_own(it)))?;
-            Stage::Waiting
-        } else {
-            // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
-            let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
-            let is_left_out = |post: &Byline| !takes_all && self.room.defies_ban(post);
-            let posts = posts.filter(|it| !it.as_ref().is_ok_and(is_left_out));
-            let posts = posts.map(|post| post.map(|it| (it.id, it.author)));
-            Stage::Listed(posts.collect::<Result<_, _>>()?)
-        };
-        Ok(())
+        posts: impl Iterator<Item = Byline>,
+        is_last: bool,
+    ) {
+        let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it, _) if it == ticket);
+        let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
+        let Stage::Listing(_, listed) = &mut job.stage else { unreachable!("it awaits this") };
+        let is_send = matches!(job.task, Task::Act(Action::Send { .. }));
+        // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
+        let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
+        for post in posts {
+            if is_send {
+                self.room.note_own(post);
+            } else if takes_all || !self.room.defies_ban(&post) {
+                listed.insert(post.id, post.author);
+            }
+        }
+        if is_last {
+            job.stage = if is_send { Stage::Waiting } else { Stage::Listed(mem::take(listed)) };
+        }
     }
 
     /// What this node has published counts here once it is acknowledged, like anything that is read.
@@ -330,7 +332,10 @@ impl<E: Clone> Space<E> {
                         Some(scope) => {
                             let ticket = cx.ticket(log);
                             cx.push(Output::List(ticket, self.room.id, scope));
-                            Stage::Listing(ticket)
+                            if job.is_waiting_send() {
+                                self.room.list_own(job.account);
+                            }
+                            Stage::Listing(ticket, Listed::new())
                         }
                         None => Stage::Listed(Listed::new()),
                     }
@@ -370,7 +375,7 @@ impl<E: Clone> Space<E> {
                         Next::Conclude(outcome) => Stage::Over(Ok(outcome)),
                     },
                 },
-                Stage::Listing(_) | Stage::Publishing(..) | Stage::Over(_) => return Ok(()),
+                Stage::Listing(..) | Stage::Publishing(..) | Stage::Over(_) => return Ok(()),
             };
         }
     }
@@ -437,6 +442,14 @@ impl<E: Clone> Space<E> {
         if let Some(need) =
             messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
         {
+            // These would miss messages, or void them.
+            if let Some(flooder) = self.room.keyring.flooder.filter(|_| is_read)
+                && let Task::Act(
+                    Action::CatchUp | Action::Refresh | Action::Remove { .. } | Action::SetRole(..),
+                ) = job.task
+            {
+                return Err(Error::Flooded(flooder));
+            }
             // An import can add to a topic that the room has left. All those together cost as much as one more.
             let left = self.topics.values().filter(|it| it.open_until.is_none()).count();
             let now_and_then = match need {

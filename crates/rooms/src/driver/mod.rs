@@ -262,6 +262,11 @@ impl<E: Clone> Driver<E> {
         }
     }
 
+    /// Whether it has the room's records, and so can tell what that [shows](Self::shows).
+    pub fn has_room(&self, room: RoomId) -> bool {
+        self.spaces.contains_key(&room)
+    }
+
     /// Whether this node shows `post` to the room's members, but for those who ignore its author.
     pub fn shows(&self, room: RoomId, origin: NodeId, post: &Byline) -> bool {
         self.spaces.get(&room).is_some_and(|space| space.room.shows(origin, post))
@@ -278,6 +283,11 @@ impl<E: Clone> Driver<E> {
     /// Why it cannot begin to follow the room.
     pub fn hold_up(&self, room: RoomId) -> Option<&E> {
         self.spaces.get(&room)?.hold_up()
+    }
+
+    /// One who has given the room more than [`MAX_KEYS`](crate::MAX_KEYS). It cannot be read whole meanwhile.
+    pub fn flooder(&self, room: RoomId) -> Option<AccountId> {
+        self.spaces.get(&room)?.room.keyring.flooder
     }
 
     /// Whether it has [read](Output::HasRead) the room since the start.
@@ -372,14 +382,16 @@ impl<E: Clone> Driver<E> {
         }
     }
 
-    /// Returns the first failure among `posts`, after which the request gets no answer.
-    pub fn on_listed<X>(
+    /// A list may come in parts.
+    pub fn on_listed(
         &mut self,
         ticket: Ticket,
-        posts: impl Iterator<Item = Result<Byline, X>>,
-    ) -> Result<(), X> {
-        let space = touch(&mut self.spaces, &mut self.touched, ticket.source);
-        space.map_or(Ok(()), |it| it.on_listed(ticket, posts))
+        posts: impl Iterator<Item = Byline>,
+        is_last: bool,
+    ) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
+            space.on_listed(ticket, posts, is_last);
+        }
     }
 
     pub fn on_page(&mut self, ticket: Ticket, page: Result<Page, E>) {

@@ -13,7 +13,7 @@ use super::feed::Feed;
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
-use crate::{AccountId, KeyId, Kind, Message, Room};
+use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
@@ -222,8 +222,11 @@ impl<E: Clone> Space<E> {
         if self.has_read {
             self.check_expiry(cx);
         }
-        let is_gone =
-            |key: &Option<_>| key.is_some_and(|key| !self.room.secrets.contains_key(&key));
+        let (Room { secrets, keyring, .. }, is_crowded) =
+            (&self.room, self.topics.len() > MAX_KEYS);
+        let stays =
+            |key| secrets.contains_key(&key) && (!is_crowded || keyring.used.contains(&key));
+        let is_gone = |key: &Option<_>| !key.is_none_or(stays);
         self.topics.extract_if(.., |key, _| is_gone(key)).for_each(|(_, mut it)| it.feed.reset(cx));
         self.settle(cx, accounts);
         if self.jobs.iter().any(Job::is_upkeep) {

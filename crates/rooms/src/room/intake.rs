@@ -9,7 +9,7 @@ use membership::Credential;
 
 use super::{Carrier, Part, Room, Scope};
 use crate::crypto::Secret;
-use crate::keyring::Keyring;
+use crate::keyring::{Keyring, flooders};
 use crate::packet::{Item, credential_id, unpack};
 use crate::record::{Act, Change, Signed};
 use crate::roster::Roster;
@@ -60,7 +60,11 @@ impl Room {
         let mut has_grown = false;
         loop {
             if mem::take(&mut self.news.changes) {
+                self.news.deletions.clear();
                 has_grown |= self.judge(&mut settled);
+            }
+            for id in mem::take(&mut self.news.deletions) {
+                has_grown |= self.judge_deletion(id, &mut settled);
             }
             if !has_keys || !self.unlock(network, &readers) {
                 break;
@@ -74,6 +78,7 @@ impl Room {
         }
         if has_news {
             self.unconfirmed = self.find_unconfirmed();
+            self.unconfirmed_moves = self.find_unconfirmed_moves();
         }
         if mem::take(&mut self.news.nodes) {
             let sound =
@@ -132,6 +137,8 @@ impl Room {
         if let Act::Presence(presence) = &record.body.act {
             self.presences.entry(record.author).or_default().insert((presence.version, record.id));
             self.news.presences = true;
+        } else if let Act::Delete(_) = record.body.act {
+            self.news.deletions.push(record.id);
         } else {
             self.news.changes = true;
         }
@@ -220,12 +227,13 @@ impl Room {
         // Until the network has been asked, only its records tell which keys are of no more use.
         let oldest = self.records.values().map(|it| it.1.sent_at).min().unwrap_or_default();
         let horizon = self.horizon(network).max(oldest - self.retention(network).saturating_mul(2));
-        let mut found = Vec::new();
+        let (mut found, flooders) = (Vec::new(), flooders(&self.roster, self.records()));
         for (record, Carrier { sent_at, .. }) in self.records.values() {
             match &record.body.act {
                 Act::Key(key) if !self.secrets.contains_key(&key.id) => {
                     found.extend(readers.iter().find_map(|it| Some((key.open(it)?, *sent_at))));
                 }
+                Act::OldKeys { .. } if flooders.contains(&record.author) => {}
                 Act::OldKeys { keys, .. } if self.roster.is_in_good_standing(record.author) => {
                     let keys = keys.iter().map(|(secret, used)| (*secret, *used.min(sent_at)));
                     found.extend(keys.filter(|(_, used)| *used >= horizon));
@@ -244,9 +252,29 @@ impl Room {
         true
     }
 
+    /// No other verdict rests on a deletion, so the room need not be judged anew. Returns whether it counts.
+    fn judge_deletion(&mut self, id: RecordId, settled: &mut Settled) -> bool {
+        let (record, _) = &self.records[&id];
+        let Act::Delete(messages) = &record.body.act else { unreachable!("it is a deletion") };
+        let counts = self.roster.person(record.author).moderates_by(record);
+        for &message in messages {
+            let is_new = counts && self.roster.deleted.insert(message);
+            if self.retracted.insert((record.author, message)) || is_new {
+                settled.reviews.push(Scope::Message(message));
+            }
+        }
+        self.roster.valid.extend(counts.then_some(id));
+        if self.roster.rests_on(id) && !self.stored.contains_key(&id) {
+            self.unconfirmed.insert(id);
+        }
+        self.judged += 1;
+        counts
+    }
+
     /// Returns whether any change counts that did not.
     fn judge(&mut self, settled: &mut Settled) -> bool {
         let (was_open, roster) = (self.is_open(), Roster::of(&self.address, self.records()));
+        self.judged += self.records.len();
         let mut retracted = BTreeSet::new();
         for record in self.records() {
             if let Act::Delete(messages) = &record.body.act {

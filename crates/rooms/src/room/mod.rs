@@ -62,6 +62,8 @@ pub struct Room {
     pub(crate) keyring: Keyring,
     /// The records that those two rest on, and that have only been read.
     pub(crate) unconfirmed: Ids,
+    /// Those of them that may have moved the room.
+    unconfirmed_moves: Ids,
     /// By author and version.
     presences: BTreeMap<AccountId, BTreeSet<(u64, RecordId)>>,
     /// The messages that each account has deleted, which counts for its own.
@@ -70,12 +72,16 @@ pub struct Room {
     invited: BTreeSet<NodeId>,
 
     news: News,
+    /// How often it has judged a record, which is what its log has cost.
+    pub judged: usize,
 }
 
 /// What has changed, and is not yet taken account of.
 #[derive(Default)]
 struct News {
+    /// Other than deletions.
     changes: bool,
+    deletions: Vec<RecordId>,
     keys: bool,
     nodes: bool,
     presences: bool,
@@ -103,6 +109,8 @@ impl Room {
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),
             unconfirmed: Ids::new(),
+            unconfirmed_moves: Ids::new(),
+            judged: 0,
             presences: BTreeMap::new(),
             retracted: BTreeSet::new(),
             invited: BTreeSet::new(),

@@ -28,6 +28,7 @@ impl Room {
                 self.news.unsaved.insert(Part::Credential(node, id));
             }
             self.unconfirmed.remove(&id);
+            self.unconfirmed_moves.remove(&id);
         }
         if self.stored.len() > self.records.len() + self.credentials.len() + MAX_EARLY {
             let credentials: Ids = self.credentials.keys().map(|(_, id)| *id).collect();
@@ -49,8 +50,12 @@ impl Room {
 
     /// Whether other nodes may lack a change that has moved the room.
     pub(crate) fn may_have_moved_alone(&self) -> bool {
-        self.only_read(&self.unconfirmed)
-            .any(|it| it.is_plain() && !matches!(it.body.act, Act::Key(_)))
+        !self.unconfirmed_moves.is_empty()
+    }
+
+    pub(super) fn find_unconfirmed_moves(&self) -> Ids {
+        let moves = |it: &&Signed<Change>| it.is_plain() && !matches!(it.body.act, Act::Key(_));
+        self.only_read(&self.unconfirmed).filter(moves).map(|it| it.id).collect()
     }
 
     pub(super) fn find_unconfirmed(&self) -> Ids {

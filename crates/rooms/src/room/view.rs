@@ -1,10 +1,10 @@
 //! What a room shows.
 
-use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use base::{NodeId, Stamp, codec};
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Carrier, Room};
 use crate::record::{About, Act, Byline, Change, Post, Presence, Role, Signed};
@@ -46,7 +46,7 @@ impl Message {
 }
 
 /// Some of a room's messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
     All,
     Author(AccountId),
@@ -81,9 +81,17 @@ impl Room {
     }
 
     /// All of whom it has a record, in the same order.
-    pub fn people(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let all = self.roster.people.keys().chain(self.presences.keys());
-        all.copied().collect::<BTreeSet<_>>().into_iter()
+    pub fn people(&self) -> impl Iterator<Item = AccountId> {
+        self.people_from(AccountId(NodeId([0; 32])))
+    }
+
+    pub fn people_from(&self, least: AccountId) -> impl Iterator<Item = AccountId> {
+        let first = |start| {
+            let granted = self.roster.people.range((start, Unbounded)).next().map(|it| *it.0);
+            let present = self.presences.range((start, Unbounded)).next().map(|it| *it.0);
+            granted.into_iter().chain(present).min()
+        };
+        std::iter::successors(first(Included(least)), move |it| first(Excluded(*it)))
     }
 
     pub fn member(&self, account: AccountId) -> Option<Member> {

@@ -203,3 +203,69 @@ fn a_moderator_who_has_stepped_down_cannot_take_a_ban_back() {
     world.run(5 * SECOND);
     assert_eq!(world.standing(mal, room), Some(Standing::Banned), "his ban is void");
 }
+
+#[test]
+fn a_room_that_has_overrun_its_node_is_read_by_pages_and_then_followed_again() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.run(5 * SECOND);
+    world.nodes[bob.node].lag = 600 * SECOND;
+    world.say(ada, room, "missed");
+    world.overrun(bob.node);
+    world.all_see(&all, room, &["missed"]);
+    world.nodes[bob.node].lag = std::time::Duration::ZERO;
+    world.say(ada, room, "live");
+    world.all_see(&all, room, &["missed", "live"]);
+}
+
+#[test]
+fn a_members_false_keys_are_not_read_and_pages_are_refused_until_he_is_purged() {
+    let (mut world, [ada, mal, di]) = World::of(["Ada", "Mal", "Di"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    world.say(ada, room, "early");
+    let (mut modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+    for _ in 0..30 {
+        let keys = (0..700).map(|_| (Secret(rng.bytes()), base::Stamp::MAX)).collect();
+        let under = modified.secrets[0].id();
+        modified.publish(&mut world, record::Act::OldKeys { under, keys });
+    }
+    world.run(30 * SECOND);
+    world.say(ada, room, "meanwhile");
+    assert!(world.nodes[ada.node].reads < 100, "{} reads", world.nodes[ada.node].reads);
+    assert_eq!(world.try_to(ada, room, Action::CatchUp), Err(Error::Flooded(mal.id)));
+    world.act(ada, room, Action::Remove { who: mal.id, ban: true, purge: true, undo: false });
+    world.admit(ada, room, di);
+    world.act(di, room, Action::CatchUp);
+    world.all_see(&[ada, di], room, &["early", "meanwhile"]);
+    assert!(world.nodes.iter().all(|it| it.reads < 100));
+}
+
+/// How many records Bob's node judges for ten more such changes, after a thousand.
+fn cost_of_ten(act: impl Fn(&mut Rng) -> record::Act) -> usize {
+    let (mut world, all @ [mal, bob]) = World::of(["Mal", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    let (mut modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+    let [before, after] = [1000, 10].map(|count| {
+        (0..count).for_each(|_| _ = modified.publish(&mut world, act(&mut rng)));
+        world.run(SECOND);
+        world.nodes[bob.node].driver.room(bob.id, room).unwrap().judged
+    });
+    after - before
+}
+
+#[test]
+fn a_deletion_costs_the_same_however_long_the_log() {
+    let deletion =
+        |rng: &mut Rng| record::Act::Delete([RecordId(base::MessageId(rng.bytes()))].into());
+    assert_eq!(cost_of_ten(deletion), 10);
+}
+
+#[test]
+#[should_panic(expected = "the whole log was judged again")]
+fn a_grant_costs_the_same_however_long_the_log() {
+    let cost = cost_of_ten(|rng| {
+        let to = AccountId(base::NodeId(rng.bytes()));
+        record::Act::Grant { to, role: record::Role::Member, after: [].into() }
+    });
+    assert!(cost < 1000, "the whole log was judged again");
+}

@@ -177,6 +177,12 @@ impl World {
         node.life += 1;
     }
 
+    /// Ends the node's streams, as if they had come too fast.
+    pub fn overrun(&mut self, index: usize) {
+        let Node { driver, streams, .. } = &mut self.nodes[index];
+        std::mem::take(streams).into_keys().for_each(|ticket| driver.on_overrun(ticket));
+    }
+
     /// Restarts the node with only its accounts.
     pub fn lose_rooms(&mut self, index: usize) {
         self.poll(index);
@@ -474,9 +480,9 @@ impl World {
             }
             Output::List(ticket, room, scope) => {
                 let listed = kept.iter().filter(|(key, it)| key.0 == room && covers(scope, &it.0));
-                let listed = listed.map(|(_, it)| Ok::<_, ()>(it.0.post.byline()));
+                let listed = listed.map(|(_, it)| it.0.post.byline());
                 *lists += 1;
-                driver.on_listed(ticket, listed).unwrap();
+                driver.on_listed(ticket, listed, true);
             }
             Output::Expire(room, before) => {
                 kept.retain(|key, it| key.0 != room || it.0.sent_at >= before)

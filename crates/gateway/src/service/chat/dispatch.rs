@@ -10,6 +10,7 @@ use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId};
 use serde_json::{Value, json};
 
 use super::engine::Engine;
+use super::reviewing::Held;
 use super::{Call, Errand, Reply, answer};
 use crate::Token;
 use crate::service::users::Device;
@@ -76,7 +77,7 @@ impl From<Error<Refusal>> for Failure {
             PublicLink | LinksUnordered => Code::Invalid,
             TooLong => Code::TooLarge,
             Busy => Code::Overloaded,
-            Closing | Stale | Unread | Damaged | Unconfirmed => Code::Unavailable,
+            Closing | Stale | Unread | Flooded(_) | Damaged | Unconfirmed => Code::Unavailable,
         };
         Refusal::new(code, error.to_string()).into()
     }
@@ -105,6 +106,11 @@ impl Engine {
         reply: Reply,
         is_fresh: bool,
     ) -> anyhow::Result<()> {
+        if let Some(room) = self.awaited_review(&asker, &call) {
+            let errand = Errand { user: Some(asker.user), call, reply };
+            self.held.entry(room).or_default().push(Held::Call(errand));
+            return Ok(());
+        }
         let (request, is_deferred) = match self.step(&asker, call.clone()) {
             Ok(Step::Ask(request)) => (request, false),
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
@@ -147,6 +153,12 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
+        if let Some(room) = self.pending[&number].room
+            && self.timeline.unreviewed.contains(&room)
+        {
+            self.held.entry(room).or_default().push(Held::Answer(number, done));
+            return Ok(());
+        }
         let Pending { asker, call, room, is_deferred, reply } =
             self.pending.remove(&number).expect("it was asked");
         // A lasting refusal would say that nothing was published before its user was revoked.

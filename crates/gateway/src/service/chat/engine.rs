@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use super::dispatch::Pending;
 use super::notifications::Notifier;
 use super::registry::{Owner, Registry};
+use super::reviewing::Held;
 use super::searches::Searches;
 use super::shares::Shares;
 use super::timeline::{Damaged, Timeline};
@@ -65,6 +66,8 @@ pub struct Engine {
     /// The calls that the driver has yet to answer, and how many it has been given.
     pub pending: HashMap<u64, Pending>,
     pub requests: u64,
+    /// What waits for each room's review.
+    pub held: HashMap<RoomId, Vec<Held>>,
     /// What waits for the commit: answers, and who has news.
     pub answers: Vec<(Reply, Result<Value, Refusal>)>,
     pub accounts_with_news: BTreeSet<AccountId>,
@@ -140,6 +143,7 @@ impl Engine {
             notifier: Notifier::default(),
             pending: HashMap::new(),
             requests: 0,
+            held: HashMap::new(),
             answers: Vec::new(),
             accounts_with_news: BTreeSet::new(),
         };
@@ -327,7 +331,11 @@ impl Engine {
             outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
         }
         // The topics of a room that has moved are read side by side, and must not be shown so.
-        let ready = self.timeline.unplaced.iter().filter(|it| !self.driver.is_catching_up(**it));
+        let ready = self
+            .timeline
+            .unplaced
+            .difference(&self.timeline.unreviewed)
+            .filter(|it| !self.driver.is_catching_up(**it));
         ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))?;
         self.backlogs.retain(|&(room, account)| {
             self.timeline.extend_backlog(room, account);
@@ -400,10 +408,7 @@ impl Engine {
                 self.timeline
                     .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;
             }
-            Output::List(ticket, room, scope) => {
-                let posts = self.timeline.list(room, scope)?;
-                self.driver.on_listed(ticket, posts.map(|listed| listed.map(|it| it.post)))?;
-            }
+            Output::List(ticket, room, scope) => self.list(ticket, room, scope, 0)?,
             Output::Expire(room, before) => self.timeline.expire(room, before)?,
             Output::RoomChanged(room) => {
                 self.room_changes.insert(room, self.timeline.next_number());

@@ -55,7 +55,7 @@ impl Caller {
     pub async fn account_of(&self, user: Arc<User>) -> Result<AccountId, Refusal> {
         let known =
             self.service.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
-        let other = Self { service: self.service.clone(), user };
+        let other = Self { service: self.service.clone(), user, memory: None };
         match known {
             Some(account) => Ok(account),
             None => Ok(other.ask::<Me>(Call::Me {}).await?.account),

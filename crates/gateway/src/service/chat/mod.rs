@@ -8,6 +8,7 @@
 //! | `call`, `answer`, `words` | what users ask, and what they are told |
 //! | `engine` | the thread: feeds the driver, and carries out what that asks |
 //! | `work`, `turns` | what waits for that thread, and whose turn it is |
+//! | `reviewing` | what waits while a large room is reviewed |
 //! | `searches`, `reply` | the threads that search; the memory of answers |
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
@@ -15,7 +16,7 @@
 //! | `locals` | which accounts this node's users have |
 //! | `files`, `window` | the pieces of files, and how many are under way |
 //! | `shares` | how much of the thread's time an account's reads may take |
-//! | `uplink` | the driver's publishes, reads and streams, and who pays for them |
+//! | `uplink`, `reads` | the driver's publishes, reads and streams, and who pays for them |
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 
@@ -33,8 +34,10 @@ mod notifications;
 mod pages;
 mod posting;
 mod queries;
+mod reads;
 mod registry;
 mod reply;
+mod reviewing;
 mod searches;
 mod shares;
 mod timeline;
@@ -154,8 +157,8 @@ impl Service {
         let user = names::user_name(&name, &Token::generate().0);
         let token = loop {
             let find = Call::SignUp { code: code.clone(), name: name.clone() };
-            let unspent =
-                serde_json::from_value(self.run_errand(None, find).await?).map_err(invalid)?;
+            let unspent = serde_json::from_value(self.run_errand(None, find, None).await?)
+                .map_err(invalid)?;
             let user = user.clone();
             if let Some(token) = self.with_users(move |users| users.sign_up(user, unspent)).await? {
                 break token;
@@ -163,7 +166,8 @@ impl Service {
         };
         let user = self.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
-        if let Err(refusal) = self.run_errand(Some(user.clone()), Call::Rename { name }).await {
+        if let Err(refusal) = self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
+        {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
         }
         self.await_revocations().await;
@@ -178,8 +182,9 @@ impl Service {
         self: &Arc<Self>,
         user: Option<Arc<User>>,
         call: Call,
+        memory: Option<Arc<Lease>>,
     ) -> Result<Value, Refusal> {
-        let (reply, answer) = Reply::new(user.clone(), &call);
+        let (reply, answer) = Reply::new(user.clone(), &call, memory);
         _ = self.errands().send(Errand { user, call, reply });
         tokio::time::timeout(DEADLINE, answer)
             .await
@@ -204,20 +209,23 @@ impl Service {
 pub struct Caller {
     service: Arc<Service>,
     user: Arc<User>,
+    /// That of its call, which the engine may still have after the client has left.
+    memory: Option<Arc<Lease>>,
 }
 
 impl Session {
     pub fn caller(&self) -> Caller {
-        Caller { service: self.service.clone(), user: self.user.clone() }
+        Caller { service: self.service.clone(), user: self.user.clone(), memory: None }
     }
 }
 
 impl Caller {
     /// Answers a client's call, which counts in its user's rate.
-    pub async fn call(self, call: Call) -> Result<Value, Refusal> {
-        let Self { service, user } = &self;
+    pub async fn call(mut self, call: Call) -> Result<Value, Refusal> {
         self.check_rate().map_err(Refusal::unsent)?;
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
+        self.memory = Some(memory.into());
+        let Self { service, user, .. } = &self;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         let owner = user.name.clone();
@@ -232,11 +240,9 @@ impl Caller {
             Call::SignUp { code, name } => service.sign_up(code, name).await,
             Call::Upload { room, size, data, name } => {
                 name.iter().try_for_each(|it| files::check_name(it))?;
-                detached(self.upload(room, size, data), memory).await
+                detached(self.upload(room, size, data)).await
             }
-            Call::Download { .. } | Call::Preview { .. } => {
-                detached(self.download(call), memory).await
-            }
+            Call::Download { .. } | Call::Preview { .. } => detached(self.download(call)).await,
             Call::AddWebhook { url } => self.subscribe(Target::webhook(&url)?).await,
             Call::AddPush(push) => self.subscribe(Target::push(&push)?).await,
             Call::Devices {} => {
@@ -266,7 +272,7 @@ impl Caller {
     }
 
     fn check_rate(&self) -> Result<(), Refusal> {
-        let Self { service, user } = self;
+        let Self { service, user, .. } = self;
         if user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(Instant::now()), 1)) {
             return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
         }
@@ -289,7 +295,8 @@ impl Caller {
 
     /// A call that a protocol makes for its own needs.
     pub async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T, Refusal> {
-        let answer = self.service.run_errand(Some(self.user.clone()), call).await?;
+        let answer =
+            self.service.run_errand(Some(self.user.clone()), call, self.memory.clone()).await?;
         serde_json::from_value(answer).map_err(invalid)
     }
 
@@ -322,7 +329,6 @@ impl Caller {
 /// A client that leaves frees nothing until the network has done its `work`.
 async fn detached(
     work: impl Future<Output = Result<Value, Refusal>> + Send + 'static,
-    memory: Lease,
 ) -> Result<Value, Refusal> {
-    tokio::spawn(async { (work.await, memory) }).await.map_err(|_| too_late())?.0
+    tokio::spawn(work).await.map_err(|_| too_late())?
 }

@@ -169,18 +169,22 @@ impl Engine {
 
     /// A short name must be that of somebody in the asker's rooms, or whom they ignore.
     pub fn find_account(&self, asker: &Asker, name: &str) -> Result<AccountId, Failure> {
-        let rooms =
-            self.rooms_of(asker).filter_map(|room| self.driver.room(asker.account, room).ok());
-        let known =
-            rooms.flat_map(|room| room.people()).chain(self.account(asker).ignored.iter().copied());
-        let known = BTreeSet::from_iter(known);
+        if let Ok(id) = name.parse() {
+            return Ok(id);
+        }
+        let known_from = |least: AccountId| {
+            let rooms = self.rooms_of(asker).flat_map(|it| self.driver.room(asker.account, it));
+            let ignored = self.account(asker).ignored.range(least..).copied();
+            rooms.flat_map(move |it| it.people_from(least).take(2)).chain(ignored.take(2))
+        };
         let users = self.service.chat.users.lock();
-        let is_named =
-            |id: &&_| users.get(*id).is_some_and(|it| it.name.eq_ignore_ascii_case(name));
-        let local = known.iter().find(is_named).copied();
+        let mut named = users.iter().filter(|(_, it)| it.name.eq_ignore_ascii_case(name));
+        if let Some((id, _)) = named.find(|(id, _)| known_from(**id).any(|it| it == **id)) {
+            return Ok(*id);
+        }
         drop(users);
-        let exact = local.or(name.parse().ok());
-        exact.map_or_else(|| find("account", name, known.into_iter()), Ok).or_else(|refusal| {
+        let least = format!("{:0<64}", digits(name)).parse();
+        find("account", name, least.into_iter().flat_map(known_from)).or_else(|refusal| {
             self.check_caught_up(asker)?;
             Err(after_read(Request::RefreshLogs, refusal))
         })

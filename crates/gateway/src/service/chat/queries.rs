@@ -116,7 +116,9 @@ impl Engine {
     /// Why what is new in the room does not come.
     pub fn hold_up(&self, room: RoomId) -> Option<String> {
         let interruption = self.uplink.hold_up(room).map(|reason| reason.to_string());
-        interruption.or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
+        let flood =
+            || Some(rooms::Error::<Refusal>::Flooded(self.driver.flooder(room)?).to_string());
+        interruption.or_else(flood).or_else(|| Some(self.driver.hold_up(room)?.message.to_string()))
     }
 
     pub fn members(

@@ -20,12 +20,17 @@ pub struct Reply {
     sender: oneshot::Sender<Answer>,
     user: Option<Arc<User>>,
     only_reads: bool,
+    _call_memory: Option<Arc<Lease>>,
 }
 
 impl Reply {
-    pub fn new(user: Option<Arc<User>>, call: &Call) -> (Self, oneshot::Receiver<Answer>) {
+    pub fn new(
+        user: Option<Arc<User>>,
+        call: &Call,
+        call_memory: Option<Arc<Lease>>,
+    ) -> (Self, oneshot::Receiver<Answer>) {
         let (sender, receiver) = oneshot::channel();
-        (Self { sender, user, only_reads: call.only_reads() }, receiver)
+        (Self { sender, user, only_reads: call.only_reads(), _call_memory: call_memory }, receiver)
     }
 
     /// Whether its client has been told that it failed, or has left.

@@ -165,6 +165,7 @@ impl Engine {
         let account = self.driver.account(asker.account).ok_or(rooms::Error::Unconfirmed)?;
         let stays = |kept: &Kept| {
             Ok(self.driver.room(asker.account, kept.room).is_ok()
+                && self.stays_shown(kept)
                 && !account.ignored.contains(&kept.message.post.author)
                 && self.timeline.has_phrases(kept, &plan.lookup.query)?)
         };

@@ -18,6 +18,7 @@ pub struct Turns<P, W> {
 struct Lane<W> {
     work: VecDeque<(W, usize)>,
     bytes: usize,
+    last_turn: Duration,
 }
 
 impl<P: Clone + Eq + Hash, W> Turns<P, W> {
@@ -30,7 +31,8 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
         if !self.lanes.contains_key(&party) {
             self.end_turn(party.clone(), Duration::ZERO);
         }
-        let lane = self.lanes.entry(party).or_insert(Lane { work: VecDeque::new(), bytes: 0 });
+        let (empty, last_turn) = Default::default();
+        let lane = self.lanes.entry(party).or_insert(Lane { work: empty, bytes: 0, last_turn });
         lane.work.push_back((work, bytes));
         lane.bytes += bytes;
         self.bytes += bytes;
@@ -57,8 +59,14 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
     }
 
     pub fn end_turn(&mut self, party: P, taken: Duration) {
+        self.lanes.get_mut(&party).into_iter().for_each(|lane| lane.last_turn = taken);
         self.count += 1;
         self.order.insert((self.clock + taken, self.count), party);
+    }
+
+    /// Zero after a pause.
+    pub fn last_turn(&self, party: &P) -> Duration {
+        self.lanes.get(party).map_or(Duration::ZERO, |lane| lane.last_turn)
     }
 
     pub fn has_work(&self, party: &P) -> bool {

@@ -9,6 +9,7 @@ use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Network, RoomId, Ticket};
 
+use super::reads::Reads;
 use crate::service::focus::RingPosition;
 use crate::service::mailbox::{MESSAGE_OVERHEAD, size};
 use crate::service::switch::Line;
@@ -19,7 +20,6 @@ pub type Driver = rooms::Driver<Refusal>;
 
 /// The engine starts again from its cursors if its streams bring so much during one round.
 const MAX_BACKLOG: usize = 128 << 20;
-const MAX_READS: usize = 64;
 const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The number of the call for the membership. Tickets start above it.
 const MEMBERSHIP: u64 = 0;
@@ -34,10 +34,8 @@ pub struct Uplink {
     calls: HashMap<u64, (Ticket, RingPosition, Work)>,
     /// They leave once the times of their first tries are on the disk.
     publishes: Vec<(u64, Command)>,
-    /// Reads that await their turn. The latest goes first, since after a start a user may be waiting
-    /// for it, and nobody for the thousands before.
-    waiting: Vec<(u64, Command)>,
-    reading: usize,
+    /// By a payer's key, and whether a call has begun them.
+    reads: Reads<(Option<String>, bool), Command>,
     /// The streams that have been ended, while what they had brought still waits.
     cut: HashSet<u64>,
     /// Why streams are held up, by their rooms and numbers.
@@ -90,7 +88,7 @@ impl Charge {
 
 impl Uplink {
     pub fn new(service: Arc<Service>) -> Self {
-        let (line, (calls, publishes, waiting, reading, interrupted, changed)) =
+        let (line, (calls, publishes, interrupted, changed)) =
             (service.switch.connect(MAX_BACKLOG), Default::default());
         let (retention, probed) = (mesh::RETENTION, Instant::now());
         Self {
@@ -98,8 +96,7 @@ impl Uplink {
             line,
             calls,
             publishes,
-            waiting,
-            reading,
+            reads: Reads::new(),
             cut: HashSet::new(),
             interrupted,
             changed,
@@ -174,10 +171,9 @@ impl Uplink {
         let (place, start) = (topic.id().into(), Start::After(cursor(after, &topic)));
         may_read(readers, place)?;
         let (limit, max_bytes) = (if first_only { 1 } else { mesh::MAX_PAGE }, MAX_PAGE_BYTES);
-        self.waiting.push((
-            ticket.number,
-            Command::History { topic, start, limit, max_bytes, partial: false },
-        ));
+        let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
+        let read = Command::History { topic, start, limit, max_bytes, partial: false };
+        self.reads.add(ticket.number, party, read);
         self.calls.insert(ticket.number, (ticket, place, Work::Read));
         self.start_reads();
         Ok(())
@@ -278,7 +274,7 @@ impl Uplink {
                     }
                 });
                 driver.on_page(ticket, page);
-                self.reading -= 1;
+                self.reads.end(number);
                 self.start_reads();
             }
             (Reply::Event(event), Work::Follow) if may_read(readers, place).is_ok() => {
@@ -318,10 +314,7 @@ impl Uplink {
     }
 
     fn start_reads(&mut self) {
-        while self.reading < MAX_READS
-            && let Some((number, read)) = self.waiting.pop()
-        {
-            self.reading += 1;
+        while let Some((number, read)) = self.reads.start_next() {
             self.submit(number, read);
         }
     }

@@ -55,7 +55,8 @@ impl Engine {
     /// The message, if the account's pages have it.
     pub fn visible(&self, asker: &Asker, room: RoomId, id: RecordId) -> Result<Option<Kept>> {
         let ignored = &self.account(asker).ignored;
-        Ok(self.timeline.message(room, id)?.filter(|it| !ignored.contains(&it.message.post.author)))
+        let message = self.timeline.message(room, id)?;
+        Ok(message.filter(|it| self.stays_shown(it) && !ignored.contains(&it.message.post.author)))
     }
 
     /// It is looked up each time, so that no reply keeps a deleted text.

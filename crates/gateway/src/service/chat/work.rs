@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rooms::Subject;
+use rooms::{RoomId, Scope, Subject, Ticket};
 
 use super::Errand;
 use super::engine::Engine;
+use super::timeline::Timeline;
 use crate::service::mailbox::{Mail, size};
 
 /// A turn takes up no more work after this time, or after so many bytes of messages.
@@ -24,6 +25,7 @@ pub enum Party {
     User(Option<String>),
     /// What the network brings.
     Mail(Subject),
+    Lists(RoomId),
     Index,
 }
 
@@ -33,6 +35,10 @@ pub enum Work {
     Reply(u64, mesh::Reply),
     /// This stream has ended here.
     Overrun(u64),
+    /// The part of a list after this row.
+    List(Ticket, RoomId, Scope, i64),
+    /// Gets a room turns while it is reviewed.
+    Review,
     Index,
 }
 
@@ -73,32 +79,62 @@ impl Engine {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.turns.is_idle() || !self.timeline.unindexed.is_empty()
+        let Timeline { unindexed, unreviewed, .. } = &self.timeline;
+        !(self.turns.is_idle() && unindexed.is_empty() && unreviewed.is_empty())
+    }
+
+    pub fn list(&mut self, ticket: Ticket, room: RoomId, scope: Scope, after: i64) -> Result<()> {
+        let (posts, rest) = self.timeline.list(room, scope, after)?;
+        self.driver.on_listed(ticket, posts.into_iter().map(|it| it.post), rest.is_none());
+        if let Some(after) = rest {
+            self.turns.push(Party::Lists(room), Work::List(ticket, room, scope, after), 0);
+        }
+        Ok(())
     }
 
     pub fn work_a_round(&mut self) -> Result<()> {
         if !self.timeline.unindexed.is_empty() && !self.turns.has_work(&Party::Index) {
             self.turns.push(Party::Index, Work::Index, 0);
         }
+        for party in self.timeline.unreviewed.iter().map(|it| Party::Mail(Subject::Room(*it))) {
+            if !self.turns.has_work(&party) {
+                self.turns.push(party, Work::Review, 0);
+            }
+        }
         let round = Instant::now();
         while round.elapsed() < ROUND
             && let Some(party) = self.turns.begin_turn()
         {
-            let (start, mut taken) = (Instant::now(), 0);
-            while let Some((work, bytes)) = self.turns.pop(&party) {
-                match work {
-                    Work::Call(errand) => self.dispatch(errand)?,
-                    Work::Reply(number, reply) => self.on_reply(number, reply),
-                    Work::Overrun(number) => self.uplink.end_cut(&mut self.driver, number),
-                    Work::Index => while self.timeline.index_next()? && start.elapsed() < TURN {},
-                }
-                taken += bytes;
-                if taken >= TURN_BYTES || start.elapsed() >= TURN {
-                    break;
-                }
-            }
+            let start = Instant::now();
+            self.work_a_turn(&party, start)?;
             self.drain()?;
             self.turns.end_turn(party, start.elapsed());
+        }
+        Ok(())
+    }
+
+    fn work_a_turn(&mut self, party: &Party, start: Instant) -> Result<()> {
+        // A room may be judged whole after each turn, so a long log must come in large parts.
+        let (mut taken, mut time, for_log) = (0, TURN, TURN.max(self.turns.last_turn(party) / 3));
+        while taken < TURN_BYTES && start.elapsed() < time {
+            if let Party::Mail(Subject::Room(room)) = party
+                && self.timeline.unreviewed.contains(room)
+            {
+                self.review_next(*room)?;
+                continue;
+            }
+            let Some((work, bytes)) = self.turns.pop(party) else { break };
+            let is_of_log = matches!(&work, Work::Reply(number, mesh::Reply::Event(_))
+                if self.uplink.ticket(*number).is_some_and(|it| it.is_of_log()));
+            (taken, time) = if is_of_log { (taken, for_log) } else { (taken + bytes, TURN) };
+            match work {
+                Work::Call(errand) => self.dispatch(errand)?,
+                Work::Reply(number, reply) => self.on_reply(number, reply),
+                Work::Overrun(number) => self.uplink.end_cut(&mut self.driver, number),
+                Work::List(ticket, room, scope, after) => self.list(ticket, room, scope, after)?,
+                Work::Review => {}
+                Work::Index => while self.timeline.index_next()? && start.elapsed() < TURN {},
+            }
         }
         Ok(())
     }

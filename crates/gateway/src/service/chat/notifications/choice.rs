@@ -148,7 +148,7 @@ impl Engine {
         let (account, author) = (self.account(asker), kept.message.post.author);
         let subscriber = &self.notifier.subscribers[&asker.account];
         let floor = subscriber.floors.get(&kept.room);
-        let is_unread = kept.is_shown
+        let is_unread = self.stays_shown(kept)
             && kept.is_placed()
             && floor.is_some_and(|it| kept.position > Some(account.mark(kept.room).max(*it)))
             && author != asker.account

@@ -15,6 +15,7 @@ mod index;
 mod lookup;
 mod marks;
 mod reading;
+mod reviews;
 mod rows;
 mod writing;
 
@@ -73,6 +74,9 @@ const SCHEMA: &str = "
         USING fts5(terms, content = '', contentless_delete = 1, tokenize = 'ascii');
     CREATE TABLE IF NOT EXISTS unindexed (
         room INTEGER, position INTEGER, PRIMARY KEY (room, position)
+    ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS reviews (
+        room INTEGER, scope BLOB, after INTEGER NOT NULL, PRIMARY KEY (room, scope)
     ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS tries (
         room INTEGER, id BLOB, sent_at INTEGER NOT NULL, PRIMARY KEY (room, id)
@@ -133,6 +137,10 @@ pub struct Timeline {
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
     indexing: index::Progress,
+    /// Those with a review under way.
+    pub unreviewed: BTreeSet<RoomId>,
+    /// How many posts of each have been reviewed since the last commit.
+    reviewed: HashMap<RoomId, usize>,
     /// Those that have given out a number, until the engine has told their members.
     pub news: BTreeSet<RoomId>,
     /// Those that have been [set aside](Self::set_aside).
@@ -195,7 +203,8 @@ impl Timeline {
             EXISTS (SELECT 1 FROM posts INDEXED BY in_order
                 WHERE room = key AND position IS NULL AND shown = 1 AND target IS NULL)
                 OR EXISTS (SELECT 1 FROM posts WHERE room = key AND number = ?),
-            dropped, key IN inherited, EXISTS (SELECT 1 FROM unindexed WHERE room = key) FROM rooms";
+            dropped, key IN inherited, EXISTS (SELECT 1 FROM unindexed WHERE room = key),
+            EXISTS (SELECT 1 FROM reviews WHERE room = key) FROM rooms";
         let read = |row: &Row| {
             let (key, has_history) = (row.get(1)?, row.get(2)?);
             let end = unsigned(row, 3)?.unwrap_or(0);
@@ -206,6 +215,7 @@ impl Timeline {
                 Room { key, has_history, end, dropped, time, ..room },
                 row.get::<_, bool>(5)?,
                 row.get::<_, bool>(8)?,
+                row.get::<_, bool>(9)?,
             ))
         };
         let listed = database.sound("rooms", sql, [integer(AWAITED)], |row| {
@@ -222,13 +232,14 @@ impl Timeline {
             ..Self::over(database)
         };
         for (id, room) in listed {
-            let Ok((room, is_unplaced, is_unindexed)) = room else {
+            let Ok((room, is_unplaced, is_unindexed, is_unreviewed)) = room else {
                 timeline.set_aside(id);
                 continue;
             };
             timeline.rooms.insert(id, room);
             timeline.unplaced.extend(is_unplaced.then_some(id));
             timeline.unindexed.extend(is_unindexed.then_some(id));
+            timeline.unreviewed.extend(is_unreviewed.then_some(id));
             timeline.load_arrivals(id)?;
         }
         Ok(timeline)
@@ -254,6 +265,8 @@ impl Timeline {
             unplaced: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             indexing: index::Progress::default(),
+            unreviewed: BTreeSet::new(),
+            reviewed: HashMap::new(),
             news: BTreeSet::new(),
             damaged: BTreeSet::new(),
             has_nameless_room: false,
@@ -304,6 +317,7 @@ impl Timeline {
 
     pub fn commit(&mut self) -> Result<()> {
         self.indexing.long = 0;
+        self.reviewed.clear();
         while let Some(id) = self.unsaved.pop_first() {
             let Room { key, has_history, end, dropped, .. } = self.room(id);
             let sql =

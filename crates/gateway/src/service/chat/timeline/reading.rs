@@ -6,12 +6,14 @@ use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
 use rooms::record::Byline;
 use rooms::{AccountId, RecordId, RoomId, Scope};
-use rusqlite::{Params, Row, ToSql, params_from_iter};
+use rusqlite::{Params, Row};
 
 use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number};
 
 /// So many bytes of a post nearly always hold its byline.
 const START: usize = 2048;
+/// A list comes in parts of so many posts.
+const A_PART: usize = 128;
 
 /// A post without its content.
 pub struct Listed {
@@ -237,19 +239,27 @@ impl Timeline {
         self.rows(room).one(sql, key, |row| Ok(Stamp(number(row, 0)?)))
     }
 
-    /// Those in `scope`, one at a time. Their lengths do not add to its cost.
-    pub fn list(&self, room: RoomId, scope: Scope) -> Result<impl Iterator<Item = Result<Listed>>> {
-        let (condition, value): (_, Option<&dyn ToSql>) = match &scope {
-            Scope::All => ("", None),
-            Scope::Author(author) => ("AND author = ?", Some(&author.0.0)),
-            Scope::Node(node) => ("AND origin = ?", Some(&node.0)),
-            Scope::Message(id) => ("AND id = ?", Some(&id.0.0)),
+    /// A few of those in `scope`, from 0 on, and where the next part begins. Their lengths do not add to its cost.
+    pub fn list(
+        &self,
+        room: RoomId,
+        scope: Scope,
+        after: i64,
+    ) -> Result<(Vec<Listed>, Option<i64>)> {
+        let (column, value): (_, &[u8]) = match &scope {
+            Scope::All => unreachable!("a whole room is taken node by node"),
+            Scope::Author(author) => ("author", &author.0.0),
+            Scope::Node(node) => ("origin", &node.0),
+            Scope::Message(id) => ("id", &id.0.0),
         };
-        let key = self.room(room).key;
-        let sql = format!("SELECT rowid FROM posts WHERE room = ? {condition}");
-        let params = params_from_iter([&key as &dyn ToSql].into_iter().chain(value));
-        let rows = self.rows(room).all(&sql, params, |row| Ok(row.get(0)?))?;
-        Ok(rows.into_iter().map(move |row| self.listed(room, row)))
+        let sql = format!(
+            "SELECT rowid FROM posts INDEXED BY by_{column}
+            WHERE room = ? AND {column} = ? AND rowid > ? ORDER BY rowid LIMIT {A_PART}"
+        );
+        let values = (self.room(room).key, value, after);
+        let rows: Vec<i64> = self.rows(room).all(&sql, values, |row| Ok(row.get(0)?))?;
+        let posts = rows.iter().map(|row| self.listed(room, *row)).collect::<Result<_>>()?;
+        Ok((posts, rows.get(A_PART - 1).copied()))
     }
 
     fn listed(&self, room: RoomId, row: i64) -> Result<Listed> {

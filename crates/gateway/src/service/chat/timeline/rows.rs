@@ -31,6 +31,7 @@ impl Timeline {
         self.database.note_damage(format!("the room {id}, which is out of service"));
         self.damaged.insert(id);
         self.unplaced.remove(&id);
+        self.unreviewed.remove(&id);
         self.unindexed.remove(&id);
         // Without a history, nothing is placed in it and nobody arrives.
         self.rooms.entry(id).and_modify(|it| it.has_history = false);

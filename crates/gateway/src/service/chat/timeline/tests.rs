@@ -408,6 +408,23 @@ fn a_list_reads_only_the_start_of_a_long_message() {
     });
     let sql = "UPDATE posts SET record = substr(record, 1, 9000) WHERE id = ?";
     timeline.database.write(sql, [posts[0].id.0.0]).unwrap();
-    let listed = timeline.list(ROOM, Scope::Author(posts[0].author)).unwrap();
-    assert_eq!(Vec::from_iter(listed.map(|it| it.unwrap().post)), posts);
+    let (listed, _) = timeline.list(ROOM, Scope::Author(posts[0].author), 0).unwrap();
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.post)), posts);
+}
+
+#[test]
+fn a_long_review_is_done_in_parts_and_a_restart_loses_none() {
+    let (mut timeline, dir) = open();
+    let ids = Vec::from_iter((0..1000).map(|_| say(&mut timeline, "spam".into())));
+    let shows = |_, it: &rooms::record::Byline| it.id == ids[500];
+    timeline.review(ROOM, Scope::All, shows).unwrap();
+    timeline.review_next(ROOM, shows).unwrap();
+    assert!((500..1000).contains(&find(&timeline, "spam")));
+    timeline.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    while timeline.unreviewed.contains(&ROOM) {
+        timeline.review_next(ROOM, shows).unwrap();
+    }
+    assert_eq!(find(&timeline, "spam"), 1);
 }

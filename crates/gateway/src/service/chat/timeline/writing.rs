@@ -4,11 +4,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::Result;
-use base::{NodeId, Stamp};
-use rooms::record::{Amendment, Byline, Content};
-use rooms::{AccountId, Message, RecordId, RoomId, Scope, text};
+use base::Stamp;
+use rooms::record::{Amendment, Content};
+use rooms::{AccountId, Message, RecordId, RoomId, text};
 
-use super::reading::Listed;
 use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
 use crate::service::clock;
 
@@ -17,7 +16,6 @@ const LATE: Duration = Duration::from_secs(10);
 /// History that was sent within this time before the file was made is news, since it may have been on
 /// its way.
 const OVERLAP: Duration = Duration::from_secs(60);
-const MAX_REVIEWS: usize = 256;
 
 impl Timeline {
     /// Unless it `is_told`, no client hears of a post that is hidden or that belongs to the history.
@@ -82,39 +80,6 @@ impl Timeline {
             _ if is_told => self.tell(&kept),
             _ => Ok(()),
         }
-    }
-
-    /// Asks `shows` again of each post in `scope`.
-    pub fn review(
-        &mut self,
-        room: RoomId,
-        scope: Scope,
-        shows: impl Fn(NodeId, &Byline) -> bool,
-    ) -> Result<()> {
-        let mut flipped = Vec::new();
-        for listed in self.list(room, scope)? {
-            let Listed { row, origin, post, is_shown } = listed?;
-            flipped.extend((shows(origin, &post) != is_shown).then_some(row));
-        }
-        let before = self.number();
-        for row in flipped {
-            self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
-            let kept = self.row(room, row)?;
-            self.forget_digests(room, kept.message.published..=kept.message.published);
-            if self.show(&kept)? {
-                self.tell(&kept)?;
-            }
-        }
-        if self.number() > before {
-            self.reviews.truncate(MAX_REVIEWS - 1);
-            self.reviews.push_front(before + 1..=self.number());
-        }
-        Ok(())
-    }
-
-    /// Whether a post has its number from one of the last reviews, and not from its coming.
-    pub fn is_reviewed(&self, kept: &Kept) -> bool {
-        self.reviews.iter().any(|it| it.contains(&kept.number))
     }
 
     /// Says that the node was in the room before this file was made.
@@ -209,7 +174,7 @@ impl Timeline {
     }
 
     /// Draws what follows from a post's being shown or hidden. Returns whether readers see a change.
-    fn show(&mut self, kept: &Kept) -> Result<bool> {
+    pub(super) fn show(&mut self, kept: &Kept) -> Result<bool> {
         let post = &kept.message.post;
         if let Some(amendment) = post.body.content.amendment() {
             return self.amend(kept.room, post.author, amendment);
@@ -264,7 +229,7 @@ impl Timeline {
         Ok(position)
     }
 
-    fn tell(&mut self, kept: &Kept) -> Result<()> {
+    pub(super) fn tell(&mut self, kept: &Kept) -> Result<()> {
         let number = self.number_in(kept.room)?;
         self.set_number(kept.row, number)
     }

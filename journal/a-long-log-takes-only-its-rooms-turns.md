@@ -1,0 +1,14 @@
+# A long log takes only its room's turns
+
+**Found by** a model, from reading, as K95: a moderator or a link's holder floods a room's log, and each batch judges the whole room on the one thread of all rooms.
+In the driver's test world, on a debug build and a busy machine, one more record cost 0.35 s after 100,000 deletions, and 1.2 s after as many grants besides.
+
+**Cause.** The roster is a function of all records, and was computed anew for any change. Every input to a room also scanned its unconfirmed records.
+
+**Fix, in part.** A room gets only [its share](users-and-rooms-take-turns.md) of the thread, and takes in more of its log a turn the longer its turns are.
+A deletion, the commonest record, is judged alone, since no other verdict rests on it. For one run of all the crate's tests, an assertion compared that with the whole judgement after each input, and they agreed. The scan is gone.
+
+**What is left.** Any other change still judges the whole log in one turn, which others wait for. A limit on records would make releases disagree, or let a link's holder end a room for good.
+Judging elsewhere needs records to be saved before their reviews, which a restart does not allow for.
+
+**Tests.** `a_deletion_costs_the_same_however_long_the_log`, and `a_grant_costs_the_same_…`, which is expected to fail.
