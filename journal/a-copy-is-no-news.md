@@ -22,6 +22,8 @@ Nothing is remembered of a message that was left out, so a later retry is judged
 
 A stream over chapters began even if nobody had answered for an open chapter, and later gave all of that. It now tries again for 8 s, and is then refused.
 
+A paused keeper stored the requests that had waited in its socket, which looked like retries. It now refuses publishes for 250 ms after a pause of over 4 s (`…the_socket_of_a_paused_home`).
+
 **Tests.** `a_fresh_stream_gives_nothing_of_a_burst…` (1,500 old messages without the fix), the two of `a_new_stream_gives_no_old_message_though…`, and `a_stream_neither_begins_nor_catches_up…`.
 
 **Cost.** One more round in a sweep that meets such copies. No format changes.
@@ -29,4 +31,6 @@ A stream over chapters began even if nobody had answered for an open chapter, an
 **What is left.** All of it gives an old message, and none loses one.
 
 - Every keeper that could vouch is away, or does not answer twice.
-- A keeper stores an old try late, as after a pause, or gives an unsettled copy a new arrival. On its disk that is a retry, which must be given.
+- A relay holds a request for over 5 s. On the keeper's disk that is a retry, which must be given.
+- A dead home returns empty. The two others then give its last 10 s new arrivals, in the way that those first came (`…a_home_that_returns_empty`, expected to fail).
+  Marking them as copies would not do alone, since a keeper tells only its latest arrival, and none could vouch. This may also be why cursors repeat so much after emptied disks (K40).

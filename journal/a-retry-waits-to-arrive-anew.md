@@ -21,5 +21,5 @@ The first version refused after one, and a test of wild clocks met that refusal 
 
 **Cost.** After an outage, a sender's first acknowledgement can be 5.5 s later.
 
-**What is left,** by reading. Repair may give a failed try new arrivals at all three keepers. A stream that begins after those misses a retry that follows within 5 s.
+**What is left,** by reading. Repair may give a failed try new arrivals at all three keepers. A stream that begins after those misses a retry that follows within 5 s. Twenty timings in `…whenever_repair_has_copied_the_first_try` did not show that.
 So it does if the origin restarts, and the message's stamp was still ahead of the clock at that start.

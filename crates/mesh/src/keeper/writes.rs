@@ -22,6 +22,11 @@ use crate::wire::bundle::Bundle;
 /// Record bytes that may wait for the disk.
 const MAX_UNSYNCED: usize = 32 << 20;
 
+/// A request that has waited so long for a paused process has been given up, and would soon pass for a retry.
+const LONG_PAUSE: Duration = Duration::from_secs(4);
+/// All such requests have been read by then.
+const WAKING: Duration = Duration::from_millis(250);
+
 /// The end of the time that messages are `kept`, in which keepers can differ on whether one has expired.
 /// Their clocks and a retry each move its date by up to half an hour.
 fn dusk(kept: Duration) -> Duration {
@@ -37,6 +42,9 @@ pub struct Writes {
     undated: VecDeque<Task>,
     depth: Depth,
     stall: Stall,
+    /// The last tick, and until when it is still waking from a long pause.
+    ticked: Instant,
+    waking: Instant,
     /// Begun, and not yet handed to the shell.
     appends: VecDeque<Append>,
     /// Begun, and not yet taken by [`Self::take_finished`].
@@ -98,6 +106,8 @@ impl Writes {
             undated: VecDeque::new(),
             depth: Depth::default(),
             stall: Stall::default(),
+            ticked: now,
+            waking: now,
             appends: VecDeque::new(),
             writes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -146,6 +156,9 @@ impl Writes {
         (duty, bundle): (Duty, &Bundle),
         line: impl FnOnce() -> Line,
     ) -> Result<(), Refusal> {
+        if now.instant - self.ticked > LONG_PAUSE || now.instant < self.waking {
+            return Err(Refusal::CatchingUp);
+        }
         if self.unsynced_bytes + self.backlog.bytes() >= MAX_UNSYNCED {
             return Err(Refusal::Overloaded);
         }
@@ -184,6 +197,9 @@ impl Writes {
     }
 
     pub fn tick(&mut self, now: Now, retention: &Retention) {
+        if now.instant - std::mem::replace(&mut self.ticked, now.instant) > LONG_PAUSE {
+            self.waking = now.instant + WAKING;
+        }
         self.stall.tick(!self.writes.is_empty());
         self.admit_copies(now, retention);
     }

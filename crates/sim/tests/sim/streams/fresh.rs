@@ -156,3 +156,34 @@ fn a_fresh_stream_that_was_cut_off_gives_a_late_message_whose_first_holders_lost
     let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
     assert_eq!(given, [record.key()]);
 }
+
+/// A stream begins 10 s after the first home's `fault`, and the `remedy` comes 20 s later.
+fn assert_nothing_old_after_a_return(fault: fn(&mut World, Node), remedy: fn(&mut World, Node)) {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader, home) = (world.relays()[0], world.relays()[1], keepers(&world)[0]);
+    chat(&mut world, &[writer], 20);
+    fault(&mut world, home);
+    chat(&mut world, &[writer], 10);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let mut sent = chat(&mut world, &[writer], 20);
+    remedy(&mut world, home);
+    sent.extend(chat(&mut world, &[writer], 60));
+    let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+    assert!(sent.iter().all(|it| given.contains(it)));
+    assert_eq!(given.len(), sent.len(), "old messages");
+}
+
+#[test]
+fn a_fresh_stream_does_not_give_what_waited_in_the_socket_of_a_paused_home() {
+    assert_nothing_old_after_a_return(World::pause, World::resume);
+}
+
+/// Only two can show those, so both give them new arrivals, which look just like a retry's.
+#[test]
+#[should_panic(expected = "old messages")]
+fn a_fresh_stream_does_not_give_the_last_messages_of_a_home_that_returns_empty() {
+    assert_nothing_old_after_a_return(World::kill, |world, home| {
+        world.swap_disk(home, Disk::default());
+        world.start(home);
+    });
+}

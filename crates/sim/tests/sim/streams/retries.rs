@@ -118,3 +118,19 @@ fn one_of_four_prompt_retries_has_all_its_time() {
     });
     assert!(matches!(took, [.., (true, 5), (false, ..4)]), "{took:?}");
 }
+
+/// Repair gives the failed try new arrivals, which the retry may follow closely.
+#[test]
+fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_the_first_try() {
+    let misses = |seconds: &u32| {
+        let (mut world, record) = after_a_failed_publish([0, 1]);
+        world.run_for(*seconds * SECOND);
+        let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
+        let retry = world.command(world.relays()[0], Command::Publish(record));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        world.events(stream).is_empty()
+    };
+    let missed: Vec<_> = (0..40).step_by(2).filter(misses).collect();
+    assert!(missed.is_empty(), "the stream misses the retry after {missed:?} s");
+}
