@@ -16,6 +16,7 @@ For 5.5 s after a start, so does every message that was stamped before it.
 
 A retry that has waited has 2.5 s left, which on a slow line is never enough. After two in a row have run out of time, the next waits and is refused, and the one after it has all 8 s.
 The first version refused after one, and a test of wild clocks met that refusal after its fault was over.
+It also held a try that went to another chapter, where it is new anyway, and so refused one in `records_with_equal_sums…`.
 
 **Tests.** In `streams/retries.rs`: `…after_an_acknowledged_retry_does_not_give_it` and `…though_the_origin_restarts` fail without it. `one_of_four_prompt_retries_has_all_its_time`.
 

@@ -430,7 +430,7 @@ impl Client {
                 Purpose::Retry(_, before) if is_late => before + 1,
                 _ => 0,
             };
-            bundle.iter().for_each(|it| self.retries.on_failed(now, it.key(), cut_short));
+            bundle.iter().for_each(|it| self.retries.on_failed(now, it, cut_short));
         }
         let purpose = match purpose {
             Purpose::Retry(call, _) => Purpose::Publish(vec![call]),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, Key, Now, Record};
+use base::{Instant, Key, Now, Record, TopicId};
 use hashlink::LinkedHashMap;
 use store::REARRIVAL;
 
@@ -32,8 +32,8 @@ impl Retry {
 }
 
 pub struct Retries {
-    /// The tries that have failed lately and may have arrived, oldest first.
-    failed: LinkedHashMap<Key, Failure>,
+    /// The tries that have failed lately and may have arrived, oldest first. In another chapter, a retry is new anyway.
+    failed: LinkedHashMap<(TopicId, Key), Failure>,
     /// Messages that were sent before this may have failed unnoted until then, as in an earlier run.
     unnoted: Now,
     /// By when they are due.
@@ -50,10 +50,10 @@ impl Retries {
         Self { failed: LinkedHashMap::new(), unnoted: now, waiting: BTreeMap::new() }
     }
 
-    pub fn on_failed(&mut self, now: Now, key: Key, cut_short: u8) {
-        self.failed.insert(key, Failure { at: now.instant, cut_short });
+    pub fn on_failed(&mut self, now: Now, record: &Record, cut_short: u8) {
+        self.failed.insert((record.topic(), record.key()), Failure { at: now.instant, cut_short });
         if self.failed.len() > MAX_FAILED
-            && let Some((key, Failure { at, .. })) = self.failed.pop_front()
+            && let Some(((_, key), Failure { at, .. })) = self.failed.pop_front()
         {
             let sent_by = (key.sent_at + Duration::from_micros(1)).max(self.unnoted.wall);
             self.unnoted = Now { instant: at, wall: sent_by.min(now.wall) };
@@ -68,7 +68,7 @@ impl Retries {
         record: Record,
         deadline: Instant,
     ) -> Option<Record> {
-        let failure = self.failed.get(&record.key());
+        let failure = self.failed.get(&(record.topic(), record.key()));
         let unnoted = (record.sent_at() < self.unnoted.wall).then_some(self.unnoted.instant);
         let Some(at) = failure.map(|it| it.at).or(unnoted).filter(|at| now - *at < PAUSE) else {
             return Some(record);
