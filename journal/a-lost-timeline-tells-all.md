@@ -11,3 +11,5 @@
 **Tests.** The scripts.
 
 **Cost.** A client that starts while the room is being read can hear `rebuilt` in vain.
+
+**What a tester of this fix found.** An old copy of the file repeated too (`repeats_outlast_rebuilt_after_restore`). So in place of that rule, the answers that follow a `rebuilt` one say so too, up to the timeline's end at that time. A restart forgets that.

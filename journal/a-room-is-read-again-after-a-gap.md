@@ -11,3 +11,5 @@
 **Tests.** `a_node_that_was_away_for_a_retention_gets_what_was_sent_while_all_clocks_were_behind`, which was expected to fail.
 
 **Cost.** A few whole reads of the room after such an absence. Those messages may be told twice.
+
+**What a tester of this fix found.** The margin for fast clocks dropped messages that had just been told, and the read brought them back as late ones (`gap_repeats_and_moves_messages`). The margin now applies only to the log's time, and never passes the node's clock. Without any, a deleted message stayed.

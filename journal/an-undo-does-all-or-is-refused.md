@@ -11,3 +11,5 @@
 **Tests.** Three in `overruled.rs`, from `an_undone_purge…` on, which failed before.
 
 **Cost.** Longer lists after a purge, and at most one more record in an `undo`.
+
+**What a tester of this fix found.** Nobody could undo a founder who had stepped down (`undo_refused_for_former_owner`), so one lower rank is now enough. An `undo` opened a room that two had closed (`undo_drops_others_settings`), so it never opens one. A second `undo` brought settings back (`second_undo_revives_settings`), so void descriptions count as what a later one repeats, and versions go by the time.

@@ -11,3 +11,5 @@
 **Tests.** Both scripts, and the cases in `text.rs`.
 
 **Cost.** `@Ada.Thanks` no longer reaches Ada. Messages that are indexed already count as before.
+
+**What a tester of this fix found.** `@Jean-Luc` no longer reached Jean-Luc Picard (`hyphenated_first_name_is_not_mentioned`), so a name's first word counts too. A user who was named as another's digits got his invitation (`user_name_shadows_short_id`), so a name that fits both is refused.

@@ -15,3 +15,5 @@
 **What is left.** The retry of a void message gets `200`, like any retry after a purge.
 
 **Wrong guess.** Reading first, as private rooms do, added a round trip, and a node that was cut off no longer dated a message by its first try.
+
+**What a tester of this fix found.** A refused message appeared with its author's next grant (`refused_message_appears`), so the node deletes it before it refuses. An overlapping retry skipped the read (`retry_acknowledges_void_message`), so a message counts as acknowledged only after that.

@@ -133,9 +133,9 @@ impl Person {
         self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
-    /// That of one of their grants, held or ended.
-    pub fn rank_under(&self, grant: Option<RecordId>) -> Option<Rank> {
-        self.grants.iter().find(|it| it.id == grant).map(|it| it.rank)
+    /// Those of all their grants, held or ended.
+    pub fn ranks(&self) -> impl Iterator<Item = (Option<RecordId>, Rank)> {
+        self.grants.iter().map(|it| (it.id, it.rank))
     }
 
     /// Whether they have made `change` as a moderator or above, and no removal has voided it.

@@ -128,7 +128,8 @@ impl Mention {
     /// Those that an account answers to: its id, its name, and the first part of that.
     pub fn of(account: AccountId, name: &str) -> BTreeSet<Self> {
         let first = name.split(|it| !is_in_name(it)).find_map(Self::name);
-        Self::name(name).into_iter().chain(first).chain([Self::id(account)]).collect()
+        let given = name.split_whitespace().find_map(Self::name);
+        [Self::name(name), first, given].into_iter().flatten().chain([Self::id(account)]).collect()
     }
 
     /// Those that the name of its user on this node adds, which is its nick there.
@@ -215,6 +216,9 @@ mod tests {
         ] {
             assert!(!calls(text), "{text}");
         }
+        assert!(
+            mentions(&Content::Unknown, "@Jean-Luc").is_subset(&Mention::of(ADA, "Jean-Luc P."))
+        );
         assert!(mentions(&Content::Unknown, "@田中さん").contains(&Mention::Name("田中".into())));
         assert_eq!([mention(ADA, "Ada L."), mention(ADA, "🦀")], ["@Ada_L", "@x-1f1f1f1f"]);
     }

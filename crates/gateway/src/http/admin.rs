@@ -90,7 +90,8 @@ pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
     let profile: Profile = admin.json(body).await?;
-    let (profile, token) = on_disk(admin, |users| users.create(profile)).await?;
+    let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
+    admin.service()?.hand_back(profile.name.clone()).await;
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))

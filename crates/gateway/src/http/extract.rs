@@ -43,8 +43,8 @@ pub struct Admin {
 }
 
 impl Admin {
-    pub fn service(&self) -> Result<&Service> {
-        Ok(self.user.check().map(|()| &*self.service)?)
+    pub fn service(&self) -> Result<&Arc<Service>> {
+        Ok(self.user.check().map(|()| &self.service)?)
     }
 
     /// The token may be replaced while a body comes.

@@ -87,8 +87,10 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
             if owed {
                 eprintln!("warning: {}", client::REVOCATIONS_OWED);
             }
-            eprintln!("If they had rooms, `ledgerpost room recover {name}` gives their account.");
-            Ok(say!("Revoked {}.", safe(&name))?)
+            Ok(say!(
+                "Revoked {0}. If they had rooms, `ledgerpost room recover {0}` gives their account.",
+                safe(&name)
+            )?)
         }
     }
 }

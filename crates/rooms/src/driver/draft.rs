@@ -52,6 +52,12 @@ pub(super) struct FirstRound {
     pub valid: Ids,
 }
 
+/// A message that goes out before the log has been read for it.
+pub(super) struct Unverified {
+    pub post: Box<Signed<Post>>,
+    pub is_keyed: bool,
+}
+
 pub(super) struct Draft<'a, E> {
     pub cx: &'a mut Cx<E>,
     pub room: &'a Room,
@@ -66,8 +72,7 @@ pub(super) struct Draft<'a, E> {
     pub first: Vec<Publish>,
     pub last: Vec<Publish>,
     pub first_round: Option<FirstRound>,
-    /// A message that goes out before the log has been read for it.
-    pub unverified: Option<Box<Signed<Post>>>,
+    pub unverified: Option<Unverified>,
 }
 
 impl Room {

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::iter;
-use std::time::Duration;
 
 use base::{Instant, Stamp, Topic};
 
@@ -13,8 +12,6 @@ use super::space::Space;
 
 /// A room asks at most so often in a retention: hourly in 30 days.
 const CHECKS: u32 = 720;
-/// Twice as far as stores let a clock be ahead.
-const MAX_SKEW: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Default)]
 pub(super) struct Expiry {
@@ -98,9 +95,10 @@ impl<E: Clone> Space<E> {
     /// are, so the room is then read again, which brings back all that the network still holds.
     pub fn expire_before_gap(&mut self, cx: &mut Cx<E>) {
         let Some(Gap { noticed, confirmed }) = self.expiry.gap else { return };
-        let (now, retention) = (noticed.min(self.room.latest), self.room.retention(&cx.network));
+        let retention = self.room.retention(&cx.network);
+        let now = noticed.min(self.room.latest + retention / 10);
         if now > confirmed {
-            cx.push(Output::Expire(self.room.id, now - retention + MAX_SKEW.min(retention / 10)));
+            cx.push(Output::Expire(self.room.id, now - retention));
             self.topics.values_mut().for_each(|it| it.feed.reset(cx));
         }
         self.expiry.gap = (now < noticed).then_some(Gap { noticed, confirmed: now });

@@ -11,14 +11,14 @@ use std::time::Duration;
 use base::{Identity, Instant, Stamp};
 
 use super::api::{Action, Done, Output, Source, Ticket};
-use super::draft::{Draft, FirstRound, Publish, Stored};
+use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
 use super::{Accounts, Cx, FRESH};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
-use crate::record::{About, Byline, Ids, Post, Role, Signed};
+use crate::record::{About, Byline, Ids, Role};
 use crate::room::Carrier;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Room, Scope};
 
@@ -41,7 +41,7 @@ pub(super) enum Task {
     /// Sees to it that these records are stored, and then gives this answer.
     Confirm(Ids, Done),
     /// Answers a published message, once the log shows whether it stands.
-    Verify(Box<Signed<Post>>),
+    Verify(Unverified),
 }
 
 pub(super) struct Job<E> {
@@ -292,7 +292,9 @@ impl<E: Clone> Space<E> {
                     {
                         result = result.or(Err(Error::Unconfirmed));
                     }
-                    if self.log.cursor.is_some()
+                    if self.accounts.is_empty()
+                        && !self.has_read
+                        && self.log.cursor.is_some()
                         && matches!(result, Err(Error::Stale | Error::Network(_)))
                     {
                         self.kept_until = cx.now.instant + RETRY_WITHIN;
@@ -341,6 +343,9 @@ impl<E: Clone> Space<E> {
                     }
                 }
                 Stage::Listed(listed) => {
+                    if let Task::Verify(Unverified { post, is_keyed: true }) = &job.task {
+                        self.room.note_stored(cx.network.node, &[post.id].into(), cx.now.wall);
+                    }
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);
                     draft.first_round = job.first_round.take();
@@ -372,6 +377,7 @@ impl<E: Clone> Space<E> {
                             job.task = Task::Verify(post);
                             job.begin_round(cx)
                         }
+                        Next::Refuse => Stage::Over(Err(Error::Void)),
                         Next::Conclude(outcome) => Stage::Over(Ok(outcome)),
                     },
                 },
@@ -414,7 +420,9 @@ impl<E: Clone> Space<E> {
         account: &Account,
     ) -> Result<bool, Error<E>> {
         let is_moderated = self.room.address.kind != Kind::Direct;
-        let caller = job.call.map(|_| job.account);
+        // One who is past their quota may leave, and so stop paying.
+        let caller =
+            job.call.filter(|_| !matches!(job.task, Task::Act(Action::Leave))).map(|_| job.account);
         let if_listing = |need| job.scope(&self.room).map(|_| need);
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use base::Stamp;
 
 use super::api::{Action, Done, Source};
-use super::draft::{Draft, FirstRound, Publish};
+use super::draft::{Draft, FirstRound, Publish, Unverified};
 use super::jobs::Task;
 use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
@@ -44,13 +44,21 @@ pub(super) enum Next {
     /// The answer waits until these records, which it was planned on, are stored too.
     Confirm(Ids, Done),
     /// It waits for a read of the log, which may show that this message is void.
-    Verify(Box<Signed<Post>>),
+    Verify(Unverified),
+    /// They delete a void message, which a later grant or `undo` would show.
+    Refuse,
     Conclude(Outcome),
 }
 
 impl<'a, E> Draft<'a, E> {
     /// No write is answered while a record that it was planned on has only been read.
     pub fn plan(&mut self, task: &Task, listed: &Listed) -> Result<Next, Error<E>> {
+        if let Task::Verify(Unverified { post, .. }) = task
+            && !self.room.could_send(&post.byline())
+        {
+            self.note(Act::Delete([post.id].into()));
+            return Ok(Next::Refuse);
+        }
         let (basis, outcome) = (&self.room.unconfirmed, self.carry_out(task, listed)?);
         if let Some(post) = self.unverified.take() {
             return Ok(Next::Verify(post));
@@ -83,10 +91,7 @@ impl<'a, E> Draft<'a, E> {
                 self.enter(&About::default())?
             }
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
-            Task::Verify(post) if self.room.could_send(&post.byline()) => {
-                Outcome::Done(Done::Sent(post.id))
-            }
-            Task::Verify(_) => return Err(Error::Void),
+            Task::Verify(it) => Outcome::Done(Done::Sent(it.post.id)),
             Task::Act(Action::Leave) if !is_in => {
                 // Their removal may yet be undone.
                 self.presence(false, &Ids::new(), true);
@@ -201,8 +206,6 @@ impl<'a, E> Draft<'a, E> {
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {
             self.publish(&post, key.is_some());
-            let is_in_doubt = room.address.kind.is_public() && room.could_send(&post.byline());
-            self.unverified = is_in_doubt.then(|| post.clone().into());
         }
         if let Some(other) = room.address.other(self.account.id()) {
             self.request_talk(other, false)?;
@@ -221,7 +224,11 @@ impl<'a, E> Draft<'a, E> {
             room.address.messages(&self.cx.network, secret),
             Message::payload(None, &post.bytes),
         );
-        publish.completes.own.extend(keyed);
+        if room.address.kind.is_public() && room.could_send(&post.byline()) {
+            self.unverified = Some(Unverified { post: post.clone().into(), is_keyed });
+        } else {
+            publish.completes.own.extend(keyed);
+        }
         self.last.push(Publish { keyed, ..publish });
     }
 
@@ -308,7 +315,13 @@ impl<'a, E> Draft<'a, E> {
         if about.description.chars().count() > MAX_DESCRIPTION {
             return Err(Error::Description);
         }
-        let version = self.room.roster.about.as_ref().map_or(0, |it| it.0.saturating_add(1));
+        // The time puts it above void ones, which an `undo` could bring back.
+        let version = self
+            .room
+            .roster
+            .about
+            .as_ref()
+            .map_or(0, |it| it.0.saturating_add(1).max(self.cx.now.wall.0));
         self.change(Act::Describe { version, about });
         Ok(())
     }

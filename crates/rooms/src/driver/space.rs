@@ -86,6 +86,7 @@ impl<E: Clone> Space<E> {
 
     pub fn seat(&mut self, account: AccountId) {
         self.accounts.insert(account);
+        self.kept_until = Instant(0);
         self.room.recheck_keys();
     }
 

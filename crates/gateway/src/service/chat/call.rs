@@ -210,6 +210,10 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     Locate { room: String, message: String },
+    /// Likewise: gives a user who has just been added again their account, and makes none.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    HandBack {},
     /// Likewise: reads all that has been acknowledged in a room.
     #[command(skip)]
     #[serde(skip_deserializing)]
@@ -338,7 +342,7 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
-            LiveUpdates { .. } => true,
+            LiveUpdates { .. } | HandBack {} => true,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.

@@ -229,8 +229,12 @@ impl Engine {
             return Ok(Break(value));
         }
         let user = user.expect("only a sign-up has none");
-        if !self.accounts.contains_key(&user.key) && !self.unserved.contains(&user.key) {
+        if matches!(call, Call::HandBack {}) {
             self.hand_back(&user)?;
+            return Ok(Break(json!({})));
+        }
+        if !self.accounts.contains_key(&user.key) && !self.unserved.contains(&user.key) {
+            self.reclaim(&user)?;
         }
         let account = match self.accounts.get(&user.key) {
             Some(account) => *account,
@@ -447,6 +451,7 @@ impl Engine {
             | Call::SignUpLink { .. }
             | Call::CloseSignUps {}
             | Call::SignUp { .. }
+            | Call::HandBack {}
             | Call::Recover { .. } => unreachable!("it has been answered"),
         }
         answer(json!({}))

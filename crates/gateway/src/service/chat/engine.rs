@@ -60,6 +60,8 @@ pub struct Engine {
     pub backlogs: BTreeSet<(RoomId, AccountId)>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
+    /// The numbers up to which accounts' `updates` may repeat what a lost file had told.
+    pub repeats: HashMap<AccountId, u64>,
     pub tallies: HashMap<AccountId, Tallies>,
     pub shares: Shares,
     pub notifier: Notifier,
@@ -138,6 +140,7 @@ impl Engine {
             account_changes: HashMap::new(),
             backlogs: BTreeSet::new(),
             started: now.wall,
+            repeats: HashMap::new(),
             tallies: HashMap::new(),
             shares: Shares::default(),
             notifier: Notifier::default(),
@@ -180,12 +183,16 @@ impl Engine {
 
     /// Gives a user who was lost with `users.json`, and added again, the account that they had.
     pub fn hand_back(&mut self, user: &Arc<User>) -> Result<()> {
-        match self.registry.namesakes(&user.name)?.first() {
-            Some((id, owner)) if self.service.users.is_added_again(user, &owner.key) => {
-                self.reinstate(*id, owner, user)
-            }
-            _ => Ok(()),
-        }
+        // A key that is a name does not show whether its user was revoked.
+        let was_missing = |it: &Owner| it.key != it.name && !self.service.users.is_revoked(&it.key);
+        let last = self.registry.last_named(&user.name)?.filter(|(_, owner)| was_missing(owner));
+        last.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
+    }
+
+    /// Gives a user who is back the account that was [handed](Self::hand_back) to their namesake meanwhile.
+    pub fn reclaim(&mut self, user: &Arc<User>) -> Result<()> {
+        let claimed = self.registry.claimed_by(&user.key)?;
+        claimed.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
     }
 
     /// Its user was missing at an earlier start, and was not revoked.
@@ -197,6 +204,9 @@ impl Engine {
             };
             if account.id() == id && self.driver.add_account(account).is_ok() {
                 self.registry.reinstate(&owner.name, &export)?;
+                if owner.key != user.key {
+                    self.registry.add_claim(&owner.key, id)?;
+                }
                 return self.adopt(id, user);
             }
         }

@@ -8,7 +8,23 @@ use rooms::AccountId;
 use super::answer::Me;
 use super::engine::OUT_OF_SERVICE;
 use super::{Call, Caller};
-use crate::service::{DEADLINE, Lease, User};
+use crate::service::{DEADLINE, Lease, Service, User};
+
+impl Service {
+    /// The operator has added this user. If they were lost with `users.json`, they get their account back.
+    pub async fn hand_back(self: &Arc<Self>, name: String) {
+        if self.chat.engine.lock().is_some()
+            && let Ok(Some(user)) = self.with_users(move |users| Ok(users.named(&name))).await
+            && let Err(refusal) = self.run_errand(Some(user.clone()), Call::HandBack {}, None).await
+        {
+            tracing::warn!(
+                user.name,
+                "any earlier account needs `room recover`: {}",
+                refusal.message
+            );
+        }
+    }
+}
 
 impl Caller {
     /// `None` for an account of another node, or of a user who has been revoked.

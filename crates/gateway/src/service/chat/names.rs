@@ -179,12 +179,14 @@ impl Engine {
         };
         let users = self.service.chat.users.lock();
         let mut named = users.iter().filter(|(_, it)| it.name.eq_ignore_ascii_case(name));
-        if let Some((id, _)) = named.find(|(id, _)| known_from(**id).any(|it| it == **id)) {
-            return Ok(*id);
-        }
+        let local = named.find(|(id, _)| known_from(**id).any(|it| it == **id)).map(|it| *it.0);
         drop(users);
         let least = format!("{:0<64}", digits(name)).parse();
-        find("account", name, least.into_iter().flat_map(known_from)).or_else(|refusal| {
+        let found = find("account", name, least.into_iter().flat_map(known_from));
+        if local.is_some_and(|it| found.as_ref().is_ok_and(|id| *id != it)) {
+            return Err(invalid("that fits more than one account; give the whole id").into());
+        }
+        local.map_or(found, Ok).or_else(|refusal| {
             self.check_caught_up(asker)?;
             Err(after_read(Request::RefreshLogs, refusal))
         })

@@ -15,6 +15,7 @@ pub const FILE: &str = "accounts.db";
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS owners_by_user ON owners (user COLLATE NOCASE);
+    CREATE TABLE IF NOT EXISTS claims (user_key TEXT PRIMARY KEY, account TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS admin (user_key TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
@@ -52,21 +53,34 @@ impl Registry {
         })
     }
 
-    /// Those of this name, the latest first.
-    pub fn namesakes(&self, name: &str) -> Result<Vec<(AccountId, Owner)>> {
-        let sql = "SELECT account, user_key, user FROM owners
-            WHERE user = ? COLLATE NOCASE ORDER BY rowid DESC";
-        self.0.sound("owners", sql, [name], |row| {
+    pub fn last_named(&self, name: &str) -> Result<Option<(AccountId, Owner)>> {
+        self.last_owner("user = ? COLLATE NOCASE", name)
+    }
+
+    /// The user with this `key` is missing, and gets the account back if they return.
+    pub fn add_claim(&self, key: &str, account: AccountId) -> Result<()> {
+        self.0.write("REPLACE INTO claims VALUES (?, ?)", (key, account.to_string())).map(drop)
+    }
+
+    pub fn claimed_by(&self, key: &str) -> Result<Option<(AccountId, Owner)>> {
+        self.last_owner("account = (SELECT account FROM claims WHERE user_key = ?)", key)
+    }
+
+    fn last_owner(&self, condition: &str, value: &str) -> Result<Option<(AccountId, Owner)>> {
+        let sql =
+            format!("SELECT account, user_key, user FROM owners WHERE {condition} ORDER BY rowid");
+        let owners = self.0.sound("owners", &sql, [value], |row| {
             let account = row.get::<_, String>(0)?.parse().map_err(anyhow::Error::msg)?;
             Ok((account, Owner { key: row.get(1)?, name: row.get(2)? }))
-        })
+        });
+        Ok(owners?.pop())
     }
 
     /// The admin's key is their name. This notes it if they have an account, and moves that to a new one.
     pub fn follow_admin(&self, name: &str) -> Result<()> {
         [
-            "DELETE FROM owners WHERE user_key = ?1 AND EXISTS (SELECT 1 FROM admin WHERE user_key != ?1)",
-            "UPDATE owners SET user_key = ?1, user = ?1 WHERE user_key != ?1 AND user_key IN admin",
+            "UPDATE owners SET user_key = ?1, user = ?1 WHERE user_key != ?1 AND user_key IN admin
+                AND ?1 NOT IN (SELECT user_key FROM owners)",
             "DELETE FROM admin WHERE user_key != ?1",
             "INSERT OR IGNORE INTO admin SELECT user_key FROM owners WHERE user_key = ?1",
         ]

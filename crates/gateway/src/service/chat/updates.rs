@@ -83,10 +83,6 @@ impl Engine {
             let arrival = self.timeline.arrival(room, asker.account, joined);
             updates.rebuilt |=
                 number != kept.number && arrival.is_some_and(|it| kept.number <= it.closed);
-            // The last of a lost file's history has numbers of this one.
-            updates.rebuilt |= after != 0
-                && self.timeline.room(room).is_inherited
-                && arrival.is_none_or(|it| kept.number <= it.number);
             bytes += self.tell(asker, after, &kept, login.is_some(), &mut told, &mut updates)?;
             if bytes >= MAX_BYTES {
                 updates.cursor = number;
@@ -95,6 +91,10 @@ impl Engine {
         }
         asker.charge(bytes);
         updates.more = updates.cursor < last;
+        if rebuilt && updates.more {
+            self.repeats.insert(asker.account, last);
+        }
+        updates.rebuilt |= Some(&after) < self.repeats.get(&asker.account);
         for room in rooms {
             let changed =
                 self.timeline.room(room).number.max(self.tally(asker.account, room).marked);

@@ -153,15 +153,6 @@ impl Users {
         self.state.lock().config.admin_name.clone()
     }
 
-    /// Whether the operator has added `user` in place of the namesake with this `key`, who went missing
-    /// and was not revoked. May wait for the disk.
-    pub fn is_added_again(&self, user: &User, key: &str) -> bool {
-        let file = &self.state.lock().file;
-        // A key that is a name does not show whether its user was revoked.
-        let was_missing = !key.eq_ignore_ascii_case(&user.name) && !file.is_revoked(key);
-        was_missing && file.get(&user.name).is_some_and(|it| it.sign_up.is_none())
-    }
-
     /// With their own token. It may wait for the disk.
     pub fn named(&self, name: &str) -> Option<Arc<User>> {
         let state = self.state.lock();

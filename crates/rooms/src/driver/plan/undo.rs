@@ -3,41 +3,47 @@
 use std::collections::BTreeMap;
 
 use crate::driver::draft::Draft;
-use crate::record::{About, Act};
+use crate::record::{About, Act, Role};
 use crate::{AccountId, Error};
 
 impl<E> Draft<'_, E> {
-    /// A removal voids only what was done under a lower rank, which may have ended since.
+    /// A removal voids only what was done under a lower rank. So it is refused for one who has moderated,
+    /// and never under such a rank.
     pub fn check_undo(&self, who: AccountId) -> Result<(), Error<E>> {
         let own = self.person(self.account.id()).grant().map(|it| it.rank);
         let mut changes = self.changes_of(who).filter_map(|id| self.room.record(id));
-        let can_void = changes.all(|it| match &it.body.act {
-            Act::Remove(resignation) if resignation.who == who => true,
-            _ => self.person(who).rank_under(it.body.under) < own,
-        });
+        let can_void =
+            self.person(who).ranks().any(|(_, it)| it.role >= Role::Moderator && Some(it) < own)
+                || !self.person(who).was_above(Role::Link)
+                || changes.all(|it| matches!(&it.body.act, Act::Remove(it) if it.who == who));
         can_void.then_some(()).ok_or(Error::Role)
     }
 
     /// Each description repeats the fields that it leaves alone, even those of one that the last record
-    /// voids. This takes those back, and goes before that record.
+    /// voids. This takes those back, and goes before that record. It never opens the room.
     pub fn restore_settings(&mut self) -> Result<(), Error<E>> {
         let (room, after) = (self.room, self.roster_after());
-        let valid = room.roster.valid.iter().filter_map(|id| room.record(*id));
-        let descriptions = valid.filter_map(|it| {
+        let descriptions = BTreeMap::from_iter(room.records().filter_map(|it| {
             let Act::Describe { version, about } = &it.body.act else { return None };
-            Some(((*version, self.person(it.author).rank_under(it.body.under), it.id), about))
-        });
-        let (mut wanted, mut last) = (About::default(), &About::default());
-        for ((.., id), about) in BTreeMap::from_iter(descriptions) {
-            if after.valid.contains(&id) {
+            let (_, rank) = self.person(it.author).ranks().find(|(id, _)| *id == it.body.under)?;
+            (rank.role == Role::Owner).then_some(((*version, rank, it.id), about))
+        }));
+        let is_voided = |id| room.roster.valid.contains(id) && !after.valid.contains(id);
+        if !descriptions.keys().any(|(.., id)| is_voided(id)) {
+            return Ok(());
+        }
+        let (mut wanted, mut last) = (None, &About::default());
+        for ((.., id), &about) in &descriptions {
+            if after.valid.contains(id) {
+                let wanted = wanted.get_or_insert_with(|| about.clone());
                 take_change(&mut wanted.name, &last.name, &about.name);
                 take_change(&mut wanted.description, &last.description, &about.description);
                 take_change(&mut wanted.open, &last.open, &about.open);
+                wanted.open &= about.open;
             }
             last = about;
         }
-        let stays = |id| room.roster.valid.contains(&id);
-        if after.about.is_some_and(|(_, id, about)| stays(id) && about != wanted) {
+        if let Some(wanted) = wanted.filter(|it| Some(it) != after.about.as_ref().map(|it| &it.2)) {
             let removal = self.records.pop();
             self.describe(wanted)?;
             self.records.extend(removal);

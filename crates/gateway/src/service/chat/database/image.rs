@@ -84,6 +84,7 @@ impl Image {
         ensure!(file.metadata()?.len() > 0, remedy);
         let remedy = "it is left as it is; if it is damaged or a torn copy, restore another backup";
         let memory = image.read(&mut file, schema).context(remedy)?;
+        image.remove_journal()?;
         Ok((image, memory))
     }
 
@@ -213,8 +214,7 @@ impl Image {
         self.end = End::Closed;
         fs::rename(beside(&self.path, DRAFT), &self.path)?;
         durable::sync_name(&self.path)?;
-        // Other programs would play it onto this file.
-        remove(&beside(&self.path, JOURNAL))?;
+        self.remove_journal()?;
         (self.page_bytes, self.line_bytes) = (file.metadata()?.len(), 0);
         self.rewrite_at = Instant::now() + Duration::from_secs(self.page_bytes / BYTES_A_SECOND);
         self.statements.clear();
@@ -236,6 +236,11 @@ impl Image {
         self.remove_draft()?;
         let path = beside(&self.path, DRAFT);
         File::options().read(true).write(true).create_new(true).mode(0o600).open(path)
+    }
+
+    /// Other programs would play it onto this file.
+    fn remove_journal(&self) -> io::Result<()> {
+        remove(&beside(&self.path, JOURNAL))
     }
 
     fn remove_draft(&self) -> io::Result<()> {

@@ -156,7 +156,7 @@ pub struct Room {
     /// The node has read it to its end once.
     pub has_history: bool,
     /// The node had it before it had this file, so only cursors of another can have missed its history.
-    pub is_inherited: bool,
+    is_inherited: bool,
     /// The highest position that it has given out.
     pub end: u64,
     /// Its end when the node last dropped it. Clients may have been told of what lies up to there.
