@@ -6,7 +6,16 @@ import { test } from "node:test";
 import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { visit } from "./browser.ts";
-import { composer, fillStorage, join, joined, linkFor, openChat, reaches } from "./chat-page.ts";
+import {
+  composer,
+  fillStorage,
+  join,
+  joined,
+  linkFor,
+  oldMark,
+  openChat,
+  reaches,
+} from "./chat-page.ts";
 import { eventually, startCluster } from "./cluster.ts";
 
 const cluster = await startCluster();
@@ -76,13 +85,12 @@ test("a tab that is closed leaves no channel's name in the browser", async (t) =
 for (const form of ["own", "sealed"]) {
   test(`the channels that 0.3.0 left as ${form} are taken over, and nothing of that stays`, async (t) => {
     const user = await cluster.addUser(relay, { name: form });
-    const mark = Buffer.from(user.token).reduce((sum, byte) => Math.imul(sum, 257) + byte, 0) >>> 0;
     const list = JSON.stringify({ topics: ["one", SECRET] });
     const secret = createHash("sha256").update(`ledgerpost vault ${user.token}`).digest();
     const [nonce, plain] = [randomBytes(12), JSON.stringify([["channels", list]])];
     const cipher = createCipheriv("aes-256-gcm", secret, nonce);
     const copy = Buffer.concat([nonce, cipher.update(plain), cipher.final(), cipher.getAuthTag()]);
-    const key = `ledgerpost.${form} / ${mark.toString(36)}`;
+    const key = `ledgerpost.${form} / ${oldMark(user)}`;
     const entry =
       form === "own" ? { [`${key} channels`]: list } : { [key]: copy.toString("base64") };
     const page = await visit(t, relay.url);

@@ -101,3 +101,7 @@ export const savedUnsent = (page: Page) =>
 /** Another tab's writes take a moment to get here. */
 export const findsUnsent = (page: Page, count: number) =>
   eventually(async () => assert.equal((await savedUnsent(page)).length, count));
+
+/** What 0.3.0 files a token's entries under. */
+export const oldMark = ({ token }: Endpoint) =>
+  (Buffer.from(token).reduce((sum, byte) => Math.imul(sum, 257) + byte, 0) >>> 0).toString(36);

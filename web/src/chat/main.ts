@@ -20,7 +20,7 @@ import { signUp } from "../rooms/sign-up.ts";
 import type { Channel } from "./channel.ts";
 import { Channels } from "./channels.ts";
 import { unsentBadge } from "./rows.ts";
-import { Saved } from "./saved.ts";
+import { mergeEntry, Saved } from "./saved.ts";
 import { LEAVE_UNSENT } from "./sender.ts";
 import { Transcript } from "./transcript.ts";
 
@@ -50,7 +50,7 @@ const [client, token] = await signIn(hint, async (endpoint) => {
   };
   return [await Client.connect(endpoint, { onLink }), endpoint.token] as const;
 });
-const saved = new Saved(new Vault(token), client.identity.user);
+const saved = new Saved(new Vault(token, mergeEntry), client.identity.user);
 const channels = new Channels(client, saved, changed);
 const transcript = new Transcript(client.identity, changed);
 const account = new Account({ url: HOME, token }, saved, () => {

@@ -58,6 +58,25 @@ export interface Unsent extends Place {
   verdict?: Verdict;
 }
 
+const topicsOf = ({ topics }: List) => (topics.length > 0 ? topics : [FIRST_TOPIC]);
+const union = (a: string[], b: string[]) => [...new Set([...a, ...b])];
+
+/** One entry of two that were written without sight of each other, the second by an earlier release. */
+export function mergeEntry(name: string, ours: string, old: string): string {
+  const by = <T>(merge: (a: T, b: T) => T) =>
+    JSON.stringify(merge(JSON.parse(ours) as T, JSON.parse(old) as T));
+  if (name === LIST) return by<List>((a, b) => ({ ...a, topics: union(topicsOf(a), b.topics) }));
+  if (name.startsWith(SHOWN)) {
+    return by<Shown>((a, b) => ({
+      ids: union(a.ids, b.ids),
+      from: a.from > b.from ? a.from : b.from,
+    }));
+  }
+  if (name.startsWith(UNSENT)) return by<Unsent>((a, b) => ({ ...a, stamp: a.stamp ?? b.stamp }));
+  // Cursors cannot be compared. What the other tab has read past ours is in its `Shown`.
+  return ours;
+}
+
 export class Saved {
   constructor(
     private readonly vault: Vault,
@@ -68,8 +87,7 @@ export class Saved {
   }
 
   get topics(): string[] {
-    const { topics } = this.list;
-    return topics.length > 0 ? topics : [FIRST_TOPIC];
+    return topicsOf(this.list);
   }
 
   /** Changes the list as it is now, which another tab may have written. False if there is no room. */
@@ -202,7 +220,7 @@ export class Saved {
           continue;
         const name = isList ? LIST : `${kind}${topic}`;
         storage.removeItem(key);
-        if (storage === localStorage) this.vault.set(name, value);
+        if (storage === localStorage) this.vault.takeOver(name, value);
         else this.vault.setForTab(name, value);
       }
     }

@@ -21,6 +21,10 @@ const remove = (keys: string[], storage = localStorage) =>
  * since only their stamps tell whether they may have been stored.
  */
 const closed = new Map<string, Map<string, string | null>>();
+let moveOld: (() => void) | undefined;
+
+/** Moves into this page's vault what a tab of an earlier release has written since it was opened. */
+export const takeOverOldTabs = () => moveOld?.();
 
 /** The question to ask before a sign-out, if that would lose something. A full storage lacks some. */
 export function lossAtSignOut(hasUnsent: boolean): string | undefined {
@@ -57,12 +61,16 @@ export class Vault {
   /** A tab's own entries lie beside its token, and end with it, so they are not sealed. */
   private readonly tabPrefix: string;
 
-  constructor(token: string) {
+  /** `merge` makes one value of ours and of the one that an earlier release has under the same name. */
+  constructor(
+    token: string,
+    private readonly merge: (name: string, ours: string, old: string) => string,
+  ) {
     this.seal = new Seal(token);
     [this.prefix, this.tabPrefix] = [prefixOf(this.seal), plainPrefix(token)];
     closed.delete(this.prefix);
-    // A tab of an earlier release may have gone on writing, without what had been moved.
-    moveOldVault(token, (name, value) => this.get(name) !== undefined || this.set(name, value));
+    moveOld = () => moveOldVault(token, (name, value) => this.takeOver(name, value));
+    moveOld();
     store(RESERVE, "");
   }
 
@@ -84,6 +92,12 @@ export class Vault {
     if (value !== undefined) return store(this.key(name), this.seal.close(value));
     localStorage.removeItem(this.key(name));
     return true;
+  }
+
+  /** Like `set`, for an earlier release's entry. Its tab goes on writing, without what was moved. */
+  takeOver(name: string, old: string): boolean {
+    const ours = this.get(name);
+    return this.set(name, ours === undefined ? old : this.merge(name, ours, old));
   }
 
   /** Calls `changed` with the rest of its name when another tab writes an entry that has this `start`. */
