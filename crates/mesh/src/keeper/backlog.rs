@@ -18,6 +18,8 @@ const QUEUEING: f32 = 0.004;
 /// rate, and work enough to outlast a turn of a busy core.
 const FAST_QUEUEING: f32 = 0.012;
 const FAST_DEPTH: usize = 256 << 10;
+/// From so many seconds, a queue of a few syncs would get publishes refused.
+const SLOW_SYNC: f32 = 0.025;
 /// A line takes nothing more once its first has waited this long, or it holds this many depths.
 const LONG_LINE: Duration = Duration::from_millis(200);
 const LINE_DEPTHS: usize = 8;
@@ -30,17 +32,38 @@ pub struct Depth {
     limit: usize,
     /// The mean seconds of a write with little ahead of it.
     idle: f32,
+    /// The mean seconds of a sync of one write, and the bytes that slow syncs may have whatever the limit.
+    lone_sync: f32,
+    grouped: usize,
 }
 
 impl Default for Depth {
     fn default() -> Self {
-        Self { limit: MIN_DEPTH, idle: 0.0 }
+        Self { limit: MIN_DEPTH, idle: 0.0, lone_sync: 0.0, grouped: 0 }
     }
 }
 
 impl Depth {
     pub fn has_room(&self, unsynced: usize) -> bool {
-        unsynced < self.limit
+        unsynced < self.bytes()
+    }
+
+    fn bytes(&self) -> usize {
+        self.limit.max(self.grouped)
+    }
+
+    /// One sync has covered so many `writes` and `bytes`. A slow one may take as long whatever it covers,
+    /// and then holding writes back only adds syncs. So the disk gets a larger group, until that costs time.
+    pub fn on_group(&mut self, writes: usize, bytes: usize, took: Duration) {
+        let took = took.as_secs_f32();
+        if writes == 1 {
+            self.lone_sync += (took - self.lone_sync) / 4.0;
+        }
+        self.grouped = match (SLOW_SYNC..1.5 * self.lone_sync).contains(&took) {
+            // That is the group under way, and one of twice its size.
+            true => self.grouped.max(3 * bytes),
+            false => self.grouped / 2,
+        };
     }
 
     /// A write of `own` bytes, which had `ahead` bytes before it, is on disk.
@@ -119,7 +142,7 @@ impl<T> Backlog<T> {
     pub fn is_long(&self, now: Instant, line: Line, depth: &Depth) -> bool {
         let Some(queue) = self.lines.get(&line).filter(|it| !it.is_empty()) else { return false };
         let (first, last) = (&queue[0], &queue[queue.len() - 1]);
-        let large = last.place - first.place > (LINE_DEPTHS * depth.limit) as u64;
+        let large = last.place - first.place > (LINE_DEPTHS * depth.bytes()) as u64;
         first.is_overdue(now, self.syncs, if large { Duration::ZERO } else { LONG_LINE })
     }
 
@@ -228,6 +251,22 @@ mod tests {
             let mut depth = Depth::default();
             (0..50).for_each(|_| depth.on_synced(0, LARGE, Duration::from_micros(took_us)));
             assert_eq!(depth.has_room(LARGE), several);
+        }
+    }
+
+    #[test]
+    fn a_slow_sync_covers_many_large_writes_unless_each_adds_to_its_time() {
+        const LARGE: usize = 60_000;
+        for (sync_ms, write_ms, suits) in [(200, 0, 40..=100), (0, 200, 1..=2)] {
+            let (mut depth, mut syncing, mut most) = (Depth::default(), 1, 0);
+            for _ in 0..40 {
+                let next = (syncing..100).take_while(|it| depth.has_room(it * LARGE)).count();
+                let took = Duration::from_millis(sync_ms + write_ms * syncing as u64);
+                depth.on_group(syncing, syncing * LARGE, took);
+                depth.on_synced((syncing - 1) * LARGE, LARGE, took);
+                (syncing, most) = (next.max(1), most.max(syncing));
+            }
+            assert!(suits.contains(&most), "{most} writes in one sync");
         }
     }
 

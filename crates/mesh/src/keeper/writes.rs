@@ -41,6 +41,8 @@ pub struct Writes {
     /// Copies that wait until the first of them can be dated.
     undated: VecDeque<Task>,
     depth: Depth,
+    /// When the last sync ended.
+    synced: Instant,
     stall: Stall,
     /// The last tick, and until when it is still waking from a long pause.
     ticked: Instant,
@@ -105,6 +107,7 @@ impl Writes {
             backlog: Backlog::new(),
             undated: VecDeque::new(),
             depth: Depth::default(),
+            synced: now,
             stall: Stall::default(),
             ticked: now,
             waking: now,
@@ -254,6 +257,9 @@ impl Writes {
         let count = count.min(self.writes.len() - before);
         let Some(last) = count.checked_sub(1).map(|at| &self.writes[before + at]) else { return };
         self.depth.on_synced(last.ahead, last.record.bytes().len(), now - last.since);
+        let bytes = self.writes.range(before..before + count).map(|it| it.record.bytes().len());
+        let began = std::mem::replace(&mut self.synced, now).max(self.writes[before].since);
+        self.depth.on_group(count, bytes.sum(), now - began);
         self.backlog.on_synced();
         self.stall.on_progress();
         self.ended.push_back((count, result));
