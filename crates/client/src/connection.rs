@@ -22,6 +22,8 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::stream::{SplitSink, SplitStream};
@@ -31,6 +33,7 @@ use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_util::io::InspectReader;
 
 use crate::endpoint::{Stream, in_time};
 use crate::wire::{self, Answer, Hello, Request, Tag};
@@ -38,6 +41,8 @@ use crate::{Endpoint, Error};
 
 /// The library clears this much memory before every read, so more would slow sparse traffic.
 const READ_BUFFER: usize = 16 << 10;
+
+type Socket = WebSocketStream<InspectReader<Stream, Box<dyn FnMut(&[u8]) + Send>>>;
 
 /// Connects, and waits for the node's greeting.
 pub async fn open(endpoint: &Endpoint) -> Result<(Sender, Receiver, Hello), Error> {
@@ -64,10 +69,13 @@ async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, H
     headers.insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(wire::PROTOCOL));
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER).max_frame_size(None);
     in_time(async {
-        let stream = endpoint.dial().await?;
+        let bytes = Arc::<AtomicUsize>::default();
+        let counted = bytes.clone();
+        let count = move |read: &[u8]| _ = counted.fetch_add(read.len(), Relaxed);
+        let stream = InspectReader::new(endpoint.dial().await?, Box::new(count) as _);
         let handshake = tokio_tungstenite::client_async_with_config(request, stream, Some(config));
         let (sink, stream) = handshake.await.map_err(failure)?.0.split();
-        let mut receiver = Receiver { stream };
+        let mut receiver = Receiver { stream, bytes };
         let hello = match receiver.next().await?.answers().next().transpose()? {
             Some((_, Answer::Hello(hello))) => hello,
             _ => return Err(Error::protocol("no greeting")),
@@ -78,7 +86,7 @@ async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, H
 }
 
 pub struct Sender {
-    sink: SplitSink<WebSocketStream<Stream>, Message>,
+    sink: SplitSink<Socket, Message>,
     full: VecDeque<Vec<u8>>,
     frame: Vec<u8>,
 }
@@ -120,7 +128,9 @@ impl Sender {
 }
 
 pub struct Receiver {
-    stream: SplitStream<WebSocketStream<Stream>>,
+    stream: SplitStream<Socket>,
+    /// All that have come, also of a batch that is not yet whole.
+    pub(crate) bytes: Arc<AtomicUsize>,
 }
 
 impl Receiver {

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -21,6 +23,8 @@ const MAX_UNREAD: usize = 1024;
 const QUIET: Duration = Duration::from_secs(2);
 /// With none in this time it counts as silent, though the connection is kept.
 const OVERDUE: Duration = Duration::from_secs(3);
+/// More bytes than this in that time are no mere signs of life: a slow line is bringing a long answer.
+const TRICKLE: usize = 2 << 10;
 
 pub enum Reply {
     Published(Receipt),
@@ -40,6 +44,7 @@ struct Shared {
     outbox: mpsc::UnboundedSender<Vec<u8>>,
     state: Mutex<State>,
     clock: Arc<Clock>,
+    received: Arc<AtomicUsize>,
     ping: Notify,
     is_silent: watch::Sender<bool>,
 }
@@ -58,7 +63,8 @@ impl Link {
         clock.set(hello.now, Some(asked));
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
         let (ping, is_silent) = Default::default();
-        let shared = Arc::new(Shared { outbox, state: Mutex::new(state), clock, ping, is_silent });
+        let (state, received) = (Mutex::new(state), receiver.bytes.clone());
+        let shared = Arc::new(Shared { outbox, state, clock, received, ping, is_silent });
         // The first greeting also waited for the connection to be made.
         shared.ping.notify_one();
         let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
@@ -86,10 +92,11 @@ impl Link {
         // A resume may wait for many others. If the node is dead, the link's own silence shows it.
         let is_resume = matches!(request, Request::Subscribe { after: Some(_), .. });
         let patience = if is_resume { Duration::MAX } else { PATIENCE };
-        let Ok(first) = timeout(patience, exchange.next()).await else {
+        let shared = exchange.link.shared.clone();
+        let Some(first) = shared.within(patience, exchange.next()).await else {
             let error = Error::connection("no answer in time");
             exchange.link.task.abort();
-            exchange.link.shared.fail(error.clone());
+            shared.fail(error.clone());
             return Err(error);
         };
         Ok((first?, exchange))
@@ -148,6 +155,19 @@ impl Shared {
         let _ = self.outbox.send(item);
     }
 
+    /// Waits for `work` with so much `patience`, and then for as long as the line is busy.
+    async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let (mut work, mut wait, mut before) = (pin!(work), patience - OVERDUE, None);
+        loop {
+            let done = timeout(wait, &mut work).await.ok();
+            let received = self.received.load(Relaxed);
+            if done.is_some() || before.is_some_and(|it| received.wrapping_sub(it) <= TRICKLE) {
+                return done;
+            }
+            (wait, before) = (OVERDUE, Some(received));
+        }
+    }
+
     fn fail(&self, error: Error) {
         let mut state = self.state();
         state.failure.get_or_insert(error);
@@ -182,8 +202,8 @@ impl Shared {
     async fn read(&self, receiver: &mut Receiver) -> Result<Infallible, Error> {
         let mut verified = Vec::new();
         loop {
-            let batch = timeout(HEARTBEAT + PATIENCE, self.listen(receiver)).await;
-            let batch = batch.map_err(|_| Error::connection("the node has fallen silent"))??;
+            let batch = self.within(HEARTBEAT + PATIENCE, self.listen(receiver)).await;
+            let batch = batch.ok_or_else(|| Error::connection("the node has fallen silent"))??;
             batch.answers().try_for_each(|item| self.dispatch(item?, &mut verified))?;
             // Lets subscribers on this thread read before more is heaped on them.
             tokio::task::yield_now().await;

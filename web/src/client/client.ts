@@ -1,5 +1,5 @@
 import { isRefusal, isTemporary, LedgerpostError, refused, type Refusal } from "./error.ts";
-import { call, toBase64 } from "./http.ts";
+import { ANSWER_TIMEOUT_MS, call, toBase64 } from "./http.ts";
 import { Link, type OnTrouble } from "./link.ts";
 import { Outbox, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
@@ -78,7 +78,26 @@ export class Client {
     { patienceMs, ...query }: PageQuery & { patienceMs?: number } = {},
   ): Promise<Page> {
     const request = () => ({ type: "history", topic, ...query });
-    return this.retry(() => this.link.attempt(request), patienceMs);
+    let isSlow = false;
+    return this.retry(() => {
+      const [asked, wasSlow] = [performance.now(), isSlow];
+      const page = wasSlow ? this.fetchPage(topic, query) : this.link.attempt<Page>(request);
+      return page.finally(() => {
+        const hasRunOut = performance.now() - asked > 0.9 * ANSWER_TIMEOUT_MS;
+        // No path can name the topics `.` and `..`.
+        isSlow = hasRunOut && !wasSlow && !/^\.\.?$/.test(topic);
+      });
+    }, patienceMs);
+  }
+
+  /** A WebSocket shows nothing of a page until all has come, so a slow line looks dead there. */
+  private async fetchPage(topic: string, query: PageQuery): Promise<Page> {
+    const given = Object.entries(query).filter(([, value]) => value != null);
+    const search = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
+    const path = `topics/${encodeURIComponent(topic.toWellFormed())}/messages?${search}`;
+    const page = await call<Page>(this.link.endpoint, path);
+    for (const message of page.messages) this.link.clock.observe(message);
+    return page;
   }
 
   /**

@@ -37,16 +37,31 @@ export function locate(endpoint: Endpoint, path: string): URL {
   return new URL(url);
 }
 
-/** A `GET`, or with a `question` a `POST`. */
+/** A `GET`, or with a `question` a `POST`. Its answer may take any time, while it keeps coming. */
 export async function call<T>(endpoint: Endpoint, path: string, question?: object): Promise<T> {
   checkToken(endpoint.token);
+  const abort = new AbortController();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const expectMore = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => abort.abort(), ANSWER_TIMEOUT_MS);
+  };
+  expectMore();
   const [ok, body] = await fetch(locate(endpoint, path), {
     ...(question && { method: "POST", body: stringify(question) }),
     headers: { authorization: `Bearer ${endpoint.token}` },
-    signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
+    signal: abort.signal,
   })
-    .then(async (response) => [response.ok, (await response.json()) as unknown] as const)
-    .catch(() => Promise.reject(disconnected()));
+    .then(async (response) => [response.ok, await readJson(response, expectMore)] as const)
+    .catch(() => Promise.reject(disconnected()))
+    .finally(() => clearTimeout(timer));
   if (!ok) throw isRefusal(body) ? refused(body) : disconnected();
   return body as T;
+}
+
+async function readJson({ body }: Response, onBytes: () => void): Promise<unknown> {
+  const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  for (let part; (part = await reader?.read()) && !part.done; onBytes()) text += part.value;
+  return JSON.parse(text);
 }
