@@ -304,7 +304,13 @@ impl Session {
                     return None;
                 }
                 Found::InVain => return None,
-                Found::Soon => return Some((Stage::Expecting, 0)),
+                Found::Soon { has_begun } => {
+                    if has_begun && !*is_announced {
+                        let cursor = resuming.seeker.cursor.clone();
+                        self.announce(number, &cursor);
+                    }
+                    return Some((Stage::Expecting, 0));
+                }
                 // Its own stream brings the same.
                 Found::Tail { joined: None, .. } if resuming.seeker.is_level => return None,
                 Found::Tail { replay, joined, sharers, pages } => (replay, joined, sharers, pages),

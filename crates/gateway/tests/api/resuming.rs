@@ -236,3 +236,17 @@ async fn one_who_joins_a_shared_stream_gets_the_retry_of_a_failed_publish_that_i
 async fn one_who_resumes_into_a_shared_stream_gets_the_retry_of_a_failed_publish_it_never_read() {
     assert!(hears_a_retry(true, true).await, "the retry is skipped");
 }
+
+#[tokio::test]
+async fn a_resume_is_answered_after_its_first_page_though_the_next_is_slow() {
+    let node = Node::start();
+    let after = newest(&node, "a").await;
+    publish(&node, 0..201).await;
+    let mut socket = Socket::open(&node, "ledgerpost.v1.json").await;
+    assert_eq!(socket.next().await["type"], "hello");
+    node.core().pages = 0;
+    node.core().last_answered_page = Some(1);
+    let request = json!({"type": "subscribe", "tag": 1, "topic": "a", "after": after});
+    let answer = socket.ask(request).await;
+    assert_eq!(answer["type"], "subscribed", "{answer}");
+}

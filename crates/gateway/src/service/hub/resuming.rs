@@ -1,7 +1,7 @@
 //! Finds a shared stream for a subscriber who brings a cursor, or starts one from there.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use base::Topic;
 use client::{Code, Refusal};
@@ -19,6 +19,8 @@ use crate::service::subscriptions::{BACKLOG_PAGE, NARROW_PAGES};
 /// that many share, and a few users never get a feed each.
 const MISSES_A_FEED: usize = 16;
 const MAX_FEEDS: usize = 16;
+/// A lone reader is given what has been read by then.
+const SLOW: Duration = Duration::from_secs(2);
 
 /// A resumed subscription that listens to no feed yet.
 pub struct Seeker {
@@ -40,7 +42,10 @@ pub enum Found {
     /// The same, though it has waited for a whole read already.
     InVain,
     /// Its backlog is being read, and its mailbox will be told when to ask again.
-    Soon,
+    Soon {
+        /// A first page has been read.
+        has_begun: bool,
+    },
     Tail {
         replay: Box<Replay>,
         /// The feed that it now listens to, if the replay brings it level with that.
@@ -58,6 +63,7 @@ pub struct Backlog {
     starter: (Call, Arc<User>),
     after: Cursor,
     pages: u32,
+    began: Instant,
     /// That of its last page. It reads on only while the tails' own memory has room for the earlier
     /// ones, so it holds none of its user's while it waits for more.
     memory: Option<Lease>,
@@ -113,8 +119,13 @@ impl Hub {
     ) -> u64 {
         let (number, feed) = state.add(topic, Source::Reading, &self.tails);
         feed.tail.push(now, Cause::Brought, after.clone());
-        feed.backlog =
-            Some(Box::new(Backlog { starter, after: after.clone(), pages: 0, memory: None }));
+        feed.backlog = Some(Box::new(Backlog {
+            starter,
+            after: after.clone(),
+            pages: 0,
+            began: now,
+            memory: None,
+        }));
         let resume = Command::Resume { topic: topic.clone(), after };
         self.read_on(number, feed, Some(resume.into()));
         number
@@ -145,8 +156,13 @@ impl Hub {
             feed.tail.spoil();
         }
         // A lone reader is better off with wide pages of its own.
-        let is_worth_it = backlog.pages < NARROW_PAGES || feed.waiting.len() > 1;
+        let is_slow = now - backlog.began > SLOW;
+        let is_worth_it = backlog.pages < NARROW_PAGES && !is_slow || feed.waiting.len() > 1;
         if is_sound && page.more && is_worth_it && !feed.tail.is_full() {
+            // They are owed an answer, and further pages could outlast its time.
+            if backlog.pages == 1 {
+                feed.call_waiting();
+            }
             return self.read_on(number, feed, None);
         }
         backlog.memory = is_sound.then_some(memory);
@@ -179,8 +195,9 @@ impl State {
         self.topics.get(&topic.id())?.feeds.iter().find_map(|number| {
             let feed = &self.feeds[number];
             let at = feed.tail.find(after)?;
+            let has_waited_elsewhere = seeker.has_waited && seeker.waits_at != Some(*number);
             let is_of_use = match feed.source {
-                Source::Reading if seeker.has_waited && !seeker.is_level => false,
+                Source::Reading if has_waited_elsewhere && !seeker.is_level => false,
                 Source::Stopped => !seeker.is_level && feed.tail.has_messages_after(at),
                 _ => feed.can_be_joined() && feed.interruption.is_none(),
             };
@@ -226,7 +243,7 @@ impl Feed {
         seeker.waits_at = (!joins).then_some(number);
         let Some(replay) = replay else {
             (seeker.has_waited, seeker.may_start) = (true, false);
-            return Found::Soon;
+            return Found::Soon { has_begun: self.backlog.as_ref().is_some_and(|it| it.pages > 1) };
         };
         let has_paid = self.backlog.as_ref().is_some_and(|it| it.starter.0 == call);
         Found::Tail {
