@@ -1,5 +1,7 @@
 //! The errands that are under way: their gates, their timers, and who waits for each.
 
+mod bulk;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use base::{COPIES, GROUP, Instant, Map, Refusal};
 use ledger::Lane;
 use membership::View;
 
+use self::bulk::{Bulk, LARGE, Share};
 use super::Context;
 use super::bars::Bars;
 use super::errand::{Errand, FOURTH_PATIENCE, Next, Task};
@@ -15,6 +18,7 @@ use super::quorum::Whom;
 use crate::api::DEADLINE;
 use crate::timers::Timers;
 use crate::transfer::{Kind, Outcome, Over, Ticket};
+use crate::wire::frame::Work;
 
 /// Bounds the work of a node whose keepers cannot be reached.
 const MAX_ERRANDS: usize = 1 << 16;
@@ -30,6 +34,8 @@ pub struct Errands<P> {
     timers: Timers<u64>,
     /// One for each [`Kind`] of work.
     gates: [Gate; 4],
+    /// Large publishes pass this before their gate.
+    bulk: Bulk,
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
     outages: Map<Need, Instant>,
     bars: Bars,
@@ -47,6 +53,7 @@ struct Entry<P> {
     purpose: P,
     errand: Errand,
     stage: Stage,
+    share: Option<Share>,
     /// When its wait in line began to count.
     since: Instant,
     wake: Instant,
@@ -75,31 +82,44 @@ impl<P> Errands<P> {
     pub fn new(life: u32) -> Self {
         let nonce = u64::from(life) << 32;
         let (table, numbers, timers, outages, bars, ended, unsure) = Default::default();
-        let gates = std::array::from_fn(|_| Gate::new());
-        Self { table, numbers, nonce, timers, gates, outages, bars, ended, unsure }
+        let (gates, bulk) = (std::array::from_fn(|_| Gate::new()), Bulk::new());
+        Self { table, numbers, nonce, timers, gates, bulk, outages, bars, ended, unsure }
     }
 
     pub fn start(&mut self, cx: &mut Context, purpose: P, task: Task) {
         self.numbers += 1;
         let (now, number) = (cx.net.now, self.numbers);
-        let turn = match task.gated {
-            _ if self.table.len() >= MAX_ERRANDS => Turn::Refuse,
-            true => self.gates[gate_of(task.kind())].enter(now, number),
-            false => Turn::Pass,
-        };
-        let stage = match turn {
-            Turn::Wait => Stage::InLine,
-            Turn::Pass if task.gated => Stage::Counted,
-            _ => Stage::Free,
-        };
-        let (full, errand, wake) = (task.kind().backlogged(), Errand::new(task), Instant::MAX);
-        let entry = Entry { purpose, errand, stage, since: now, wake, is_spent: false };
+        let bytes = if let Work::Store(bundle) = &task.work { bundle.bytes() } else { 0 };
+        let (kind, gated, is_full) = (task.kind(), task.gated, self.table.len() >= MAX_ERRANDS);
+        let stage = if gated { Stage::InLine } else { Stage::Free };
+        let (errand, share, wake) = (Errand::new(task), None, Instant::MAX);
+        let entry = Entry { purpose, errand, stage, share, since: now, wake, is_spent: false };
         self.table.insert(number, Box::new(entry));
-        match turn {
-            Turn::Pass => self.attempt(cx, number),
-            Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
-            Turn::Refuse => self.go(cx, number, Next::End(Err(full))),
+        if is_full {
+            return self.go(cx, number, Next::End(Err(kind.backlogged())));
+        } else if !gated {
+            return self.attempt(cx, number);
+        } else if bytes >= LARGE {
+            match self.bulk.enter(number, bytes, kind.lane) {
+                None => return self.go(cx, number, Next::Retry(now + PATIENCE)),
+                share => self.table[&number].share = share,
+            }
         }
+        self.enter_gate(cx, number);
+    }
+
+    fn enter_gate(&mut self, cx: &mut Context, number: u64) {
+        let (now, kind) = (cx.net.now, self.table[&number].errand.task.kind());
+        match self.gates[gate_of(kind)].enter(now, number) {
+            Turn::Pass => self.pass(cx, number),
+            Turn::Wait => self.go(cx, number, Next::Retry(now + PATIENCE)),
+            Turn::Refuse => self.go(cx, number, Next::End(Err(kind.backlogged()))),
+        }
+    }
+
+    fn pass(&mut self, cx: &mut Context, number: u64) {
+        self.table[&number].stage = Stage::Counted;
+        self.attempt(cx, number);
     }
 
     pub fn handle_outcome(&mut self, cx: &mut Context, ticket: Ticket, outcome: Outcome) {
@@ -132,6 +152,11 @@ impl<P> Errands<P> {
                     gate.leave();
                 }
                 let next = errand.on_over(cx, over, strained);
+                let is_off_line =
+                    over.stalled || over.late == 0 && !errand.quorum.may_be_completed();
+                if let Some(share) = entry.share.take_if(|_| is_off_line) {
+                    self.bulk.leave(share, None);
+                }
                 self.unsure.extend(errand.awaits_fourth().then_some(ticket.errand));
                 // A known outage gets a try and a detour, and its users then hear of it at once.
                 // So does a read that leaves a keeper out, since it can go back to that one.
@@ -213,6 +238,11 @@ impl<P> Errands<P> {
     /// Starts an errand that waits at a gate with room. Returns whether there was one.
     pub fn start_waiting(&mut self, cx: &mut Context) -> bool {
         let in_line = |number| self.table.get(&number).is_some_and(|it| it.stage == Stage::InLine);
+        if let Some((number, share)) = self.bulk.next(in_line) {
+            self.table[&number].share = Some(share);
+            self.enter_gate(cx, number);
+            return true;
+        }
         let Some(number) = self.gates.iter_mut().find_map(|gate| gate.next(cx.net.now, in_line))
         else {
             let is_set = |(at, number)| self.table.get(&number).is_some_and(|it| it.wake == at);
@@ -221,8 +251,7 @@ impl<P> Errands<P> {
             }
             return false;
         };
-        self.table[&number].stage = Stage::Counted;
-        self.attempt(cx, number);
+        self.pass(cx, number);
         true
     }
 
@@ -273,8 +302,12 @@ impl<P> Errands<P> {
     }
 
     fn end(&mut self, cx: &Context, number: u64, mut result: Result<(), Refusal>) {
-        let entry = self.table.swap_remove(&number).expect("it is under way");
+        let mut entry = self.table.swap_remove(&number).expect("it is under way");
         let (now, errand) = (cx.net.now, &entry.errand);
+        if let Some(share) = entry.share.take() {
+            let is_timed = result.is_ok() || errand.is_unanswered();
+            self.bulk.leave(share, is_timed.then(|| now - errand.started));
+        }
         // Under overload such a node is served last, so even its refusals may not come in time.
         let unheard = result.is_err_and(|it| it.is_for_load() || errand.is_unanswered());
         if let Some(debt) = cx.transfer.debt(&cx.net).filter(|_| unheard) {

@@ -7,6 +7,7 @@ mod merge;
 mod opening;
 mod outset;
 mod paging;
+mod portion;
 mod rounds;
 mod wide;
 
@@ -24,6 +25,7 @@ use self::opening::Openings;
 pub use self::outset::Outset;
 pub use self::paging::Paging;
 use self::paging::{MAX_ROUNDS, Step, Waiting};
+use self::portion::Portion;
 use self::rounds::lone_renewal;
 use self::wide::Wide;
 pub use self::wide::{Answer, Cut};
@@ -40,6 +42,8 @@ use crate::wire::frame::{Finding, Found, MAX_ANSWER, MAX_CACHED, Print, Question
 const PARTIAL_PATIENCE: Duration = Duration::from_secs(2);
 /// The least that a page [waits](History::brief_patience) for a keeper that it could do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a stream waits for the least [portion](portion).
+const SLOW_LINE_PATIENCE: Duration = Duration::from_millis(4500);
 /// How far each round moves the usual time of one towards its own, which makes that a median.
 const ROUND_STEP: Duration = Duration::from_millis(25);
 /// A lap is [young](is_lap_young) for so many seconds.
@@ -121,12 +125,14 @@ pub struct History {
     wides: Slots<Wide>,
     actions: VecDeque<Action>,
     usual_round: Duration,
+    portion: Portion,
 }
 
 impl History {
     pub fn new(rng: fastrand::Rng) -> Self {
         let (cache, openings, wides, actions) = Default::default();
-        Self { rng, usual_round: BRIEF_PATIENCE / 4, cache, openings, wides, actions }
+        let (usual_round, portion) = (BRIEF_PATIENCE / 4, Portion::FULL);
+        Self { rng, usual_round, portion, cache, openings, wides, actions }
     }
 
     /// Starts reading a page of up to so many messages and bytes. A stream's is read from the
@@ -180,6 +186,7 @@ impl History {
         );
         (paging.at, paging.current, paging.complete) = (place, true, cut.is_sure);
         (paging.budget, paging.listing) = (cut.budget, cut.listing);
+        paging.abreast = cut.abreast;
         paging.deadline = paging.deadline.min(cut.deadline);
         self.take_step(at, paging, Step::Scan);
     }
@@ -257,6 +264,11 @@ impl History {
             {
                 at.now.instant + self.brief_patience()
             }
+            (Whom::Exactly(_), Reader::Stretch { .. } | Reader::Sweep { large: true, .. })
+                if self.portion.is_least() =>
+            {
+                at.now.instant + SLOW_LINE_PATIENCE
+            }
             (Whom::Exactly(_) | Whom::Without(_), _) | (_, Reader::User { partial: true, .. }) => {
                 at.now.instant + PARTIAL_PATIENCE
             }
@@ -266,11 +278,16 @@ impl History {
         let thrifty = paging.thrifty && matches!(question, Question::Scan { bare: false, .. });
         let only = thrifty.then(|| ShortId::from(&at.id));
         let have = paging.cached.iter().filter(|_| thrifty).map(|it| Print::of(it.key)).collect();
+        let has_records =
+            matches!(question, Question::Scan { bare: false, .. } | Question::Fetch(_));
+        let most = if has_records { self.portion.bytes() } else { usize::MAX };
+        let max_bytes = paging.budget.min(most);
+        paging.asked_bytes = usize::from(has_records) * max_bytes * paging.abreast;
         let read = Read {
             origin: at.id,
             topic: paging.topic.id(),
             question,
-            max_bytes: paging.budget as u32,
+            max_bytes: max_bytes as u32,
             only,
             have,
             rest: <_>::default(),
@@ -319,8 +336,10 @@ impl History {
         result: Result<(), Refusal>,
         given: Recall,
     ) {
+        let (usual, took) = (self.usual_round, at.now.instant - paging.asked);
+        let time = (took, self.brief_patience());
+        self.portion.on_round(paging.asked_bytes, time, findings.iter().map(|it| &it.1));
         if result.is_ok() {
-            let (usual, took) = (self.usual_round, at.now.instant - paging.asked);
             self.usual_round = took.clamp(usual.saturating_sub(ROUND_STEP), usual + ROUND_STEP);
         }
         if let Err(step) = paging.restore_known(&mut findings) {

@@ -35,6 +35,9 @@ pub struct Paging {
     pub(super) deadline: Instant,
     /// When its latest round began.
     pub(super) asked: Instant,
+    /// The stretches that are read at the same time, itself included, and the bytes of records that they asked for.
+    pub(super) abreast: usize,
+    pub(super) asked_bytes: usize,
     /// What the reader has had.
     pub(super) from: Cursor,
     /// The cursor's key, and how far its lap had come, when the page was asked for.
@@ -156,6 +159,8 @@ impl Paging {
             wide,
             deadline: now + DEADLINE,
             asked: now,
+            abreast: 1,
+            asked_bytes: 0,
             from,
             began,
             at,

@@ -13,8 +13,6 @@ use crate::wire::cursor::Frontier;
 use crate::wire::frame::{MAX_ANSWER, Read};
 
 const MAX_STRETCHES: usize = MAX_WIDE_PAGE / MAX_PAGE - 1;
-/// What all the stretches of one page may reserve.
-const MAX_BYTES: usize = 4 << 20;
 /// The share of a stretch that is expected to be new. The rest allows for uneven traffic.
 const STRIDE: f64 = 0.8;
 
@@ -39,6 +37,8 @@ pub struct Cut {
     pub is_sure: bool,
     pub limit: usize,
     pub budget: usize,
+    /// How many stretches are read at once.
+    pub(super) abreast: usize,
     /// The reader has had most of it, so each stretch first lists this many keys.
     pub listing: Option<usize>,
     /// When the page that it extends must be answered.
@@ -55,7 +55,7 @@ impl Cut {
         let budget = if mostly_had { MAX_ANSWER } else { limit * usual * 5 / 4 };
         let budget = budget.clamp(MAX_RECORD, MAX_ANSWER);
         let stride = spacing.mul_f64(STRIDE * (listing.unwrap_or(limit) - 1) as f64);
-        Self { stride, is_sure: true, limit, budget, listing, deadline: Instant::MAX }
+        Self { stride, is_sure: true, limit, budget, abreast: 1, listing, deadline: Instant::MAX }
     }
 }
 
@@ -77,10 +77,15 @@ impl History {
         let marks = if goes_on { marks.iter().collect() } else { marks.clone() };
         let starts = (1..).map(|n| Key::first_at(at.sent_at + stride.saturating_mul(n)));
         let starts = starts.take_while(|key| at < *key && key.sent_at < outlook.now.wall);
-        let most = if outlook.strained { 1 } else { MAX_STRETCHES.min(MAX_BYTES / budget) };
+        let most = if outlook.strained {
+            1
+        } else {
+            (self.portion.bytes() / budget).clamp(1, MAX_STRETCHES)
+        };
         let starts: Vec<_> = std::iter::once(at).chain(starts).take(most).collect();
         let stretches = starts.iter().map(|&from| (from, Err(Refusal::Unreachable))).collect();
         let unanswered = starts.len();
+        let cut = Cut { abreast: unanswered, ..cut };
         let wide = self.wides.push(Wide { reader, page, stretches, unanswered, current });
         for (place, through) in starts.into_iter().enumerate() {
             let from = (had.clone(), Frontier { through, marks: marks.clone() });
