@@ -1,6 +1,6 @@
 # An overload that feeds itself
 
-**Problem.** [The aged load](many-light-origins.md#the-aged-load) at 175 µs ended with deliveries that had not come. Were they late or lost, and what kept the network busy without a load? **It is not mended.**
+**Problem.** [The aged load](many-light-origins.md#the-aged-load) at 175 µs ended with deliveries that had not come. Were they late or lost, and what kept the network busy without a load? **This try did not mend it.** [A later one did](mending-keeps-to-a-pace.md).
 
 ## The runs
 

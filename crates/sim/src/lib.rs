@@ -30,6 +30,7 @@ mod user;
 pub mod workload;
 mod world;
 
+pub use fleet::Fleet;
 pub use founding::Role;
 pub use host::{Build, EPOCH, Heard, SHARED, adversary, honest};
 pub use liar::Lie;

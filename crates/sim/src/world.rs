@@ -80,7 +80,7 @@ pub struct World {
     /// Replies that the script has not taken, oldest first.
     pub(crate) heard: Vec<Heard>,
     pub(crate) calls: u64,
-    pub(crate) fleet: Option<Fleet>,
+    pub fleet: Option<Fleet>,
     mailboxes: Vec<Mailbox>,
     now: Instant,
 }

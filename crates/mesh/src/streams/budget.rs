@@ -4,10 +4,13 @@
 //! most likely short of CPU, and so are those that would take its work. See
 //! `journal/streams-and-lateness.md`.
 
+mod pace;
+
 use std::time::Duration;
 
 use base::{Bucket, Budget, Rate};
 
+use self::pace::Pace;
 use super::host::Cx;
 use crate::link::Family;
 use crate::machine::LinkId;
@@ -27,19 +30,34 @@ const IDLE: Rate = Rate::new(4.0, 16.0);
 const BUSY_MEMORY: f64 = 20.0;
 /// How long a busy node waits for a message that it knows of.
 const BUSY_PATIENCE: Duration = Duration::from_secs(8);
+/// Starts that a user or a message waits for. Only refusals for load slow them.
+const URGENT: Pace = Pace::new(1.0, f64::INFINITY, 32.0);
+/// Those of streams that are not known to have missed anything, or keep failing. A turn starts several.
+const QUIET: Pace = Pace::new(1.0 / 16.0, 4.0, 2.0);
+/// The same for sweeps.
+const SWEEPS: Pace = Pace::new(1.0 / 16.0, 32.0, 2.0);
+/// The usual slowness from which those go slower, and from which the node counts as strained.
+const CROWDED: Duration = Duration::from_millis(150);
+const BEHIND: Duration = Duration::from_millis(300);
 
 pub struct Budgets {
     pub moves: Budget<Family>,
     slow_moves: Budget<Family>,
     checks: Budget<Family>,
     pub busy_checks: Budget<Family>,
+    pub urgent: Pace,
+    pub quiet: Pace,
+    pub sweeps: Pace,
+    pub is_behind: bool,
     load: Bucket,
 }
 
 impl Default for Budgets {
     fn default() -> Self {
         let (moves, slow_moves, checks, busy_checks) = (MOVES, SLOW_MOVES, CHECKS, BUSY_CHECKS);
-        Self { moves, slow_moves, checks, busy_checks, load: Bucket::default() }
+        let (urgent, quiet, sweeps) = (URGENT, QUIET, SWEEPS);
+        let (is_behind, load) = Default::default();
+        Self { moves, slow_moves, checks, busy_checks, urgent, quiet, sweeps, is_behind, load }
     }
 }
 
@@ -53,12 +71,27 @@ impl Cx<'_> {
 
     /// The same for reading history past it.
     pub fn may_check(&mut self, link: LinkId) -> bool {
+        let is_strained = self.is_strained();
         let checks = if self.is_calm(link) {
             &mut self.budgets.checks
         } else {
             &mut self.budgets.busy_checks
         };
-        !self.host.is_strained() && checks.spend(self.now, self.host.family(link))
+        !is_strained && checks.spend(self.now, self.host.family(link))
+    }
+
+    /// A node with few requests of its own learns of an overload only from its links.
+    pub fn is_strained(&self) -> bool {
+        self.host.is_strained() || self.budgets.is_behind
+    }
+
+    /// Call twice a second, with whether most starts have been refused for load since.
+    pub fn set_paces(&mut self, is_shed: bool) {
+        let slowness = self.host.usual_slowness();
+        self.budgets.is_behind = slowness > BEHIND;
+        self.budgets.sweeps.tick(is_shed || slowness > CROWDED);
+        self.budgets.urgent.tick(is_shed);
+        self.budgets.quiet.tick(is_shed || slowness > CROWDED);
     }
 
     fn is_calm(&self, link: LinkId) -> bool {
@@ -66,7 +99,7 @@ impl Cx<'_> {
     }
 
     fn is_slow(&self, link: LinkId) -> bool {
-        self.host.is_strained() || self.host.slowness(link) > SLOW
+        self.is_strained() || self.host.slowness(link) > SLOW
     }
 
     pub fn is_idle(&self) -> bool {

@@ -62,7 +62,8 @@ impl Lookout {
     /// Tells the watchers of `store`. Returns whether this was news.
     fn pass_on(&mut self, cx: &mut Cx, store: NodeId) -> bool {
         self.heard.retain(|_, at| cx.now - *at < MEMORY);
-        if self.heard.contains_key(&store) {
+        // Where all are late, most such word is false, and the tries would swamp a store that is only slow.
+        if self.heard.contains_key(&store) || cx.budgets.is_behind {
             return false;
         }
         self.heard.insert(store, cx.now);

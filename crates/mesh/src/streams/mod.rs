@@ -223,7 +223,9 @@ impl Streams {
         let cx = &mut self.shared.cx(host);
         if cx.may_move(link) {
             cx.host.peer(link).into_iter().for_each(|peer| self.lookout.on_dead(cx, peer));
-            self.handle_distrust(host, link);
+            if cx.out.has_sources(link) {
+                self.channels.leave_stalled(cx, link);
+            }
         }
     }
 
@@ -251,7 +253,7 @@ impl Streams {
         }
         self.lookout.on_link_down(link);
         // A busy machine reports no stall before a link ends.
-        if was_fed && !cx.host.is_strained() {
+        if was_fed && !cx.is_strained() {
             self.lookout.on_dead(cx, old.peer);
         }
         self.tips.on_link_down(cx.now, link);
@@ -329,6 +331,7 @@ impl Streams {
                     self.tips.follow(cx, topic, None);
                     self.channels.unfollow(cx, topic)
                 }
+                Wish::Hurry(topic) => self.channels.hurry(topic),
                 Wish::Doubt(topic) => self.channels.doubt(cx, topic),
                 Wish::Probe(topic) => self.channels.probe(cx, topic, channel::SUSPECTS_PAUSE),
             }

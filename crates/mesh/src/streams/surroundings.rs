@@ -1,8 +1,9 @@
 //! The [`Host`] of a real node, made of the parts below the streams.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use base::{Identity, NodeId, Now, Refusal, TopicId};
+use base::{Identity, NodeId, Now, Refusal, Set, TopicId};
 use ledger::{Lane, Price};
 use membership::{Group, View};
 
@@ -16,6 +17,8 @@ use crate::transfer::{Net, Transfer};
 /// A delivery bears this many times the queue that a request does. Shedding one ends its stream,
 /// and reading the gap from history costs far more than delivering would have.
 const DELIVERY_PATIENCE: u32 = 10;
+/// Most links are too quiet to know their slowness, so only so many have a say in the usual one.
+const VOICES: usize = 5;
 
 pub struct Surroundings<'a> {
     pub now: Now,
@@ -73,6 +76,18 @@ impl Host for Surroundings<'_> {
 
     fn slowness(&self, link: LinkId) -> Duration {
         self.transfer.slowness(self.now.instant, link)
+    }
+
+    fn usual_slowness(&self) -> Duration {
+        let mut links: Vec<_> = self.net.links.iter().filter(|it| it.1.member).collect();
+        links.sort_unstable_by_key(|(id, it)| Reverse((it.last_heard, *id)));
+        // A peer can seem as slow as it likes, so a family among others has one voice.
+        let is_alone = links.iter().all(|it| it.1.family() == links[0].1.family());
+        let mut families = Set::default();
+        let voices = links.iter().filter(|it| is_alone || families.insert(it.1.family()));
+        let mut all: Vec<_> = voices.take(VOICES).map(|it| self.slowness(it.0)).collect();
+        all.sort_unstable();
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {

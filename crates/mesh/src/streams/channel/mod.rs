@@ -73,9 +73,7 @@ impl Channels {
     ) -> Result<Option<Filled>, Refusal> {
         let has_room = cx.host.room().has_channel_for_users(self.channels.len());
         let (channel, agenda) = self.open(cx.now, topic, MAX_RELAYS + 1, has_room)?;
-        if channel.branch.is_unused() || channel.search.is_queued() {
-            channel.seek(agenda, true);
-        }
+        channel.hurry(agenda);
         channel.branch.is_followed = true;
         channel.branch.adopt(&after);
         Ok(channel.start_for_followers(cx, agenda, after.as_deref()))
@@ -214,6 +212,11 @@ impl Channels {
         self.with(cx, topic, |cx, channel, agenda| channel.doubt(cx, agenda));
     }
 
+    /// A message or a user waits for the channel, so it must not stay in line with the quiet ones.
+    pub fn hurry(&mut self, topic: TopicId) {
+        self.channels.get_mut(&topic).into_iter().for_each(|it| it.hurry(&mut self.agenda));
+    }
+
     /// Tries every link up to the root, as each node passes the poll on. One that leads to a dead
     /// node then ends. Does nothing within `pause` of the last message or probe.
     pub fn probe(&mut self, cx: &mut Cx, topic: TopicId, pause: Duration) {
@@ -237,6 +240,19 @@ impl Channels {
         });
     }
 
+    /// The same for a source that may only be slow. Quiet channels that would have to wait for another
+    /// stay with it, until its link ends.
+    pub fn leave_stalled(&mut self, cx: &mut Cx, link: LinkId) {
+        let mut turns = 0..self.agenda.quiet_turns(cx);
+        self.for_each(cx, |cx, channel, agenda| {
+            if channel.source(link).is_some()
+                && (channel.is_needed(cx.now) || turns.next().is_some())
+            {
+                channel.lose(cx, agenda, link, Refusal::Unreachable);
+            }
+        });
+    }
+
     pub fn drop_sinks_of(&mut self, cx: &mut Cx, link: LinkId) {
         self.for_each(cx, |cx, channel, _| _ = channel.branch.retire(cx, link, u64::MAX));
     }
@@ -254,7 +270,7 @@ impl Channels {
 
     /// Lets the next channel that waits for the budget ask for a source. Returns whether one did.
     pub fn step(&mut self, cx: &mut Cx) -> bool {
-        let Some(topic) = self.agenda.next_turn() else { return false };
+        let Some(topic) = self.agenda.next_turn(cx) else { return false };
         self.with(cx, topic, |cx, channel, agenda| channel.take_turn(cx, agenda));
         true
     }
@@ -282,6 +298,7 @@ impl Channels {
         if self.agenda.take_recovery(cx.now) {
             self.channels.values_mut().for_each(|it| it.end_pause(cx.now, &mut self.agenda));
         }
+        self.agenda.set_paces(cx);
         self.agenda.shrink();
     }
 
@@ -305,7 +322,7 @@ impl Channels {
         Ok((channel, &mut self.agenda))
     }
 
-    fn for_each(&mut self, cx: &mut Cx, work: impl Fn(&mut Cx, &mut Channel, &mut Agenda)) {
+    fn for_each(&mut self, cx: &mut Cx, mut work: impl FnMut(&mut Cx, &mut Channel, &mut Agenda)) {
         self.channels.retain(|_, channel| {
             work(cx, channel, &mut self.agenda);
             !channel.close_if_unused(cx, &mut self.agenda)

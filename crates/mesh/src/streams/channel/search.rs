@@ -12,12 +12,15 @@ use super::choice::Choice;
 use super::{Channel, News};
 use crate::link::LOCAL;
 use crate::machine::LinkId;
+use crate::streams::HELD_UP;
 use crate::streams::host::Cx;
 use crate::timers::Timers;
 use crate::wire::frame::Upstream;
 
 /// Channels that may wait for an answer at one time. A lost neighbour can move a million.
 const BUDGET: usize = 1024;
+/// Quiet channels that ask in one turn. Most have lost the same link, and their frames then share packets.
+const COMPANY: usize = 16;
 /// How long each node on the way may take to start a stream.
 const START_PATIENCE: Duration = Duration::from_millis(700);
 /// Tries with other sources that follow a failure at once.
@@ -43,8 +46,13 @@ pub struct Agenda {
     pub sheddings: VecDeque<(Instant, TopicId)>,
     /// Channels that wait for the budget: the urgent, and the rest.
     queues: [VecDeque<TopicId>; 2],
+    /// How many more quiet ones may ask in the last turn that one took.
+    company: usize,
     asking: usize,
     paused: usize,
+    /// Since the last tick: the channels that a second source has refused for load, and those that went live.
+    shed: usize,
+    started: usize,
     /// A channel is live that had been failing for a while.
     has_recovery: bool,
     next_recovery: Instant,
@@ -55,9 +63,28 @@ pub struct Agenda {
 }
 
 impl Agenda {
-    pub fn next_turn(&mut self) -> Option<TopicId> {
-        let has_room = self.asking < BUDGET;
-        self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|_| has_room))
+    pub fn next_turn(&mut self, cx: &mut Cx) -> Option<TopicId> {
+        let [urgent, quiet] = &mut self.queues;
+        if self.asking >= BUDGET {
+            return None;
+        } else if cx.budgets.urgent.has_turn(urgent.len()) {
+            return urgent.pop_front();
+        } else if self.company == 0 && cx.budgets.quiet.has_turn(quiet.len().div_ceil(COMPANY)) {
+            cx.budgets.quiet.take_turn();
+            self.company = COMPANY;
+        }
+        quiet.pop_front_if(|_| self.company > 0)
+    }
+
+    /// How many quiet channels could ask at once.
+    pub fn quiet_turns(&self, cx: &Cx) -> usize {
+        self.company + COMPANY * cx.budgets.quiet.turns()
+    }
+
+    /// Call twice a second.
+    pub fn set_paces(&mut self, cx: &mut Cx) {
+        let is_shed = std::mem::take(&mut self.shed) > std::mem::take(&mut self.started);
+        cx.set_paces(is_shed);
     }
 
     /// Whether to end all pauses, since what they wait for seems to be over.
@@ -118,6 +145,8 @@ struct Outage {
     over_quota: Option<Refusal>,
     /// One may have refused us for want of room.
     lacks_room: bool,
+    /// A user, a neighbour or a message waits for its end.
+    is_urgent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -198,7 +227,18 @@ impl Outage {
             avoid,
             over_quota: None,
             lacks_room: false,
+            is_urgent: false,
         })
+    }
+
+    /// One that keeps failing goes at the pace of the quiet ones, though ahead of them.
+    fn is_prompt(&self) -> bool {
+        self.is_urgent && self.tries.saturating_sub(self.regroupings) < QUICK_TRIES
+    }
+
+    /// Whether it has waited so long for a turn, without yet failing, that its users must hear of it.
+    fn is_held_up(&self, now: Instant) -> bool {
+        !self.is_urgent && self.tries < QUICK_TRIES && now - self.began >= HELD_UP
     }
 
     fn shun(&mut self, link: LinkId) {
@@ -214,14 +254,41 @@ impl Outage {
 impl Channel {
     /// Joins a queue of those that need a source. Its first turn in either counts.
     pub(super) fn seek(&mut self, agenda: &mut Agenda, urgent: bool) {
-        if !self.search.is_over() {
+        if let Some(outage) = &mut self.search.outage {
+            outage.is_urgent |= urgent;
+            let [prompt, paced] = &mut agenda.queues;
+            if outage.is_prompt() {
+                prompt.push_back(self.topic);
+            } else if outage.is_urgent {
+                paced.push_front(self.topic);
+            } else {
+                paced.push_back(self.topic);
+                agenda.timers.set(outage.began + HELD_UP, self.topic);
+            }
             self.search.enter(agenda, Phase::Queued);
-            agenda.queues[usize::from(!urgent)].push_back(self.topic);
         }
     }
 
+    /// Somebody now waits for it.
+    pub(super) fn hurry(&mut self, agenda: &mut Agenda) {
+        if let Some(outage) = &mut self.search.outage
+            && !std::mem::replace(&mut outage.is_urgent, true)
+            && matches!(outage.phase, Phase::Begun | Phase::Queued)
+        {
+            self.seek(agenda, true);
+        }
+    }
+
+    /// Whether it has lately had a message, or has yet to start.
+    pub(super) fn is_needed(&self, now: Instant) -> bool {
+        self.branch.is_active(now)
+            || self.search.outage.as_ref().is_some_and(|it| it.is_urgent)
+            || self.branch.is_awaited()
+    }
+
     fn seek_again(&mut self, now: Instant, agenda: &mut Agenda) {
-        self.seek(agenda, self.branch.is_active(now) || self.branch.is_awaited());
+        // A root's turn mostly asks nobody, and its sinks have no other way while it waits.
+        self.seek(agenda, self.root.is_some() || self.is_needed(now));
     }
 
     pub(super) fn end_pause(&mut self, now: Instant, agenda: &mut Agenda) {
@@ -236,8 +303,16 @@ impl Channel {
     }
 
     pub(super) fn take_turn(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        if self.search.is_queued() {
-            self.ask_sources(cx, agenda, true);
+        let Some(outage) = self.search.outage.as_ref().filter(|it| it.phase == Phase::Queued)
+        else {
+            return;
+        };
+        let (is_prompt, asked) = (outage.is_prompt(), agenda.streams);
+        self.ask_sources(cx, agenda, true);
+        match agenda.streams > asked {
+            true if is_prompt => cx.budgets.urgent.take_turn(),
+            true => agenda.company = agenda.company.saturating_sub(1),
+            false => {}
         }
     }
 
@@ -252,7 +327,7 @@ impl Channel {
                 // One that is late to start stays beside the next, and the first to start is taken.
                 let late = self.unstarted().next().filter(|_| self.root.is_none());
                 let is_second = self.sources.len() == 1 && late.is_some_and(|late| late != link);
-                if is_second && !cx.host.is_strained() {
+                if is_second && !cx.is_strained() {
                     self.ask(cx, agenda, link, role);
                 } else if late.is_none_or(|late| cx.may_move(late)) {
                     self.drop_sources(cx, agenda, |_| true);
@@ -344,6 +419,7 @@ impl Channel {
     pub(super) fn go_live(&mut self, cx: &mut Cx, agenda: &mut Agenda, filled: Option<Filled>) {
         if let Some(outage) = &self.search.outage {
             agenda.has_recovery |= outage.tries >= QUICK_TRIES && !outage.lacks_room;
+            agenda.started += 1;
             cx.budgets.moves.earn(cx.now, (outage.tries < QUICK_TRIES).into());
         }
         self.search.end(agenda);
@@ -361,6 +437,9 @@ impl Channel {
         let Some(outage) = &mut self.search.outage else { return };
         match outage.phase {
             Phase::Paused(until) if until == at => self.seek_again(cx.now, agenda),
+            Phase::Queued if outage.is_held_up(at) => {
+                self.fail(cx, agenda, Refusal::Backlogged, true)
+            }
             Phase::Asking { deadline, .. } if deadline == at && has_quorum => {
                 self.begin(cx, agenda)
             }
@@ -368,6 +447,7 @@ impl Channel {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |_| is_own);
+                cx.budgets.quiet.on_failure(1.0 / COMPANY as f64);
                 self.try_again(cx, agenda, Refusal::Unreachable);
             }
             _ => {}
@@ -406,6 +486,7 @@ impl Channel {
         if was_live && has_given_up {
             outage.began = now - SINK_PATIENCE;
         }
+        agenda.shed += usize::from(outage.lacks_room && reason == Refusal::Overloaded);
         outage.lacks_room |= !was_live && reason.is_for_load();
         if matches!(reason, Refusal::CatchingUp | Refusal::StaleView) {
             outage.regroupings = outage.regroupings.saturating_add(1).min(u8::MAX / 2);
@@ -440,8 +521,7 @@ impl Channel {
             None if cx.host.is_isolated() => Refusal::Isolated,
             None => over_quota.unwrap_or(reason),
         };
-        self.branch.end(cx, self.topic, reason, cx.now - began >= SINK_PATIENCE);
-        agenda.news.extend(self.branch.is_followed.then_some(News::Failed(self.topic, reason)));
+        self.fail(cx, agenda, reason, cx.now - began >= SINK_PATIENCE);
         // One that is throttled has its messages, or hears of its hard limit, only when it asks.
         let least = if reason == Refusal::Throttled { RETRY_SPACING } else { LONGEST_PAUSE.0 };
         let longest = (RETRY_SPACING * agenda.paused as u32).clamp(least, LONGEST_PAUSE.1);
@@ -449,6 +529,12 @@ impl Channel {
         let until = cx.now + pause.mul_f32(0.5 + cx.host.rng().f32());
         self.search.enter(agenda, Phase::Paused(until));
         agenda.timers.set(until, self.topic);
+    }
+
+    /// Tells its followers, and ends the sinks that have yet to start, or `all`.
+    fn fail(&mut self, cx: &mut Cx, agenda: &mut Agenda, reason: Refusal, all: bool) {
+        self.branch.end(cx, self.topic, reason, all);
+        agenda.news.extend(self.branch.is_followed.then_some(News::Failed(self.topic, reason)));
     }
 
     pub(super) fn close_if_unused(&mut self, cx: &mut Cx, agenda: &mut Agenda) -> bool {

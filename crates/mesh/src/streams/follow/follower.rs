@@ -22,6 +22,8 @@ use crate::wire::frame::{MAX_PRINTS, Print, Start};
 
 /// After an interruption this long, messages may have come and expired with no report left to say so.
 pub const LONG_ABSENCE: Duration = Duration::from_secs(15);
+/// The same if its channel has only waited for a turn, and the retention is known to be far longer.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(5 * 60);
 /// A backlog must get shorter over this many pages. Otherwise live messages come beside it.
 const TRIAL_PAGES: u32 = 8;
 /// A report seldom lists a message that was sent longer ago.
@@ -164,6 +166,7 @@ impl Follower {
         queue: &mut Queue,
         (start, missed): (&Start, &Opened),
         source: LinkId,
+        retention: Option<Duration>,
     ) {
         self.source = source;
         // A check may be waiting for the very keeper whose death has moved the channel.
@@ -176,12 +179,14 @@ impl Follower {
         let tally = self.tally.get_or_insert_with(begin);
         tally.regroup(cx.host.group(start.topic));
         let outage = self.outage.take();
-        let was_absent = outage.is_some_and(|(_, since)| cx.now - since > LONG_ABSENCE);
+        let retention = retention.filter(|_| matches!(outage, Some((Refusal::Backlogged, _))));
+        let long = (retention.unwrap_or_default() / 16).clamp(LONG_ABSENCE, LONGEST_ABSENCE);
+        let was_absent = outage.is_some_and(|(_, since)| cx.now - since > long);
         let cursor = tally.cursor.clone();
         let gap = match self.stage {
             Stage::Waiting { gap: true } => Some((Cause::Absence, true)),
             _ if was_absent && self.is_answered => Some((Cause::Absence, false)),
-            Stage::Sweeping(_) => Some((Cause::Move, false)),
+            Stage::Sweeping(_) => Some((Cause::Move, !missed.messages.is_empty())),
             _ if tally.lacks_straggler_of_gap(missed) => Some((Cause::Move, true)),
             _ => {
                 let gap = tally.fill(cx.now, &tally.screen(missed)).err();
@@ -340,7 +345,7 @@ impl Follower {
         usual: Duration,
         retention: Option<Duration>,
     ) -> Verdict {
-        let is_routine = self.watch.interval.is_none() && !cx.host.is_strained();
+        let is_routine = self.watch.interval.is_none() && !cx.is_strained();
         let verdict = self.watch.on_due(cx.now, cx.patience(self.source, QUICKEST_CHECK), usual);
         let is_wanted = verdict != Verdict::Nothing && self.is_live();
         let is_overdue = retention.is_some_and(|it| cx.now - self.checked >= longest_interval(it));

@@ -54,6 +54,7 @@ pub enum Wish {
     Follow(TopicId, Call),
     Unfollow(TopicId),
     Doubt(TopicId),
+    Hurry(TopicId),
     Probe(TopicId),
 }
 
@@ -90,6 +91,15 @@ impl Queue {
     fn join(&mut self, call: Call, urgent: bool) -> Turn {
         self.waiting[usize::from(!urgent)].push_back(call);
         Turn::Queued { urgent }
+    }
+
+    /// A message waits for the follower's sweep.
+    fn hurry(&mut self, follower: &mut Follower) {
+        if let Stage::Sweeping(sweep) = &mut follower.stage
+            && sweep.turn == (Turn::Queued { urgent: false })
+        {
+            sweep.turn = self.join(follower.call, true);
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -159,6 +169,7 @@ impl Followers {
     }
 
     pub fn catch_up(&mut self, cx: &mut Cx, call: Call) {
+        self.wishes.extend(self.all.get(&call).map(|it| Wish::Hurry(it.topic.id())));
         self.update(cx, call, |cx, follower, queue| {
             follower.catch_up(cx, queue);
             Ok(())
@@ -186,9 +197,10 @@ impl Followers {
         only: Option<Call>,
     ) {
         let Some(gap) = self.open(cx, start.topic, start.reports.clone(), parcels) else { return };
+        let retention = self.retention;
         for call in only.map_or_else(|| self.audience(start.topic), |call| vec![call]) {
             self.update(cx, call, |cx, follower, queue| {
-                follower.on_start(cx, queue, (start, &gap), source);
+                follower.on_start(cx, queue, (start, &gap), source, retention);
                 follower.give(cx)
             });
         }
@@ -243,9 +255,11 @@ impl Followers {
     }
 
     pub fn on_tip(&mut self, cx: &mut Cx, latest: &Latest) {
+        self.wishes.push_back(Wish::Hurry(latest.topic));
         for call in self.audience(latest.topic) {
-            self.update(cx, call, |cx, follower, _| {
+            self.update(cx, call, |cx, follower, queue| {
                 follower.on_tip(cx, &latest.arrivals);
+                queue.hurry(follower);
                 Ok(())
             });
         }
@@ -271,6 +285,7 @@ impl Followers {
                 self.retention.into_iter().for_each(|it| follower.watch.outrun(cx.now, it));
             }
             if follower.on_suspicion(cx, &mut self.queue) {
+                self.queue.hurry(follower);
                 self.wishes.push_back(Wish::Probe(follower.topic.id()));
             }
             self.update(cx, call, |cx, follower, queue| follower.on_timer(cx, queue));
@@ -280,27 +295,37 @@ impl Followers {
     /// Starts the next waiting sweep, if there is room. Returns whether the queue moved.
     pub fn step(&mut self, cx: &mut Cx, keepers: impl Fn(TopicId) -> Option<Marks>) -> bool {
         let is_awaited = !self.queue.awaited.is_empty();
+        let is_quiet = !is_awaited && self.queue.waiting[0].is_empty();
         let mut queues = std::iter::once(&mut self.queue.awaited).chain(&mut self.queue.waiting);
         let Some(waiting) = queues.find(|it| !it.is_empty()) else { return false };
         let is_due = self.queue.strained.left(cx.now, STRAINED_SWEEPS) >= 1.0;
-        let room = match cx.host.is_strained() {
+        let room = match cx.is_strained() {
             _ if is_awaited => MAX_AWAITED_SWEEPS,
             true => LARGE_SWEEP * usize::from(is_due),
             false => MAX_SWEEPS,
         };
         let has_room = self.reading.values().sum::<usize>() < room;
-        let Some(call) = waiting.pop_front_if(|_| has_room) else { return false };
+        let has_turn = has_room && (!is_quiet || cx.budgets.sweeps.has_turn(waiting.len()));
+        let Some(call) = waiting.pop_front_if(|_| has_turn) else { return false };
         if let Some(follower) = self.all.get_mut(&call)
             && let (Stage::Sweeping(sweep), Some(tally)) =
                 (&mut follower.stage, &mut follower.tally)
             && matches!(sweep.turn, Turn::Queued { .. })
         {
+            let is_retry = sweep.failures > 0 && !sweep.large && !is_awaited;
+            if is_retry && !is_quiet && cx.budgets.sweeps.is_wary() {
+                self.queue.waiting[1].push_front(call);
+                return true;
+            }
             sweep.turn = Turn::Parked;
             // It does not wait for a source to start, since one that withholds may never do so.
             if let Some(keepers) =
                 keepers(follower.topic.id()).filter(|_| follower.outage.is_none())
             {
                 self.queue.strained.take(cx.now, STRAINED_SWEEPS, (!sweep.large).into());
+                if is_quiet {
+                    cx.budgets.sweeps.take_turn();
+                }
                 self.tickets += 1;
                 self.reading.insert(self.tickets, if sweep.large { LARGE_SWEEP } else { 1 });
                 sweep.turn = Turn::Reading(self.tickets);
@@ -313,6 +338,9 @@ impl Followers {
 
     pub fn on_page(&mut self, cx: &mut Cx, call: Call, ticket: u64, page: Answer) {
         let is_for_sweep = self.reading.swap_remove(&ticket).is_some();
+        if is_for_sweep && page.is_err() {
+            cx.budgets.sweeps.on_failure(1.0);
+        }
         if let Ok((page, _)) = &page
             && let Some(reach) = page.signs.reach.filter(|_| page.complete)
             && self.retention.replace(reach.age).is_none_or(|old| reach.age < old / 2)

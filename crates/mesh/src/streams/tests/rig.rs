@@ -252,6 +252,10 @@ impl Host for Node {
         Duration::ZERO
     }
 
+    fn usual_slowness(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn link_to(&self, peer: &NodeId) -> Option<LinkId> {
         let place = self.ids.iter().position(|id| id == peer)?;
         (place != self.place && Some(place) != self.unlinked && self.place != READER)

@@ -17,6 +17,8 @@ const LONGEST_FIRST_TRIP: Duration = Duration::from_millis(500);
 const JITTER: Duration = Duration::from_millis(20);
 /// No more is believed, whatever the peer says or does.
 const SLOWEST: Duration = Duration::from_secs(3);
+/// But a resend waits for up to this. A node that is so far behind would read little else than resends.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(15);
 /// For the timers at both ends.
 const SLACK: Duration = Duration::from_millis(4);
 
@@ -72,7 +74,7 @@ impl Trip {
     }
 
     pub fn set_backlog(&mut self, now: Instant, backlog: Duration) {
-        self.backlog = Fading::new(now, backlog.min(SLOWEST));
+        self.backlog = Fading::new(now, backlog.min(LONGEST_BACKLOG));
     }
 
     /// How long a packet may wait for the peer to read it.
@@ -95,10 +97,10 @@ impl Trip {
     }
 
     pub fn timeouts(&self, now: Instant, node: &Lateness) -> Timeouts {
-        let own = self.excess.bound(now).max(self.backlog(now) + node.backlog(now)).min(SLOWEST);
+        let own = self.excess.bound(now).max(self.backlog(now) + node.backlog(now));
         let reordering = self.shortest() / 4 + SLACK / 4;
-        let excess = own.max(node.margin());
+        let excess = own.min(LONGEST_BACKLOG).max(node.margin());
         let ack = self.shortest() + excess.max(self.shortest() / 8) + SLACK;
-        Timeouts { ack, reordering, slowness: excess.saturating_sub(JITTER) }
+        Timeouts { ack, reordering, slowness: excess.min(SLOWEST).saturating_sub(JITTER) }
     }
 }

@@ -168,9 +168,7 @@ fn a_crowd_that_subscribes_over_forty_seconds_at_slow_stores_gets_all_its_stream
     subscribe_at_slow_stores(40 * SECOND);
 }
 
-/// See `journal/many-light-origins.md`.
 #[test]
-#[should_panic(expected = "too few streams started")]
 fn a_crowd_that_subscribes_at_once_at_slow_stores_gets_all_its_streams() {
     subscribe_at_slow_stores(Duration::ZERO);
 }

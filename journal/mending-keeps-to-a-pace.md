@@ -1,0 +1,48 @@
+# Mending keeps to a pace
+
+**Found by** models, under load and testing suspected bugs (N50, K2, K47, K48). [An earlier try](an-overload-that-feeds-itself.md) had failed.
+
+**How it showed.** 64 nodes with 600 quiet streams each use a third of one slow core. After 20 s of load, or a pause of 6 of the 24 stores, the core stayed full and nearly all requests were refused.
+
+## What filled the idle network
+
+We counted frames by kind, in the simulator and with a temporary build on real processes.
+
+| | a minute after the fault | why |
+|---|---|---|
+| a pause, simulated | reads: 360 of 580 packets a second, most of them refused | 9,000 streams had lost their roots and asked for others at once. They were refused, and retried. After 15 s of that each also read history, 64 at a time on every node. |
+| a step of load, real | resends, dials, word of deaths and retried starts | The kernel shares a core equally, so the busiest stores took 10 to 18 s for one turn, while most nodes were 150 ms behind. Timeouts allowed 3 s at most, so those stores read little but retries. |
+
+A window cannot bound this. 64 nodes with one request each already make a queue near that at which work is shed.
+
+## The fix
+
+- **Starts and sweeps have a rate,** which halves while the usual link is slow and grows when it is not (`streams/budget/pace.rs`). It can fall far below one request for each round trip. Those that a user or a message waits for slow down only for refusals.
+- **A turn starts 16 quiet streams.** One alone costs six packets, and in company about two.
+- **A retry waits with the quiet ones,** and beside a queue each failure costs three more turns.
+- **A stall moves only as many quiet streams as have a turn.** The others stay until the link ends.
+- **Slow links count as strain,** so a node with no requests of its own stops its checks and its word of deaths too.
+- **A resend waits for a backlog of up to 15 s.** What the core hears of slowness is still 3 s at most.
+- **Waiting for a turn is no absence.** If the reports join up, such a stream reads history only after a sixteenth of the retention, from 15 s to 5 minutes.
+
+## Measured
+
+Single runs on a busy host. The parts were added in two steps, and not measured apart.
+
+| requests served of 60, from 60 to 90 s after the fault | step, real | pause, real | pause, simulated |
+|---|---|---|---|
+| before | 0 | 4 | about 0 |
+| the rate for first tries, turns of 16, stalls, and no read after any absence | about 0 | nearly all | 60 |
+| all of it | 60 | RPAUSE | at least 57 |
+
+Every delivery came in every real run that was left to finish, before and after. So K2's were late, as far as these runs show.
+
+**Tests.** `an_overload_ends_after_a_pause_of_a_quarter_of_the_stores`, `a_crowd_that_subscribes_at_once_at_slow_stores_gets_all_its_streams`, and the script `overload_outlasts_its_load`.
+`an_overload_ends_after_a_step_of_load` passed before too: simulated nodes get the core in order of arrival, so none starves. Only the script shows that way in.
+
+**Cost.** Quiet streams are mended last. 90 s after the real step, 6,000 of 38,400 were still interrupted, and 10 deliveries were outstanding. In a simulated seed that did not collapse before, more streams are interrupted at that time than were: about 2,900 against 1,900.
+Behind a queue of others' making, a node starts only two quiet streams a second.
+
+**Wrong guesses.** That pacing first tries would end the step too. And that one stream at a time is gentlest: it mended a third as many for the same packets.
+
+**Not mended.** K71 and K72 still fail their tests. K73 was not run again.
