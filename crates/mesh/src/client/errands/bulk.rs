@@ -10,7 +10,11 @@ use ledger::Lane;
 
 /// A smaller publish is left to its gate alone, so chat never waits behind files.
 pub const LARGE: usize = 4 << 10;
-const FIRST_WINDOW: usize = 64 << 10;
+/// A new node may be on a long, wide path.
+const FIRST_WINDOW: usize = 1 << 20;
+const LONG_PATH: Duration = Duration::from_secs(1);
+/// The time that a burst after a lone publish may take, should the line prove to be all its delay.
+const RISKED: Duration = Duration::from_millis(2500);
 /// How much longer than one alone a publish may take for sharing the line.
 const QUEUEING: Duration = Duration::from_millis(400);
 
@@ -32,8 +36,8 @@ pub struct Share {
 
 impl Bulk {
     pub fn new() -> Self {
-        let (under_way, alone, lines) = Default::default();
-        Self { under_way, window: FIRST_WINDOW, alone, lines }
+        let (under_way, lines) = Default::default();
+        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, lines }
     }
 
     /// Without a share, the errand has joined the line.
@@ -60,10 +64,17 @@ impl Bulk {
         let together = self.under_way.max(ahead + bytes);
         self.under_way -= bytes;
         let Some(took) = took else { return };
-        self.alone = if together > bytes { self.alone.min(took) } else { took };
-        let allowed = self.alone + QUEUEING;
-        let fits = (together as f64 * allowed.div_duration_f64(took)) as usize;
-        self.window = if took > allowed { fits } else { fits.max(self.window) };
+        let is_alone = together == bytes;
+        self.alone = if is_alone { took } else { self.alone.min(took) };
+        let carried = |time: Duration| (together as f64 * time.div_duration_f64(took)) as usize;
+        let (queued, fits) = (took - self.alone, carried(self.alone + QUEUEING));
+        self.window = fits.max(match () {
+            _ if queued > QUEUEING => 0,
+            // Its time may have been the path's and not the line's, which only a second beside it can show.
+            _ if is_alone => self.window.saturating_add(bytes / 16).min(carried(RISKED)),
+            _ if queued < QUEUEING / 8 => self.window.max(3 * (ahead + bytes)),
+            _ => self.window,
+        });
     }
 
     fn admit(&mut self, bytes: usize) -> Option<Share> {

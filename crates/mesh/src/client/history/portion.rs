@@ -10,18 +10,22 @@ use crate::wire::frame::{Finding, Found};
 const MOST: usize = 4 << 20;
 
 #[derive(Clone, Copy)]
-pub struct Portion(usize);
+pub struct Portion {
+    bytes: usize,
+    /// A large round has been late, and no records have come quickly since. One alone may have met a fault.
+    was_late: bool,
+}
 
 impl Portion {
-    pub const FULL: Self = Self(MOST);
+    pub const FULL: Self = Self { bytes: MOST, was_late: false };
 
     pub fn bytes(self) -> usize {
-        self.0
+        self.bytes
     }
 
     /// Whether only more time would help.
     pub fn is_least(self) -> bool {
-        self.0 == MAX_RECORD
+        self.bytes == MAX_RECORD
     }
 
     /// A round `took` so long of its `patience`. With those beside it, it had `asked` for so many bytes.
@@ -32,9 +36,13 @@ impl Portion {
         findings: impl Iterator<Item = &'a Finding>,
     ) {
         if took >= patience && asked > MAX_RECORD {
-            self.0 = self.0.min(asked / 4).max(MAX_RECORD);
-        } else if took < patience / 2 && self.0 < MOST {
-            self.0 = MOST.min(self.0 + findings.map(record_bytes).max().unwrap_or(0));
+            if std::mem::replace(&mut self.was_late, true) {
+                self.bytes = self.bytes.min(asked / 4).max(MAX_RECORD);
+            }
+        } else if took < patience / 2 {
+            let came = findings.map(record_bytes).max().unwrap_or(0);
+            self.bytes = MOST.min(self.bytes + came);
+            self.was_late &= came < MAX_RECORD / 2;
         }
     }
 }
