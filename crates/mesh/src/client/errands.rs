@@ -8,6 +8,7 @@ use std::time::Duration;
 use base::{COPIES, GROUP, Instant, Map, Refusal};
 use ledger::Lane;
 use membership::View;
+use replica::PROOF_LIFE;
 
 use self::bulk::{Bulk, LARGE, Share};
 use super::Context;
@@ -155,7 +156,8 @@ impl<P> Errands<P> {
                 let is_off_line =
                     over.stalled || over.late == 0 && !errand.quorum.may_be_completed();
                 if let Some(share) = entry.share.take_if(|_| is_off_line) {
-                    self.bulk.leave(share, None);
+                    let took = cx.net.now - errand.started;
+                    self.bulk.leave(share, (took > PROOF_LIFE).then_some(took));
                 }
                 self.unsure.extend(errand.awaits_fourth().then_some(ticket.errand));
                 // A known outage gets a try and a detour, and its users then hear of it at once.

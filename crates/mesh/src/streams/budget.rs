@@ -30,7 +30,7 @@ const IDLE: Rate = Rate::new(4.0, 16.0);
 const BUSY_MEMORY: f64 = 20.0;
 /// How long a busy node waits for a message that it knows of.
 const BUSY_PATIENCE: Duration = Duration::from_secs(8);
-/// Starts that a user or a message waits for. Only refusals for load slow them.
+/// Starts that a user or a message waits for. They slow down only while most fail for load.
 const URGENT: Pace = Pace::new(1.0, f64::INFINITY, 32.0);
 /// Those of streams that are not known to have missed anything, or keep failing. A turn starts several.
 const QUIET: Pace = Pace::new(1.0 / 16.0, 4.0, 2.0);
@@ -85,7 +85,7 @@ impl Cx<'_> {
         self.host.is_strained() || self.budgets.is_behind
     }
 
-    /// Call twice a second, with whether most starts have been refused for load since.
+    /// Call twice a second, with whether most starts have failed for load since.
     pub fn set_paces(&mut self, is_shed: bool) {
         let slowness = self.host.usual_slowness();
         self.budgets.is_behind = slowness > BEHIND;

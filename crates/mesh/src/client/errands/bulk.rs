@@ -64,15 +64,15 @@ impl Bulk {
         let together = self.under_way.max(ahead + bytes);
         self.under_way -= bytes;
         let Some(took) = took else { return };
-        let is_alone = together == bytes;
+        let (is_alone, is_usual) = (together == bytes, took.abs_diff(self.alone) < QUEUEING / 8);
         self.alone = if is_alone { took } else { self.alone.min(took) };
         let carried = |time: Duration| (together as f64 * time.div_duration_f64(took)) as usize;
         let (queued, fits) = (took - self.alone, carried(self.alone + QUEUEING));
         self.window = fits.max(match () {
             _ if queued > QUEUEING => 0,
             // Its time may have been the path's and not the line's, which only a second beside it can show.
-            _ if is_alone => self.window.saturating_add(bytes / 16).min(carried(RISKED)),
-            _ if queued < QUEUEING / 8 => self.window.max(3 * (ahead + bytes)),
+            _ if is_alone => self.window.saturating_add(bytes / 64).min(carried(RISKED)),
+            _ if is_usual => self.window.max(3 * (ahead + bytes)),
             _ => self.window,
         });
     }

@@ -337,8 +337,7 @@ impl History {
         given: Recall,
     ) {
         let (usual, took) = (self.usual_round, at.now.instant - paging.asked);
-        let time = (took, self.brief_patience());
-        self.portion.on_round(paging.asked_bytes, time, findings.iter().map(|it| &it.1));
+        self.portion.on_round(paging.asked_bytes, took, &findings);
         if result.is_ok() {
             self.usual_round = took.clamp(usual.saturating_sub(ROUND_STEP), usual + ROUND_STEP);
         }

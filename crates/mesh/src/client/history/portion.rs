@@ -2,22 +2,28 @@
 
 use std::time::Duration;
 
-use base::MAX_RECORD;
+use base::{MAX_RECORD, NodeId};
 
 use crate::wire::frame::{Finding, Found};
 
 /// Neighbours count what is reserved against our limits.
 const MOST: usize = 4 << 20;
+/// How much longer than the quickest a round takes that is late, and at most one that is quick.
+const LATE: Duration = Duration::from_millis(800);
+const QUICK: Duration = Duration::from_millis(400);
+/// Paths change, so the quickest rises by this with each round.
+const DRIFT: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub struct Portion {
     bytes: usize,
     /// A large round has been late, and no records have come quickly since. One alone may have met a fault.
     was_late: bool,
+    quickest: Duration,
 }
 
 impl Portion {
-    pub const FULL: Self = Self { bytes: MOST, was_late: false };
+    pub const FULL: Self = Self { bytes: MOST, was_late: false, quickest: Duration::from_secs(1) };
 
     pub fn bytes(self) -> usize {
         self.bytes
@@ -28,19 +34,17 @@ impl Portion {
         self.bytes == MAX_RECORD
     }
 
-    /// A round `took` so long of its `patience`. With those beside it, it had `asked` for so many bytes.
-    pub fn on_round<'a>(
-        &mut self,
-        asked: usize,
-        (took, patience): (Duration, Duration),
-        findings: impl Iterator<Item = &'a Finding>,
-    ) {
-        if took >= patience && asked > MAX_RECORD {
+    /// A round `took` so long. With those beside it, it had `asked` for so many bytes.
+    pub fn on_round(&mut self, asked: usize, took: Duration, findings: &[(NodeId, Finding)]) {
+        if findings.len() > 1 {
+            self.quickest = took.min(self.quickest + DRIFT);
+        }
+        if took >= self.quickest + LATE && asked > MAX_RECORD {
             if std::mem::replace(&mut self.was_late, true) {
                 self.bytes = self.bytes.min(asked / 4).max(MAX_RECORD);
             }
-        } else if took < patience / 2 {
-            let came = findings.map(record_bytes).max().unwrap_or(0);
+        } else if took < self.quickest + QUICK {
+            let came = findings.iter().map(|it| record_bytes(&it.1)).max().unwrap_or(0);
             self.bytes = MOST.min(self.bytes + came);
             self.was_late &= came < MAX_RECORD / 2;
         }

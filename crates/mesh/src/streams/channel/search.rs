@@ -50,7 +50,7 @@ pub struct Agenda {
     company: usize,
     asking: usize,
     paused: usize,
-    /// Since the last tick: the channels that a second source has refused for load, and those that went live.
+    /// Since the last tick: the channels that a second source has refused for load or kept waiting, and those that went live.
     shed: usize,
     started: usize,
     /// A channel is live that had been failing for a while.
@@ -445,6 +445,7 @@ impl Channel {
             }
             Phase::Asking { deadline, .. } if deadline == at => {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
+                agenda.shed += usize::from(outage.tries > outage.regroupings);
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |_| is_own);
                 cx.budgets.quiet.on_failure(1.0 / COMPANY as f64);
