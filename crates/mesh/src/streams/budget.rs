@@ -85,13 +85,15 @@ impl Cx<'_> {
         self.host.is_strained() || self.budgets.is_behind
     }
 
-    /// Call twice a second, with whether most starts have failed for load since.
-    pub fn set_paces(&mut self, is_shed: bool) {
+    /// Call twice a second, with the starts that have since succeeded, and failed for load.
+    pub fn set_paces(&mut self, started: usize, shed: usize) {
+        let is_shed = shed > started;
         let slowness = self.host.usual_slowness();
         self.budgets.is_behind = slowness > BEHIND;
-        self.budgets.sweeps.tick(is_shed || slowness > CROWDED);
-        self.budgets.urgent.tick(is_shed);
-        self.budgets.quiet.tick(is_shed || slowness > CROWDED);
+        self.budgets.sweeps.tick(is_shed || slowness > CROWDED, true);
+        // Failures take seconds to show, so their absence is no reason to go faster.
+        self.budgets.urgent.tick(is_shed, started > 0);
+        self.budgets.quiet.tick(is_shed || slowness > CROWDED, true);
     }
 
     fn is_calm(&self, link: LinkId) -> bool {

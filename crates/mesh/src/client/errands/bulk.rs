@@ -10,8 +10,8 @@ use ledger::Lane;
 
 /// A smaller publish is left to its gate alone, so chat never waits behind files.
 pub const LARGE: usize = 4 << 10;
-/// A new node may be on a long, wide path.
-const FIRST_WINDOW: usize = 1 << 20;
+const FIRST_WINDOW: usize = 16 << 10;
+/// What a lone publish is taken to take, until one has been timed.
 const LONG_PATH: Duration = Duration::from_secs(1);
 /// The time that a burst after a lone publish may take, should the line prove to be all its delay.
 const RISKED: Duration = Duration::from_millis(2500);
@@ -23,6 +23,8 @@ pub struct Bulk {
     window: usize,
     /// What the last took that had the line to itself, or any quicker one since.
     alone: Duration,
+    /// Some have been seen to slow each other.
+    has_queued: bool,
     /// Errands with their bytes: the ordinary, and the hot.
     lines: [VecDeque<(u64, usize)>; 2],
 }
@@ -36,8 +38,8 @@ pub struct Share {
 
 impl Bulk {
     pub fn new() -> Self {
-        let (under_way, lines) = Default::default();
-        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, lines }
+        let (under_way, has_queued, lines) = Default::default();
+        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, has_queued, lines }
     }
 
     /// Without a share, the errand has joined the line.
@@ -68,10 +70,12 @@ impl Bulk {
         self.alone = if is_alone { took } else { self.alone.min(took) };
         let carried = |time: Duration| (together as f64 * time.div_duration_f64(took)) as usize;
         let (queued, fits) = (took - self.alone, carried(self.alone + QUEUEING));
+        self.has_queued |= queued > QUEUEING;
+        let trial = if self.has_queued { bytes / 64 } else { 2 * bytes };
         self.window = fits.max(match () {
             _ if queued > QUEUEING => 0,
             // Its time may have been the path's and not the line's, which only a second beside it can show.
-            _ if is_alone => self.window.saturating_add(bytes / 64).min(carried(RISKED)),
+            _ if is_alone => self.window.saturating_add(trial).min(carried(RISKED)),
             _ if is_usual => self.window.max(3 * (ahead + bytes)),
             _ => self.window,
         });

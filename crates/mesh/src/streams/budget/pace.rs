@@ -59,15 +59,15 @@ impl Pace {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, is_crowded: bool) {
+    pub fn tick(&mut self, is_crowded: bool, may_grow: bool) {
         let (taken, waiting) = (std::mem::take(&mut self.taken), std::mem::take(&mut self.waiting));
         self.wary = if is_crowded { WARY_TICKS } else { self.wary.saturating_sub(1) };
         let rate = match (self.wary, waiting) {
             _ if is_crowded => self.rate.min(taken.max(1.0)) / 2.0,
             (0, 0) => self.usual,
             (0, _) => 2.0 * self.rate,
-            (_, 0) => self.rate,
-            _ => 1.1 * self.rate,
+            (_, 1..) if may_grow => 1.1 * self.rate,
+            _ => self.rate,
         };
         self.rate = rate.max(self.least).max(waiting as f64 / LONGEST_LINE);
         self.left = (self.left + self.rate).min(self.rate.max(self.kept));

@@ -50,7 +50,7 @@ pub struct Agenda {
     company: usize,
     asking: usize,
     paused: usize,
-    /// Since the last tick: the channels that a second source has refused for load or kept waiting, and those that went live.
+    /// Since the last tick: the starts that were [shed](Self::on_shed), and those that went live.
     shed: usize,
     started: usize,
     /// A channel is live that had been failing for a while.
@@ -83,8 +83,15 @@ impl Agenda {
 
     /// Call twice a second.
     pub fn set_paces(&mut self, cx: &mut Cx) {
-        let is_shed = std::mem::take(&mut self.shed) > std::mem::take(&mut self.started);
-        cx.set_paces(is_shed);
+        cx.set_paces(std::mem::take(&mut self.started), std::mem::take(&mut self.shed));
+    }
+
+    /// A source has refused a channel for load, or kept it waiting. In calm times that is one
+    /// source's trouble, unless it happens `again`.
+    fn on_shed(&mut self, cx: &mut Cx, again: bool) {
+        self.shed += usize::from(again || cx.budgets.urgent.is_wary());
+        cx.budgets.urgent.on_failure(1.0 / f64::from(QUICK_TRIES));
+        cx.budgets.quiet.on_failure(1.0 / COMPANY as f64);
     }
 
     /// Whether to end all pauses, since what they wait for seems to be over.
@@ -445,10 +452,9 @@ impl Channel {
             }
             Phase::Asking { deadline, .. } if deadline == at => {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
-                agenda.shed += usize::from(outage.tries > outage.regroupings);
+                agenda.on_shed(cx, outage.tries > outage.regroupings);
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |_| is_own);
-                cx.budgets.quiet.on_failure(1.0 / COMPANY as f64);
                 self.try_again(cx, agenda, Refusal::Unreachable);
             }
             _ => {}
@@ -487,7 +493,9 @@ impl Channel {
         if was_live && has_given_up {
             outage.began = now - SINK_PATIENCE;
         }
-        agenda.shed += usize::from(outage.lacks_room && reason == Refusal::Overloaded);
+        if !was_live && reason == Refusal::Overloaded {
+            agenda.on_shed(cx, outage.lacks_room);
+        }
         outage.lacks_room |= !was_live && reason.is_for_load();
         if matches!(reason, Refusal::CatchingUp | Refusal::StaleView) {
             outage.regroupings = outage.regroupings.saturating_add(1).min(u8::MAX / 2);
