@@ -229,7 +229,8 @@ impl<P> Errands<P> {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, now: Instant, hidden: Duration) {
+    pub fn tick(&mut self, now: Instant, hidden: Duration, trip: Duration) {
+        self.bulk.trip = trip;
         self.gates.iter_mut().for_each(|gate| gate.tick(now, hidden));
         self.outages.retain(|_, refused| now - *refused < OUTAGE);
         self.table.shrink_to(2 * self.table.len() + 8);

@@ -315,10 +315,10 @@ impl Client {
         self.errands.wake(cx);
     }
 
-    /// Call twice a second.
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// Call twice a second, with the node's shortest round `trip`.
+    pub fn tick(&mut self, cx: &mut Context, trip: Duration) {
         let now = cx.net.now;
-        self.errands.tick(now, cx.transfer.hidden_queue());
+        self.errands.tick(now, cx.transfer.hidden_queue(), trip);
         self.history.tick(now);
         self.retries.tick(now);
     }

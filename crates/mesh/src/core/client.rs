@@ -65,8 +65,9 @@ impl Core {
     }
 
     pub(super) fn client_tick(&mut self) {
+        let trip = self.overlay.shortest_trip();
         let (client, mut cx, _) = self.client();
-        client.tick(&mut cx);
+        client.tick(&mut cx, trip);
     }
 
     pub(super) fn client_on_outcome(&mut self, ticket: Ticket, outcome: Outcome) {

@@ -89,6 +89,7 @@ pub struct Dialer {
     rate: Rate,
     /// How long a handshake has lately taken. It grows when either end is short of CPU.
     handshake: Duration,
+    pub quickest_handshake: Option<Duration>,
     /// The least time between dials, and when the last had its turn.
     gap: Duration,
     last_turn: Option<Instant>,
@@ -105,6 +106,7 @@ impl Default for Dialer {
             retries,
             rate: Rate::new(RETRIES, RETRY_BURST),
             handshake: LEAST_FRESH,
+            quickest_handshake: None,
             gap: Duration::ZERO,
             last_turn: None,
             is_held: false,
@@ -219,7 +221,9 @@ impl Dialer {
 
     pub fn on_connected(&mut self, now: Instant, address: SocketAddr) {
         if let Some(attempt) = self.attempts.get(&address).filter(|it| !it.ended) {
-            self.handshake = (self.handshake * 7 + (now - attempt.at)) / 8;
+            let took = now - attempt.at;
+            self.handshake = (self.handshake * 7 + took) / 8;
+            self.quickest_handshake = Some(self.quickest_handshake.unwrap_or(took).min(took));
         }
         self.end(now, address, Reply::Handshake);
     }

@@ -331,6 +331,11 @@ impl Overlay {
         }
     }
 
+    /// About the round trip to the nearest node that it has dialed.
+    pub fn shortest_trip(&self) -> Duration {
+        self.dialer.quickest_handshake.unwrap_or_default()
+    }
+
     pub fn on_dial_failed(&mut self, now: Instant, address: SocketAddr) {
         self.dialer.on_failed(now, address);
         self.further.on_dial_failed(address);

@@ -23,6 +23,8 @@ pub struct Bulk {
     window: usize,
     /// What the last took that had the line to itself, or any quicker one since.
     alone: Duration,
+    /// So much of that is known to be the path's, and not the line's.
+    pub trip: Duration,
     /// Some have been seen to slow each other.
     has_queued: bool,
     /// Errands with their bytes: the ordinary, and the hot.
@@ -38,8 +40,8 @@ pub struct Share {
 
 impl Bulk {
     pub fn new() -> Self {
-        let (under_way, has_queued, lines) = Default::default();
-        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, has_queued, lines }
+        let (under_way, trip, has_queued, lines) = Default::default();
+        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, trip, has_queued, lines }
     }
 
     /// Without a share, the errand has joined the line.
@@ -68,14 +70,16 @@ impl Bulk {
         let Some(took) = took else { return };
         let (is_alone, is_usual) = (together == bytes, took.abs_diff(self.alone) < QUEUEING / 8);
         self.alone = if is_alone { took } else { self.alone.min(took) };
-        let carried = |time: Duration| (together as f64 * time.div_duration_f64(took)) as usize;
+        let on_line = |time: Duration| time - self.trip.min(self.alone * 63 / 64);
+        let carried =
+            |time| (together as f64 * on_line(time).div_duration_f64(on_line(took))) as usize;
         let (queued, fits) = (took - self.alone, carried(self.alone + QUEUEING));
         self.has_queued |= queued > QUEUEING;
         let trial = if self.has_queued { bytes / 64 } else { 2 * bytes };
         self.window = fits.max(match () {
             _ if queued > QUEUEING => 0,
             // Its time may have been the path's and not the line's, which only a second beside it can show.
-            _ if is_alone => self.window.saturating_add(trial).min(carried(RISKED)),
+            _ if is_alone => self.window.saturating_add(trial).min(carried(RISKED.max(took))),
             _ if is_usual => self.window.max(3 * (ahead + bytes)),
             _ => self.window,
         });
