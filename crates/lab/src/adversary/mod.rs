@@ -26,7 +26,8 @@ pub fn claim(id: u64, slot: u8, proof: Proof) -> Frame {
 ///
 /// A taker is the honest core, whose operator runs no store. A sybil is a freeloader without an invitation. Its identity is part of its transport, so
 /// whoever runs it throws the node away and starts the next.
-pub fn wrap(kind: AdversaryKind, core: Core) -> Box<dyn Machine> {
+pub fn wrap(kind: AdversaryKind, mut core: Core) -> Box<dyn Machine> {
+    core.disregard_line();
     let core = Box::new(core);
     match kind {
         AdversaryKind::Freeloader => filter(core, miser::Miser::freeloader()),

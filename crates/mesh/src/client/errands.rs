@@ -37,6 +37,7 @@ pub struct Errands<P> {
     gates: [Gate; 4],
     /// Large publishes pass this before their gate.
     bulk: Bulk,
+    pub spares_line: bool,
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
     outages: Map<Need, Instant>,
     bars: Bars,
@@ -84,7 +85,19 @@ impl<P> Errands<P> {
         let nonce = u64::from(life) << 32;
         let (table, numbers, timers, outages, bars, ended, unsure) = Default::default();
         let (gates, bulk) = (std::array::from_fn(|_| Gate::new()), Bulk::new());
-        Self { table, numbers, nonce, timers, gates, bulk, outages, bars, ended, unsure }
+        Self {
+            table,
+            numbers,
+            nonce,
+            timers,
+            gates,
+            bulk,
+            spares_line: true,
+            outages,
+            bars,
+            ended,
+            unsure,
+        }
     }
 
     pub fn start(&mut self, cx: &mut Context, purpose: P, task: Task) {
@@ -100,7 +113,7 @@ impl<P> Errands<P> {
             return self.go(cx, number, Next::End(Err(kind.backlogged())));
         } else if !gated {
             return self.attempt(cx, number);
-        } else if bytes >= LARGE {
+        } else if bytes >= LARGE && self.spares_line {
             match self.bulk.enter(number, bytes, kind.lane) {
                 None => return self.go(cx, number, Next::Retry(now + PATIENCE)),
                 share => self.table[&number].share = share,

@@ -283,6 +283,10 @@ impl Client {
         self.errands.handle_outcome(cx, ticket, outcome);
     }
 
+    pub fn disregard_line(&mut self) {
+        self.errands.spares_line = false;
+    }
+
     pub fn set_spare_cores(&mut self, count: usize) {
         self.history.set_spare_cores(count);
     }

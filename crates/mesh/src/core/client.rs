@@ -13,6 +13,12 @@ use crate::wire::cursor::Marks;
 use crate::wire::frame::Read;
 
 impl Core {
+    /// Sends large publishes however late they are answered, as a cheat or an older node does. For the
+    /// lab's adversaries: on a slow line it gets nothing acknowledged.
+    pub fn disregard_line(&mut self) {
+        self.client.disregard_line();
+    }
+
     pub(super) fn client(&mut self) -> (&mut Client, Context<'_>, (&Streams, &Chapters)) {
         let informed = self.is_informed();
         let Self { id, now, links, gossip, ledger, counters, transfer, identity, keys, .. } = self;
