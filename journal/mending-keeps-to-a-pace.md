@@ -17,7 +17,7 @@ A window cannot bound this. 64 nodes with one request each already make a queue 
 
 ## The fix
 
-- **Starts and sweeps have a rate,** which halves while the usual link is slow and grows when it is not (`streams/budget/pace.rs`). It can fall far below one request for each round trip. Those that a user or a message waits for slow down only for refusals.
+- **Starts and sweeps have a rate,** which halves while the usual link is slow and grows when it is not (`streams/budget/pace.rs`). It can fall far below one request for each round trip. Those that a user or a message waits for slow down only while most fail for load, and speed up only as some succeed.
 - **A turn starts 16 quiet streams.** One alone costs six packets, and in company about two.
 - **A retry waits with the quiet ones,** and beside a queue each failure costs three more turns.
 - **A stall moves only as many quiet streams as have a turn.** The others stay until the link ends.
@@ -33,16 +33,25 @@ Single runs on a busy host. The parts were added in two steps, and not measured 
 |---|---|---|---|
 | before | 0 | 4 | about 0 |
 | the rate for first tries, turns of 16, stalls, and no read after any absence | about 0 | nearly all | 60 |
-| all of it | 60 | RPAUSE | at least 57 |
+| all of it | 60 | 60 | 60 |
+
+| `slow-machines.py`, one run each: acknowledged; packets a publish | before, on a much busier host | after |
+|---|---|---|
+| plain | 49.6%; 116 | 100%; 109 |
+| `--burst` | 88.0%; 129 | 69.85%; 148 |
+
+Those runs are not comparable, and neither burst recovered within its 34 s. A quiet host gave 113 to 114 packets before.
 
 Every delivery came in every real run that was left to finish, before and after. So K2's were late, as far as these runs show.
 
 **Tests.** `an_overload_ends_after_a_pause_of_a_quarter_of_the_stores`, `a_crowd_that_subscribes_at_once_at_slow_stores_gets_all_its_streams`, and the script `overload_outlasts_its_load`.
 `an_overload_ends_after_a_step_of_load` passed before too: simulated nodes get the core in order of arrival, so none starves. Only the script shows that way in.
 
-**Cost.** Quiet streams are mended last. 90 s after the real step, 6,000 of 38,400 were still interrupted, and 10 deliveries were outstanding. In a simulated seed that did not collapse before, more streams are interrupted at that time than were: about 2,900 against 1,900.
+**Cost.** Quiet streams are mended last. 90 s after the fault, 490 and 1,941 of 38,400 were still interrupted in the real runs, and 6,000 in one on a far busier host. The simulated pause takes about four minutes, most of them for 3,000 sweeps.
+Its test first allowed just that, and failed by 42 streams after a later change. It allows six. In a seed that had not collapsed, the first step left 2,900 interrupted at 90 s, against 1,900 before.
 Behind a queue of others' making, a node starts only two quiet streams a second.
 
-**Wrong guesses.** That pacing first tries would end the step too. And that one stream at a time is gentlest: it mended a third as many for the same packets.
+**Wrong guesses.** That pacing first tries would end the step too. And that one stream at a time is gentlest: it mended a quarter as many for the same packets.
+And that a pace may grow while nothing fails. In the crowd, failures took 5 s to show, and it had grown sevenfold by then: 88 of 1,024 streams started.
 
 **Not mended.** K71 and K72 still fail their tests. K73 was not run again.
