@@ -40,7 +40,7 @@ Single runs on a busy host. The parts were added in two steps, and not measured 
 | plain | 49.6%; 116 | 100%; 109 |
 | `--burst` | 88.0%; 129 | 69.85%; 148 |
 
-Those runs are not comparable, and neither burst recovered within its 34 s. A quiet host gave 113 to 114 packets before.
+Neither burst recovered within its 34 s. In a second pair the old build acknowledged 54%, and the new one 99.9% at 104 packets, and recovered in 4 s. So the host decides more than the build does. A quiet host gave 113 to 114 packets before.
 
 Every delivery came in every real run that was left to finish, before and after. So K2's were late, as far as these runs show.
 
