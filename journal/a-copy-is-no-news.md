@@ -26,7 +26,7 @@ A paused keeper stored the requests that had waited in its socket, which looked 
 
 **Tests.** `a_fresh_stream_gives_nothing_of_a_burst…` (1,500 old messages without the fix), the two of `a_new_stream_gives_no_old_message_though…`, and `a_stream_neither_begins_nor_catches_up…`.
 
-**Cost.** One more round in a sweep that meets such copies. No format changes.
+**Cost.** One more round in a sweep that meets such copies. No format changes. On imitated slow machines at 80 µs a datagram, two runs each: all acknowledged, and 112 packets a publish against 115 to 116 before.
 
 **What is left.** All of it gives an old message, and none loses one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The origin published a prompt retry once more, 6 s after its acknowledgement. No keeper or stream can tell that from a user's retry.
 
-**Wrong guess: that holding the retry back would swap a sender's messages.** A sender that waits for each acknowledgement waits for that one too, and the clients retry their oldest alone.
+**Wrong guess: that the clients' own order of retries would do.** A tester, a model, had new publishes pass a second retry that was still held. A connection's later publishes to that topic now wait as long (`…does_not_pass_its_retry`).
 
 **Rejected on paper: marking a retry's arrivals.** Each of its three would be news by itself, and a witness reports 10 s late, so later joiners would get it all the same.
 

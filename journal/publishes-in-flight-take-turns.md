@@ -1,4 +1,4 @@
-# A client's publishes leave its node one bundle at a time
+# A client's publishes take turns at its node
 
 **Found by** the tester of the clients, a model (`pipelined_publishes_swap_live`).
 
@@ -14,10 +14,14 @@
 | **one bundle in flight for each connection and topic** | Chosen. The client becomes a sender that waits, whose order streams already keep. |
 
 **Fix.** The node holds a *first try* back while the same connection has others under way in that topic, and then sends all that have waited as one bundle (`mesh/src/turns.rs`).
-The clients mark their publishes so. Those that have waited 4 s are refused, and the client retries them in order. Other publishes are unchanged, since no live order is promised for them.
+The clients mark their publishes so. Those that have waited 4 s are refused, and the client retries them in order.
 
 **Tests.** `publishes_that_wait_their_turn_keep_their_order_under_loss` and `publishes_behind_one_that_is_stuck…`.
 
-**Cost,** by count. Such a publish takes up to one round trip more. A connection gets 32 messages, or 32 KiB, or one larger message, into one topic in each round trip. At 40 ms that is 800 a second.
+**Cost,** by count. Such a publish takes up to one round trip more.
+
+**What failed: strictly one bundle at a time.** A tester, a model, sent 300 messages a second at 200 ms, and 4,930 of 9,000 were refused once (`fresh_publish_passes_retries`). That is worse than a swap.
+All that have waited now leave together, so past 32 messages or 32 KiB in a round trip the bug is still open (`they_do_so_though_more_wait…`, expected to fail).
+The same tester found that a publish without the mark passed those that waited. It now joins them (`a_plain_publish_passes_none…`).
 
 **What is left,** by reading. A bundle that meets a change of group or chapter is split, and its parts can swap. So can retries that are in flight together.

@@ -1,15 +1,14 @@
 //! Publishes that are to reach streams in the order of their commands, though nobody waits between them.
 //!
 //! Requests overtake each other whenever a packet is lost, and a stream gives messages as they arrive.
-//! So a session has one *flight* under way in each topic: a single bundle, of all that has waited.
+//! So a session has one *flight* under way in each topic: all that has waited, as one bundle if it fits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use base::{Instant, Map, Record, Refusal, TopicId};
+use base::{Instant, Map, Record, TopicId};
 
 use crate::api::{Call, DEADLINE};
-use crate::wire::bundle::Bundle;
 
 /// One that has waited longer would leave its whole flight too little time.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -32,9 +31,8 @@ pub struct Turns {
 
 #[derive(Default)]
 struct Line {
-    /// Of its flight, which `left` then.
+    /// Of its flight.
     unanswered: usize,
-    left: Instant,
     /// Each with when it came.
     waiting: VecDeque<(Instant, Call, Record)>,
 }
@@ -46,15 +44,20 @@ impl Turns {
         self.lines.entry(sender).or_default().waiting.push_back((now, call, record));
     }
 
+    /// Whether a publish of `call` to `topic` would pass some that wait.
+    pub fn has_waiting(&self, call: Call, topic: TopicId) -> bool {
+        self.lines.get(&(call.session, topic)).is_some_and(|it| !it.waiting.is_empty())
+    }
+
     pub fn has_flight(&self) -> bool {
         !self.ready.is_empty()
     }
 
-    pub fn take_flight(&mut self, now: Instant) -> Option<Flight> {
+    pub fn take_flight(&mut self) -> Option<Flight> {
         let sender = self.ready.pop_front()?;
         let line = &mut self.lines[&sender];
         let deadline = line.waiting[0].0 + DEADLINE;
-        (line.unanswered, line.left) = (Bundle::room_for(line.waiting.iter().map(|it| &it.2)), now);
+        line.unanswered = line.waiting.len();
         let publishes: Vec<_> =
             line.waiting.drain(..line.unanswered).map(|it| (it.1, it.2)).collect();
         self.under_way.extend(publishes.iter().map(|it| (it.0, sender.1)));
@@ -74,15 +77,13 @@ impl Turns {
         }
     }
 
-    /// Those that have waited too long, each with its cause.
-    pub fn take_overdue(&mut self, now: Instant) -> Vec<(Call, Refusal)> {
+    /// Those that have waited too long.
+    pub fn take_overdue(&mut self, now: Instant) -> Vec<Call> {
         let mut overdue = Vec::new();
         for line in self.lines.values_mut().filter(|it| it.unanswered > 0) {
             // Later ones go too, or they would pass the first.
             if line.waiting.front().is_some_and(|it| now - it.0 > PATIENCE) {
-                let is_stuck = now - line.left > PATIENCE / 2;
-                let cause = if is_stuck { Refusal::Unreachable } else { Refusal::Backlogged };
-                overdue.extend(line.waiting.drain(..).map(|it| (it.1, cause)));
+                overdue.extend(line.waiting.drain(..).map(|it| it.1));
             }
         }
         self.lines.shrink_to(2 * self.lines.len() + 8);

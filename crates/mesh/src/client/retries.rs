@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, Key, Now, Record, TopicId};
+use base::{Instant, Key, Map, Now, Record, TopicId};
 use hashlink::LinkedHashMap;
 use store::REARRIVAL;
 
@@ -38,6 +38,8 @@ pub struct Retries {
     unnoted: Now,
     /// By when they are due.
     waiting: BTreeMap<(Instant, Call), Retry>,
+    /// When the last of those is due, by a user's session and the place. Its later publishes wait as long.
+    last_due: Map<(u64, TopicId), Instant>,
 }
 
 struct Failure {
@@ -47,7 +49,12 @@ struct Failure {
 
 impl Retries {
     pub fn new(now: Now) -> Self {
-        Self { failed: LinkedHashMap::new(), unnoted: now, waiting: BTreeMap::new() }
+        Self {
+            failed: LinkedHashMap::new(),
+            unnoted: now,
+            waiting: BTreeMap::new(),
+            last_due: Map::default(),
+        }
     }
 
     pub fn on_failed(&mut self, now: Now, record: &Record, cut_short: u8) {
@@ -70,11 +77,17 @@ impl Retries {
     ) -> Option<Record> {
         let failure = self.failed.get(&(record.topic(), record.key()));
         let unnoted = (record.sent_at() < self.unnoted.wall).then_some(self.unnoted.instant);
-        let Some(at) = failure.map(|it| it.at).or(unnoted).filter(|at| now - *at < PAUSE) else {
+        let own = failure.map(|it| it.at).or(unnoted).map(|at| at + PAUSE);
+        let sender = (call.session, record.topic());
+        let Some(due) = own.max(self.last_due.get(&sender).copied()).filter(|it| *it > now) else {
             return Some(record);
         };
+        // The node's own sessions carry many senders.
+        if call.user() != 0 {
+            self.last_due.insert(sender, due);
+        }
         let cut_short = failure.map_or(0, |it| it.cut_short);
-        self.waiting.insert((at + PAUSE, call), Retry { call, record, deadline, cut_short });
+        self.waiting.insert((due, call), Retry { call, record, deadline, cut_short });
         None
     }
 
@@ -90,7 +103,9 @@ impl Retries {
         while self.failed.front().is_some_and(|it| now - it.1.at > PAUSE) {
             self.failed.pop_front();
         }
+        self.last_due.retain(|_, due| *due > now);
         if self.failed.is_empty() {
+            self.last_due.shrink_to_fit();
             self.failed.shrink_to_fit();
         }
     }

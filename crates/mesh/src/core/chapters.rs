@@ -20,9 +20,14 @@ impl Core {
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
         self.calls.on_command(call, &command);
-        if let Command::PublishInTurn(record) = command {
-            return self.turns.add(self.now.instant, call, record);
-        }
+        let now = self.now.instant;
+        let command = match command {
+            Command::PublishInTurn(record) => return self.turns.add(now, call, record),
+            Command::Publish(record) if self.turns.has_waiting(call, record.topic()) => {
+                return self.turns.add(now, call, record);
+            }
+            other => other,
+        };
         let (chapters, cx) = self.chapters();
         if let Some(command) = chapters.handle_command(&cx, call, command) {
             self.on_command(call, command);

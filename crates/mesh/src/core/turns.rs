@@ -6,7 +6,7 @@ use crate::turns::Flight;
 
 impl Core {
     pub(super) fn turns_wake(&mut self) {
-        while let Some(Flight { publishes, deadline }) = self.turns.take_flight(self.now.instant) {
+        while let Some(Flight { publishes, deadline }) = self.turns.take_flight() {
             let mut placed = Vec::new();
             for (call, record) in publishes {
                 let (chapters, cx) = self.chapters();
@@ -23,9 +23,9 @@ impl Core {
     }
 
     pub(super) fn turns_tick(&mut self) {
-        for (call, reason) in self.turns.take_overdue(self.now.instant) {
+        for call in self.turns.take_overdue(self.now.instant) {
             self.counters.publishes_refused += 1;
-            self.reply(call, Reply::Published(Err(reason)));
+            self.reply(call, Reply::Published(Err(base::Refusal::Unreachable)));
         }
     }
 }

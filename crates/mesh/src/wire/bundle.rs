@@ -14,8 +14,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 const BLOCK: usize = 1024;
 /// An origin fills a bundle up to this many blocks, unless one record is longer.
 const MAX_BLOCKS: usize = 32;
-/// That of a record which names another.
-const LONGEST_ENVELOPE: usize = 1 + size_of::<base::TopicId>() + size_of::<base::Key>();
 
 /// One to 32 records of one origin. Cheap to clone.
 #[derive(Clone, Debug, Serialize)]
@@ -51,16 +49,6 @@ impl Bundle {
     /// Whether it is a retry, whose time is far from its origin's clock by now.
     pub fn is_untimely(&self) -> bool {
         codec::decode_prefix::<(Option<Stamp>, bool)>(self.rest.bytes()).is_ok_and(|it| it.0.1)
-    }
-
-    /// How many of the first `records` fit into one, whatever envelopes they get.
-    pub fn room_for<'a>(records: impl Iterator<Item = &'a Record>) -> usize {
-        let mut taken = 0;
-        let fits = |record: &&Record| {
-            taken += (record.bare().len() + LONGEST_ENVELOPE).div_ceil(BLOCK);
-            taken <= MAX_BLOCKS
-        };
-        records.take_while(fits).count().max(1)
     }
 
     pub fn is_carried(&self) -> bool {

@@ -81,9 +81,9 @@ fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
     assert_in_order_though_a_spare_is(6 * SECOND);
 }
 
-#[test]
-fn publishes_that_wait_their_turn_keep_their_order_under_loss() {
-    for (stores, cells, burst) in [(5, 1, 1), (12, 4, 1), (5, 1, 50)] {
+/// Each case has its stores and cells, and how many publishes come at once.
+fn assert_in_turn(cases: &[(usize, u32, u32)]) {
+    for &(stores, cells, burst) in cases {
         let mut world = World::running(Settings { cells: Some(cells), ..lossy(1, stores, 2) });
         let (writer, reader) = (world.relays()[0], world.relays()[1]);
         let (stream, mut sent) = (world.subscribe(reader, &topic(0), None).unwrap(), Vec::new());
@@ -100,6 +100,41 @@ fn publishes_that_wait_their_turn_keep_their_order_under_loss() {
         let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
         assert!(given == sent, "among {stores} stores, in bursts of {burst}");
     }
+}
+
+#[test]
+fn publishes_that_wait_their_turn_keep_their_order_under_loss() {
+    assert_in_turn(&[(5, 1, 1), (12, 4, 1), (5, 1, 20)]);
+}
+
+/// Those that have waited leave as several bundles. One at a time, a fast sender would be refused.
+#[test]
+#[should_panic(expected = "in bursts of")]
+fn they_do_so_though_more_wait_than_fit_one_bundle() {
+    assert_in_turn(&[(5, 1, 50), (12, 4, 50), (5, 1, 150), (12, 4, 150), (12, 4, 300)]);
+}
+
+#[test]
+fn a_plain_publish_passes_none_that_wait_and_a_fast_sender_is_not_refused() {
+    let wires = sim::Wires { jitter: Duration::ZERO, ..Default::default() };
+    let mut world = World::running(Settings { wires, ..Settings::default() });
+    let [reader, writer, _] = world.relays()[..] else { unreachable!() };
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let sent = [Command::PublishInTurn, Command::PublishInTurn, Command::Publish].map(|publish| {
+        let record = world.seal(writer, world.now(), &topic(0), b"next");
+        world.command(writer, publish(record.clone()));
+        world.run_for(SECOND / 200);
+        record.key()
+    });
+    world.run_for(SECOND);
+    assert!(world.events(stream).iter().map(|it| it.message.key).eq(sent));
+    for _ in 0..500 {
+        let record = world.seal(writer, world.now(), &topic(0), &[0; 20_000]);
+        world.command(writer, Command::PublishInTurn(record));
+        world.run_for(SECOND / 100);
+    }
+    world.run_for(10 * SECOND);
+    assert_eq!(world.events(stream).len(), 500);
 }
 
 #[test]

@@ -134,3 +134,23 @@ fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_t
     let missed: Vec<_> = (0..40).step_by(2).filter(misses).collect();
     assert!(missed.is_empty(), "the stream misses the retry after {missed:?} s");
 }
+
+#[test]
+fn a_connections_later_publish_does_not_pass_its_retry() {
+    let (mut world, retry) = after_a_failed_publish([0, 1]);
+    let writer = world.relays()[0];
+    let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
+    let sent = [retry, world.seal(writer, world.now(), &topic(0), b"later")];
+    for (number, record) in (1..).zip(sent.clone()) {
+        let call = Call { session: 7 << Call::USER_SHIFT, number };
+        world.inject(
+            writer,
+            world.now(),
+            Input::Command { call, command: Command::Publish(record) },
+        );
+        world.run_for(SECOND);
+    }
+    world.run_for(10 * SECOND);
+    let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
+    assert_eq!(given, sent.map(|it| it.key()));
+}
