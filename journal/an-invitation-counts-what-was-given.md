@@ -10,3 +10,5 @@
 The invitee's name was only in the lost file, so the second case now revokes by the name that the error offers.
 
 **What is left.** An invitee who has never run a store has no record anywhere. That is the case's `--unused`.
+
+**What a tester of this fix found.** Two calls at once with one `--out` overwrote an invitation (`invite_loses_its_file`). The last step now replaces no file. A call that fails there has still spent its name and serials.

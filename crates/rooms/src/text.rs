@@ -132,9 +132,10 @@ impl Mention {
         [Self::name(name), first, given].into_iter().flatten().chain([Self::id(account)]).collect()
     }
 
-    /// Those that the name of its user on this node adds, which is its nick there.
+    /// The digits that end the name of a user who has signed up. That name is their nick on this node.
     pub fn of_user(name: &str) -> BTreeSet<Self> {
-        mentions(&Content::Unknown, &format!("@{name}"))
+        let all = mentions(&Content::Unknown, &format!("@{name}"));
+        all.into_iter().filter(|it| matches!(it, Self::ShortId(_))).collect()
     }
 
     fn id(account: AccountId) -> Self {

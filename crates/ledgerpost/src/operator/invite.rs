@@ -71,7 +71,8 @@ pub fn run(args: Args) -> Result<()> {
         InvitationFile::create(&draft, invitation).with_context(unwritten)?;
         Ok(left)
     })?;
-    std::fs::rename(draft, &out).and_then(|()| durable::sync_name(&out)).with_context(unwritten)?;
+    tempfile::TempPath::try_from_path(draft)?.persist_noclobber(&out).with_context(unwritten)?;
+    durable::sync_name(&out).with_context(unwritten)?;
     say!("Wrote {} for {name}; {}.", out.display(), describe(left))?;
     say!("It holds a private key: send it privately, then delete your copy. Its holder runs:")?;
     Ok(say!("  ledgerpost join {} --store 100GB", out.display())?)
