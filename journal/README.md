@@ -478,6 +478,93 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Silence alone makes no cursor newer](silence-renews-no-cursor.md)
 - [What a cursor passed in a closed room is owed once it opens](owed-posts.md)
 - [What the fixes since 0.3.0 cost together](what-the-fixes-cost.md)
+- [A start needs no room for a second `accounts.db`](a-start-needs-no-room-for-a-copy.md)
+- [Damage at the end of `accounts.db` does not pass for a torn line](damage-is-not-a-torn-line.md)
+- [One who is back in a private room gets its keys, though nobody sends](a-key-reaches-one-who-is-back.md)
+- [After a gap in its log, a room is read again](a-room-is-read-again-after-a-gap.md)
+- [An `undo` opens no link that only one node has read](an-undo-opens-no-failed-link.md)
+- [A user who is added again has their account](a-user-who-is-added-again.md)
+- [An import gives nothing as news that was read on the old node](an-import-replays-nothing-that-was-read.md)
+- [A room that cannot be followed is held up](a-room-that-cannot-be-followed-is-held-up.md)
+- [A crowd does not repeat its failed read](a-crowd-does-not-repeat-a-failed-read.md)
+- [Verdicts on the core at 3d626c98](promise-verdicts-on-the-core-at-3d626c98.md)
+- [A join that runs out of time keeps what it has read](a-join-keeps-what-it-has-read.md)
+- [After a lost `rooms.db`, repeats say `rebuilt` and deletions are told](a-lost-timeline-tells-all.md)
+- [A revoked node cannot open a room to itself](a-revoked-node-cannot-open-a-room.md)
+- [A send that took most of a minute is not acknowledged](a-send-that-was-paused.md)
+- [A removal that was overruled hides no keys](an-old-removal-hides-no-keys.md)
+- [An `undo` takes all back, or is refused](an-undo-does-all-or-is-refused.md)
+- [A public room acknowledges no message that an earlier removal voids](no-void-message-is-acknowledged.md)
+- [Fast clocks neither lock a room nor pass messages off as read](rooms-after-fast-clocks.md)
+- [The caller pays for a call's reads](the-caller-pays-for-reads.md)
+- [A copy of an old message is no news to a stream](a-copy-is-no-news.md)
+- [A retry waits until it can arrive anew](a-retry-waits-to-arrive-anew.md)
+- [A shared stream catches up before anybody joins it](a-shared-stream-catches-up-first.md)
+- [A subscriber fetches a straggler that the root has given up on](a-straggler-is-fetched.md)
+- [A file takes as many pieces at once as its line carries](a-file-takes-what-its-line-carries.md)
+- [A lost answer is no refusal, in any client](a-lost-answer-is-no-refusal.md)
+- [A message that a later one has passed keeps its stamp](a-passed-message-keeps-its-stamp.md)
+- [A repeat with another text is an edit](a-repeat-with-another-text-is-an-edit.md)
+- [An answer from the node ends an outage](an-answer-ends-an-outage.md)
+- [A dialog changes only what it was asked to](a-dialog-changes-only-what-was-asked.md)
+- [A sign-up outlasts a reload](a-sign-up-outlasts-a-reload.md)
+- [A room's unsent messages keep the rules of a channel's](rooms-and-channels-share-one-queue.md)
+- [The browser keeps nothing in the clear](the-browser-keeps-nothing-in-the-clear.md)
+- [A page whose node is cut off goes on reading](a-cut-off-page-goes-on-reading.md)
+- [Only what was on the screen is read](only-what-was-on-the-screen-is-read.md)
+- [An export works as people save it](an-export-works-as-people-save-it.md)
+- [A restored list of users begins a new era](a-restored-list-of-users-begins-an-era.md)
+- [A link to `users.json` stays a link](links-to-the-users-are-kept.md)
+- [An invitation counts what was really given](an-invitation-counts-what-was-given.md)
+- [A room forgets its messages on time, though its log is quiet](a-quiet-log-holds-no-expiry-up.md)
+- [A nick can be mentioned, and a dotted name is one name](every-shown-name-can-be-mentioned.md)
+- [Use by place is saved every minute](use-by-place-is-saved-each-minute.md)
+- [Use of a quota lapses no sooner than the neighbours' clocks say](use-lapses-by-the-neighbours-clocks.md)
+- [A time that is ahead is saved before it is shown](a-shown-time-is-saved-first.md)
+- [A stream that cannot tell whether anything expired waits](a-stream-waits-to-know-what-expired.md)
+- [A client's publishes take turns at its node](publishes-in-flight-take-turns.md)
+- [A backlog holds no memory while it waits for more](a-backlog-waits-with-empty-hands.md)
+- [An idle connection holds no buffer](an-idle-connection-holds-no-buffer.md)
+- [Slow clients give their memory back](slow-clients-give-their-memory-back.md)
+- [A flood of sockets keeps no newcomer waiting](strangers-wait-behind-nobody-but-their-own.md)
+- [A louder level drops no notification](a-louder-level-drops-nothing.md)
+- [A webhook's receiver gets one second of a slot, and 64 KiB](a-receiver-gets-a-turn-and-a-few-bytes.md)
+- [A device names each room once](a-device-names-each-room-once.md)
+- [A removal lists bylines, and only for one who has the right](a-removal-lists-bylines-and-only-with-the-right.md)
+- [A search holds up no room](a-search-holds-up-no-room.md)
+- [A search loads a bounded part of the index](a-search-loads-a-bounded-part-of-the-index.md)
+- [Accounts take turns at a room's log](accounts-take-turns-at-a-rooms-log.md)
+- [An answer of rooms counts until it is written](an-answer-of-rooms-counts-until-it-is-written.md)
+- [Users and rooms take turns on the rooms' thread](users-and-rooms-take-turns.md)
+- [A debt that was signed for no work buys nothing](a-false-debt-buys-nothing.md)
+- [A full line is no refusal](a-full-line-is-no-refusal.md)
+- [A page is earned as it leaves](a-page-is-earned-as-it-leaves.md)
+- [A timer ends with its ear](a-timer-ends-with-its-ear.md)
+- [What a node passes on for a stranger has a small budget](passed-on-for-a-stranger.md)
+- [A room is left only to an owner who has joined](a-room-is-left-only-to-an-owner-who-has-joined.md)
+- [The first life that a store hears of is no return](a-first-life-is-no-return.md)
+- [A revocation counts only the stores in reach](a-revocation-counts-only-stores-in-reach.md)
+- [Verdicts on the promises at 75214044](promise-verdicts-at-75214044.md)
+- [A revoked relay is told](a-revoked-relay-is-told.md)
+- [A certificate's renewal follows the wall clock](renewal-follows-the-wall-clock.md)
+- [A `Retry-After` may be a date](a-retry-after-may-be-a-date.md)
+- [A direct room answers to an earlier nick](a-direct-room-answers-to-an-earlier-nick.md)
+- [A line break in a description is a space in IRC](a-line-break-is-a-space-in-irc.md)
+- [In a room, IRC echoes only what is stored, and overtakes only after a notice](irc-echoes-only-what-is-stored-and-in-turn.md)
+- [IRC says nothing of rooms that it has not loaded](irc-says-nothing-of-rooms-that-it-has-not-loaded.md)
+- [IRC shows no old message as a live line](irc-shows-no-old-message-as-live.md)
+- [What IRC keeps of rooms counts against its user](what-irc-keeps-of-rooms-counts.md)
+- [A long log takes only its room's turns](a-long-log-takes-only-its-rooms-turns.md)
+- [A room has a bounded number of keys](a-room-has-a-bounded-number-of-keys.md)
+- [One user's reads bury no other's](one-users-reads-bury-no-others.md)
+- [Reviews and lists are cut into turns](reviews-and-lists-are-cut-into-turns.md)
+- [What a tab of an earlier release writes is merged](what-an-old-tab-writes-is-merged.md)
+- [A slow sync covers all that waits](a-slow-sync-covers-all-that-waits.md)
+- [A client waits while bytes come](a-client-waits-while-bytes-come.md)
+- [A resume is answered after its first page](a-resume-is-answered-after-its-first-page.md)
+- [A round is as large as the line carries](a-round-is-as-large-as-the-line-carries.md)
+- [Large publishes take turns on a slow line](large-publishes-take-turns-on-a-slow-line.md)
+- [Mending keeps to a pace](mending-keeps-to-a-pace.md)
 
 ## Tried or weighed, and not kept
 

@@ -10,7 +10,14 @@ Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight 
 | 6f4572a5, with the fixes of expiry and retries too | all | 163, 173, 194 | 114 to 115 | 327 to 347 |
 | 3d626c98, a third time | all | 146, 158, 183 | 114 to 115 | 311 to 328 |
 | 56b47c94 | all | 161, 166, 188 | 115 | 321 to 344 |
+| 3d626c98, a fourth time | all | 173, 179, 184 | 115 | 314 to 321 |
+| 289ffe54, with the fixes of strangers, blame and new streams | all | 170, 181, 184 | 113 to 114 | 336 to 350 |
+| 3d626c98, a fifth time | all | 166, 170, 174 | 114 to 115 | 316 to 321 |
+| 6759dec3, with those of overload and slow lines | all | 159, 176, 182 | 113 to 114 | 337 to 357 |
+| 3d626c98, with `--burst` | all | 234, 332, 352 | 103 to 104 | 365 to 376 |
+| e663e257, with `--burst` | all, but for one publish | 179, 342, 434 | 102 to 104 | 384 to 403 |
 
-One run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
+One plain run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
+In the last three it was 1.07, 1.08 and 1.06 times, and the ranges lie apart. That cost is not traced. One burst took e663e257 4 s to recover from, and the other five took none.
 
 **Wrong guess:** that the working machine would do. While builds filled the same cores, a run of the socket's fix acknowledged 69%, and 712 deliveries had not come when it ended. That is the known [overload](an-overload-that-feeds-itself.md), as far as we can tell: 3d626c98 was not run under that load.
