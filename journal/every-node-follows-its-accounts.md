@@ -11,3 +11,6 @@ A stream can be late, so a node also renews no presence under another node's lat
 **Tests.** In `rooms/tests/rooms/copies.rs`, `the_old_node_follows_…` and `the_old_node_does_not_undo_a_leave_…`. In `ledgerpost/tests/rooms/http.rs`, `an_account_moves_back_…`.
 
 **Cost.** One more stream for each account, and a start reads the whole backup. Each node that has an account renews its backup, and reads the rooms that it joins elsewhere. An old node on 0.3.0 behaves as before until it restarts.
+
+**The script of N113 went on failing,** and so did its control. It took the new request that a message sends to one who has left a direct room for a wrong notification.
+`old_node_goes_on_notifying` now expects exactly that one, and still shows three wrong messages on 0.3.0.

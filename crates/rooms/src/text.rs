@@ -20,6 +20,8 @@ const MAX_WRITTEN_NAME: usize = 3 * crate::MAX_NAME;
 /// Where no space ends a name, it may end after any of so many characters.
 const MAX_UNSPACED_NAME: usize = 12;
 const APOSTROPHES: [char; 2] = ['\'', '’'];
+/// The marks that make one kana of another.
+pub const VOICING: [char; 2] = ['\u{3099}', '\u{309a}'];
 
 /// A way to call on somebody. Anybody can take a name, so several may answer to it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +41,14 @@ pub fn words(text: &str) -> Vec<String> {
     for char in
         letters.nfkd().flat_map(char::to_lowercase).filter(|it| !is_accent(*it)).flat_map(plain)
     {
-        if is_unspaced(char) {
+        if VOICING.contains(&char) {
+            words
+                .last_mut()
+                .filter(|it| !it.ends_with(VOICING))
+                .into_iter()
+                .for_each(|it| it.push(char));
+            length = 0;
+        } else if is_unspaced(char) {
             words.extend(is_xid_continue(char).then(|| char.into()));
             length = 0;
         } else if length == 0 && char.is_alphanumeric() {

@@ -20,7 +20,8 @@ heard = []
 
 class Hook(BaseHTTPRequestHandler):
     def do_POST(self):
-        heard.append(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["data"]["text"])
+        hook = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        heard.append(hook["data"]["text"] or f"{hook['type']} to {hook['data']['room']}")
         self.send_response(204)
         self.end_headers()
 
@@ -54,5 +55,9 @@ with network() as net:
     cy.do("send", room=garden, text="@ada rightly")
     time.sleep(8)
     need("@ada rightly" in heard, "set-up: the webhook does not work")
-    wrong = [it for it in heard if it != "@ada rightly"]
+    # A message to one who has left a direct room sends them a new request.
+    request = f"invitation to {direct}"
+    wrong = [it for it in heard if it not in ("@ada rightly", request)]
+    if heard.count(request) != 1:
+        wrong.append(f"{heard.count(request)} requests")
     finish(not wrong, f"{len(wrong)} wrong notifications, 30 s after the changes: {wrong}")

@@ -73,6 +73,19 @@ async fn flood(person: &Person, room: &str, count: usize, bytes: usize) {
 }
 
 #[tokio::test]
+async fn a_page_waits_for_all_of_a_backlog_that_takes_many_turns() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    bob.sees(&room, &[]).await;
+    cluster.kill(RELAYS[1]);
+    flood(&ada, &room, 1600, 1).await;
+    let last = ada.say(&room, "last").await;
+    cluster.restart(RELAYS[1]).unwrap();
+    let ids = bob.all_ids(&room).await;
+    assert_eq!((ids.len(), ids.last()), (1601, Some(&last)));
+}
+
+#[tokio::test]
 async fn nobody_sees_half_of_a_purge_that_takes_many_turns() {
     let (cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;

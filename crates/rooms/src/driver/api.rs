@@ -7,7 +7,7 @@ use base::{NodeId, Stamp, Topic};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{About, Content, Role};
+use crate::record::{About, Content, Ids, Role};
 use crate::{AccountId, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
 
 /// What an account asks that takes the network.
@@ -208,7 +208,13 @@ pub enum Output<E> {
     /// Give the kept messages to [`on_listed`](super::Driver::on_listed).
     List(Ticket, RoomId, Scope),
     /// Drop the messages that were sent before this time.
-    Expire(RoomId, Stamp),
+    Expire {
+        room: RoomId,
+        before: Stamp,
+        except: Ids,
+    },
+    /// Drop all that is kept of it.
+    Forget(RoomId),
     /// Its name or its members may be different.
     RoomChanged(RoomId),
     /// Its name, its rooms, its levels, its invitations or whom it ignores may be different.

@@ -9,6 +9,8 @@ use base::{Instant, Stamp, Topic};
 use super::Cx;
 use super::api::{Output, Page, Source, Ticket};
 use super::space::Space;
+use crate::Message;
+use crate::record::Ids;
 
 /// A room asks at most so often in a retention: hourly in 30 days.
 const CHECKS: u32 = 720;
@@ -25,12 +27,12 @@ pub(super) struct Expiry {
     gap: Option<Gap>,
 }
 
-/// A part of the log that has expired unread.
+/// A part of the log has expired unread. It may have had deletions, so the room is read again, and its old
+/// messages go unless the network still holds them.
 struct Gap {
-    /// When this node heard of it, by its own clock.
-    noticed: Stamp,
-    /// How far the log has borne that time out.
-    confirmed: Stamp,
+    before: Stamp,
+    /// Those from before that time that have come again.
+    held: Ids,
 }
 
 impl Expiry {
@@ -44,8 +46,15 @@ impl Expiry {
         self.before = self.before.min(sent_at);
     }
 
-    pub fn on_gap(&mut self, noticed: Stamp) {
-        self.gap = Some(Gap { noticed, confirmed: Stamp(0) });
+    /// The network holds this.
+    pub fn spare(&mut self, message: &Message) {
+        if let Some(gap) = self.gap.as_mut().filter(|it| message.sent_at < it.before) {
+            gap.held.insert(message.post.id);
+        }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.gap.is_some()
     }
 
     fn ask<E>(&mut self, cx: &mut Cx<E>, source: Source, topic: Topic, after: Option<String>) {
@@ -62,6 +71,7 @@ impl<E: Clone> Space<E> {
         let retention = room.retention(&cx.network);
         let before = room.latest - retention;
         if !expiry.reads.is_empty()
+            || expiry.has_gap()
             || cx.now.instant < expiry.next_check
             || expiry.earliest.is_none_or(|it| before < it + retention / CHECKS)
         {
@@ -86,21 +96,22 @@ impl<E: Clone> Space<E> {
         if expiry.reads.is_empty() {
             expiry.next_check = cx.now.instant + room.retention(&cx.network) / CHECKS;
             expiry.earliest = expiry.earliest.max(Some(expiry.before));
-            cx.push(Output::Expire(room.id, expiry.before));
+            cx.push(Output::Expire { room: room.id, before: expiry.before, except: Ids::new() });
             room.expire(&cx.network, expiry.before);
         }
     }
 
-    /// A gap may have had deletions, so the messages that it could concern go. Only clocks say which those
-    /// are, so the room is then read again, which brings back all that the network still holds.
+    pub fn on_gap(&mut self, cx: &mut Cx<E>) {
+        let before = cx.now.wall - self.room.retention(&cx.network);
+        self.expiry.gap = Some(Gap { before, held: Ids::new() });
+        self.expiry.reads.clear();
+        self.topics.values_mut().for_each(|it| it.feed.reset(cx));
+    }
+
     pub fn expire_before_gap(&mut self, cx: &mut Cx<E>) {
-        let Some(Gap { noticed, confirmed }) = self.expiry.gap else { return };
-        let retention = self.room.retention(&cx.network);
-        let now = noticed.min(self.room.latest + retention / 10);
-        if now > confirmed {
-            cx.push(Output::Expire(self.room.id, now - retention));
-            self.topics.values_mut().for_each(|it| it.feed.reset(cx));
+        let is_read = |_: &mut Gap| self.topics.values().all(|it| it.feed.has_been_read());
+        if let Some(Gap { before, held }) = self.expiry.gap.take_if(is_read) {
+            cx.push(Output::Expire { room: self.room.id, before, except: held });
         }
-        self.expiry.gap = (now < noticed).then_some(Gap { noticed, confirmed: now });
     }
 }

@@ -12,7 +12,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u32 = 3;
 /// A topic whose keepers have yet to shorten their retention as others have is read at most this often.
 const RECHECK: Duration = Duration::from_secs(10);
-const LONGEST_UNREAD: Duration = Duration::from_secs(3600);
+pub(super) const LONGEST_UNREAD: Duration = Duration::from_secs(3600);
 
 /// How recent a whole read must be.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +77,16 @@ impl<E: Clone> Feed<E> {
         self.whole.is_some()
     }
 
+    /// Whether it must be read to its end, for the first time or again.
+    pub fn is_behind(&self) -> bool {
+        self.whole.is_none() || self.is_behind
+    }
+
+    /// Its stream may be late.
+    pub fn catch_up(&mut self) {
+        self.is_behind = true;
+    }
+
     /// Whether its first read has yet to end or to fail.
     pub fn is_catching_up(&self) -> bool {
         self.whole.is_none() && self.failure.is_none() && self.unpaid.is_none()
@@ -120,6 +130,13 @@ impl<E: Clone> Feed<E> {
         self.freshen(cx, (retention / 3).clamp(FIRST_PAUSE, by_network));
     }
 
+    /// Reads on, without sparing any request its own read.
+    pub fn look(&mut self, cx: &mut Cx<E>) {
+        if let (Some(start), None) = (self.whole, self.read) {
+            self.ask(cx, Start { caller: None, ..start });
+        }
+    }
+
     pub fn was_read_within(&self, cx: &Cx<E>, age: Duration) -> bool {
         self.meets(cx, 0, Need::Within(age))
     }
@@ -151,7 +168,7 @@ impl<E: Clone> Feed<E> {
             return;
         }
         match &self.cursor {
-            _ if self.whole.is_none() || self.is_behind => self.begin(cx, None),
+            _ if self.is_behind() => self.begin(cx, None),
             Some(after) if is_live && self.stream.is_none() => {
                 let ticket = *self.stream.insert(cx.ticket(self.source));
                 cx.push(Output::Follow { ticket, topic: self.topic.clone(), after: after.clone() });

@@ -469,6 +469,9 @@ impl<E: Clone> Space<E> {
                 is_read &=
                     topic.feed.require(cx, caller, job.number, need).map_err(Error::Network)?;
             }
+            if let Task::Act(Action::CatchUp | Action::Refresh) = job.task {
+                is_read &= !self.is_catching_up();
+            }
         }
         Ok(is_read)
     }

@@ -280,6 +280,11 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).is_some_and(Space::is_catching_up)
     }
 
+    /// Whether it has read the room, and need not read it again to have all that its streams would bring.
+    pub fn is_following(&self, room: RoomId) -> bool {
+        self.spaces.get(&room).is_some_and(|it| !it.is_behind())
+    }
+
     /// Why it cannot begin to follow the room.
     pub fn hold_up(&self, room: RoomId) -> Option<&E> {
         self.spaces.get(&room)?.hold_up()
@@ -432,7 +437,7 @@ impl<E: Clone> Driver<E> {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source)
             && space.log.resumes_with(ticket)
         {
-            space.expiry.on_gap(self.cx.now.wall);
+            space.on_gap(&mut self.cx);
         }
     }
 
@@ -486,7 +491,10 @@ impl<E: Clone> Driver<E> {
             finished.into_iter().for_each(|job| self.finish(room, job));
         }
         self.drive_refreshes();
-        for source in mem::take(&mut self.moved) {
+        // A restart must find a gap again that has not been dealt with.
+        let has_gap = |room| self.spaces.get(&room).is_some_and(|it| it.expiry.has_gap());
+        let is_due = |it: &Source| !matches!(*it, Source::Log(room) if has_gap(room));
+        for source in Vec::from_iter(self.moved.extract_if(.., is_due)) {
             self.feed(source).into_iter().for_each(|(feed, cx)| feed.save(cx));
         }
         mem::take(&mut self.cx.outputs)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::api::{Done, Output, Source};
 use super::draft::Draft;
 use super::expiry::Expiry;
-use super::feed::Feed;
+use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
@@ -17,11 +17,18 @@ use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
+/// An import can still add to it, so it is read ever more rarely. A room makes one such read in this time at most.
+const LOOK_BACK: Duration = Duration::from_secs(10);
 /// How often a node looks for what it should publish unasked, unless the retention is very short.
 const UPKEEP: Duration = Duration::from_secs(20);
 
 pub(super) fn upkeep_interval<E>(cx: &mut Cx<E>, retention: Duration) -> Duration {
     UPKEEP.min(retention / 20).mul_f64(cx.jitter())
+}
+
+/// Whether members may still be sending to the topic of this key.
+fn is_in_use(room: &Room, key: Option<KeyId>) -> bool {
+    key.is_none_or(|key| room.keyring.in_use.contains(&key))
 }
 
 pub(super) struct Space<E> {
@@ -48,6 +55,9 @@ pub(super) struct MessageTopic<E> {
     pub feed: Feed<E>,
     /// Until when messages may still come.
     pub open_until: Option<Instant>,
+    /// When this run found that the room has left it.
+    left_at: Option<Instant>,
+    next_look: Instant,
 }
 
 impl<E: Clone> Space<E> {
@@ -102,7 +112,18 @@ impl<E: Clone> Space<E> {
 
     /// Whether a read is under way that may bring messages from before those that have just come.
     pub fn is_catching_up(&self) -> bool {
-        self.topics.values().any(|it| it.open_until.is_some() && it.feed.is_catching_up())
+        self.open_topics().any(|(key, feed)| {
+            feed.is_catching_up() || (feed.is_behind() && !is_in_use(&self.room, key))
+        })
+    }
+
+    /// Whether the network is known to have more than the node has taken in.
+    pub fn is_behind(&self) -> bool {
+        !self.has_read || self.log.is_behind() || self.open_topics().any(|it| it.1.is_behind())
+    }
+
+    fn open_topics(&self) -> impl Iterator<Item = (Option<KeyId>, &Feed<E>)> {
+        self.topics.iter().filter_map(|(key, it)| it.open_until.map(|_| (*key, &it.feed)))
     }
 
     pub fn hold_up(&self) -> Option<&E> {
@@ -130,6 +151,7 @@ impl<E: Clone> Space<E> {
                 let message = Message::open(payload, id, origin, sent_at);
                 if let Some(message) = &message {
                     self.room.note_copy(message, cx.now.wall);
+                    self.expiry.spare(message);
                     if origin == cx.network.node {
                         self.room.note_own(message.post.byline());
                     }
@@ -174,7 +196,7 @@ impl<E: Clone> Space<E> {
     pub fn close(mut self, cx: &mut Cx<E>) {
         self.log.reset(cx);
         self.topics.values_mut().for_each(|topic| topic.feed.reset(cx));
-        cx.push(Output::Expire(self.room.id, Stamp::MAX));
+        cx.push(Output::Forget(self.room.id));
         self.room.parts().for_each(|part| cx.save(Slot::Room(self.room.id, part), None));
     }
 
@@ -201,20 +223,36 @@ impl<E: Clone> Space<E> {
             self.topics.entry(key).or_insert_with(|| MessageTopic {
                 feed: Feed::new(Source::Messages(*id, key), address.messages(&cx.network, secret)),
                 open_until: Some(cx.now.instant + LINGER),
+                left_at: None,
+                next_look: Instant(0),
             });
         }
     }
 
     fn drive_topics(&mut self, cx: &mut Cx<E>) {
-        let may_be_alone = self.room.may_have_moved_alone();
+        let (may_be_alone, count) = (self.room.may_have_moved_alone(), self.topics.len() as u32);
         for (key, topic) in &mut self.topics {
-            let is_in_use = key.is_none_or(|key| self.room.keyring.in_use.contains(&key));
+            let is_in_use = is_in_use(&self.room, *key);
+            if is_in_use {
+                topic.left_at = None;
+            } else if topic.left_at.is_none() {
+                // What it has must be shown before anything of the next.
+                topic.left_at = Some(cx.now.instant);
+                topic.feed.catch_up();
+            }
             if is_in_use || (may_be_alone && topic.open_until.is_some()) {
                 topic.open_until = Some(cx.now.instant + LINGER);
             } else if topic.open_until.take_if(|until| *until <= cx.now.instant).is_some() {
                 topic.feed.stop(cx);
             }
             topic.feed.drive(cx, is_in_use);
+            if let (Some(left_at), None) = (topic.left_at, topic.open_until)
+                && topic.next_look <= cx.now.instant
+            {
+                let pause = ((cx.now.instant - left_at) / 4).min(LONGEST_UNREAD);
+                topic.next_look = cx.now.instant + pause.max(LOOK_BACK * count);
+                topic.feed.look(cx);
+            }
         }
     }
 

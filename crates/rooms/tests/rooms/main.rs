@@ -10,6 +10,7 @@ mod moderation;
 mod modified;
 mod overruled;
 mod promises;
+mod reading;
 mod retention;
 mod twisted;
 mod unstored;

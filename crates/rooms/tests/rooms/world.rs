@@ -484,9 +484,10 @@ impl World {
                 *lists += 1;
                 driver.on_listed(ticket, listed, true);
             }
-            Output::Expire(room, before) => {
-                kept.retain(|key, it| key.0 != room || it.0.sent_at >= before)
-            }
+            Output::Expire { room, before, except } => kept.retain(|key, it| {
+                key.0 != room || it.0.sent_at >= before || except.contains(&key.1)
+            }),
+            Output::Forget(room) => kept.retain(|key, _| key.0 != room),
             Output::HasRead(_) | Output::RoomChanged(_) | Output::AccountChanged(_) => {}
             Output::Answer(call, answer) => {
                 assert!(self.answers.insert(call, (answer, self.now)).is_none(), "answered twice");

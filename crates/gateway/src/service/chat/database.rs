@@ -18,7 +18,7 @@ use rusqlite::{Connection, OpenFlags, Params, Row};
 
 use image::Image;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 pub struct Database {
     pub path: PathBuf,
@@ -67,7 +67,7 @@ impl Database {
             let mut connection =
                 Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-            connection.execute_batch("BEGIN")?;
+            connection.execute_batch("PRAGMA temp_store = MEMORY; BEGIN")?;
             connection.progress_handler(steps, Some(is_over))?;
             let (image, begin, damage) = Default::default();
             anyhow::Ok(Self { path: path.into(), connection, image, begin, damage })

@@ -88,12 +88,23 @@ pub fn no_sign_up() -> Refusal {
 }
 
 impl Engine {
-    pub(super) fn dispatch(&mut self, Errand { user, call, reply }: Errand) -> anyhow::Result<()> {
+    pub(super) fn dispatch(
+        &mut self,
+        Errand { user, call, reply }: Errand,
+        has_waited: bool,
+    ) -> anyhow::Result<()> {
         if reply.is_closed() {
             return Ok(());
         }
         match self.begin(user, &call) {
-            Ok(Continue(asker)) => self.attempt(asker, call, reply, false),
+            Ok(Continue(asker)) => {
+                let rooms = self.awaited_reviews(&asker, &call);
+                if has_waited || rooms.is_empty() {
+                    return self.attempt(asker, call, reply, false);
+                }
+                self.held.push((rooms, Held::Call(Errand { user: Some(asker.user), call, reply })));
+                Ok(())
+            }
             Ok(Break(value)) => self.answer(reply, Ok(value)),
             Err(failure) => self.answer(reply, Err(failure)),
         }
@@ -106,11 +117,6 @@ impl Engine {
         reply: Reply,
         is_fresh: bool,
     ) -> anyhow::Result<()> {
-        if let Some(room) = self.awaited_review(&asker, &call) {
-            let errand = Errand { user: Some(asker.user), call, reply };
-            self.held.entry(room).or_default().push(Held::Call(errand));
-            return Ok(());
-        }
         let (request, is_deferred) = match self.step(&asker, call.clone()) {
             Ok(Step::Ask(request)) => (request, false),
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
@@ -153,18 +159,28 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
-        if let Some(room) = self.pending[&number].room
-            && self.timeline.unreviewed.contains(&room)
-        {
-            self.held.entry(room).or_default().push(Held::Answer(number, done));
-            return Ok(());
+        let Pending { call, room, is_deferred, .. } = &self.pending[&number];
+        let is_read = matches!(
+            call,
+            Call::Messages(_) | Call::Refresh { .. } | Call::Download { .. } | Call::Preview { .. }
+        );
+        let shows_room =
+            done.as_ref().is_ok_and(|it| is_read || *is_deferred || matches!(it, Done::Sent(_)));
+        if let Some(room) = room.filter(|_| shows_room) {
+            let is_early = matches!(done, Ok(Done::Sent(_))) && self.driver.is_catching_up(room);
+            if !self.is_busy(room) && !is_early {
+                self.place(room)?;
+            }
+            if self.is_busy(room) {
+                self.held.push(([room].into(), Held::Answer(number, done)));
+                return Ok(());
+            }
         }
         let Pending { asker, call, room, is_deferred, reply } =
             self.pending.remove(&number).expect("it was asked");
         // A lasting refusal would say that nothing was published before its user was revoked.
         let done = self.driver.account(asker.account).ok_or(Error::Unconfirmed).and(done);
         if done.is_ok() && is_deferred {
-            room.into_iter().try_for_each(|room| self.place(room))?;
             return self.attempt(asker, call, reply, true);
         }
         if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
@@ -177,7 +193,6 @@ impl Engine {
         let result = done.map_err(Failure::from).and_then(|done| {
             Ok(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
-                    self.place(room)?;
                     self.timed(&asker, |it| it.page(&asker, room, &query))?
                 }
                 (_, Call::Download { message, piece, .. }, Some(room)) => {

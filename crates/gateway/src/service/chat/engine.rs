@@ -23,7 +23,7 @@ use super::registry::{Owner, Registry};
 use super::reviewing::Held;
 use super::searches::Searches;
 use super::shares::Shares;
-use super::timeline::{Damaged, Timeline};
+use super::timeline::{Damaged, Room, Timeline};
 use super::turns::Turns;
 use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
@@ -68,8 +68,10 @@ pub struct Engine {
     /// The calls that the driver has yet to answer, and how many it has been given.
     pub pending: HashMap<u64, Pending>,
     pub requests: u64,
-    /// What waits for each room's review.
-    pub held: HashMap<RoomId, Vec<Held>>,
+    /// The rooms whose backlogs are being placed.
+    pub placing: BTreeSet<RoomId>,
+    /// Each with the busy rooms that it still waits for.
+    pub held: Vec<(BTreeSet<RoomId>, Held)>,
     /// What waits for the commit: answers, and who has news.
     pub answers: Vec<(Reply, Result<Value, Refusal>)>,
     pub accounts_with_news: BTreeSet<AccountId>,
@@ -146,7 +148,8 @@ impl Engine {
             notifier: Notifier::default(),
             pending: HashMap::new(),
             requests: 0,
-            held: HashMap::new(),
+            placing: BTreeSet::new(),
+            held: Vec::new(),
             answers: Vec::new(),
             accounts_with_news: BTreeSet::new(),
         };
@@ -341,27 +344,30 @@ impl Engine {
             outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
         }
         // The topics of a room that has moved are read side by side, and must not be shown so.
-        let ready = self
-            .timeline
-            .unplaced
-            .difference(&self.timeline.unreviewed)
-            .filter(|it| !self.driver.is_catching_up(**it));
-        ready.copied().collect::<Vec<_>>().into_iter().try_for_each(|it| self.place(it))?;
+        let ready = self.timeline.unplaced.iter().copied();
+        let ready = ready.filter(|it| !self.is_busy(*it) && !self.driver.is_catching_up(*it));
+        Vec::from_iter(ready).into_iter().try_for_each(|it| self.place(it))?;
         self.backlogs.retain(|&(room, account)| {
             self.timeline.extend_backlog(room, account);
-            self.driver.is_catching_up(room)
+            self.driver.is_catching_up(room) || self.placing.contains(&room)
         });
         Ok(())
     }
 
-    /// What comes now is unread for all, whatever the clocks say.
+    /// What comes now is unread for all, whatever the clocks say. A large backlog leaves the room busy.
     pub fn place(&mut self, room: RoomId) -> Result<()> {
-        if !self.timeline.unplaced.contains(&room) {
+        let Room { end, has_history, .. } = self.timeline.room(room);
+        if !has_history || !self.timeline.unplaced.contains(&room) {
             return Ok(());
         }
-        let end = self.timeline.room(room).end;
         let earliest = self.timeline.place(room)?;
+        self.placing.extend(self.timeline.unplaced.get(&room));
         self.correct_marks(room, earliest, end)
+    }
+
+    /// Whether the timeline shows all that the room had at the start.
+    pub fn has_read(&self, room: RoomId) -> bool {
+        self.driver.has_read(room) && !self.placing.contains(&room)
     }
 
     fn carry_out(&mut self, output: Output<Refusal>) -> Result<()> {
@@ -419,7 +425,10 @@ impl Engine {
                     .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;
             }
             Output::List(ticket, room, scope) => self.list(ticket, room, scope, 0)?,
-            Output::Expire(room, before) => self.timeline.expire(room, before)?,
+            Output::Expire { room, before, except } => {
+                self.timeline.expire(room, before, &except)?
+            }
+            Output::Forget(room) => self.timeline.forget(room)?,
             Output::RoomChanged(room) => {
                 self.room_changes.insert(room, self.timeline.next_number());
                 self.timeline.news.insert(room);

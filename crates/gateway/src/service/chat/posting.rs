@@ -104,7 +104,10 @@ impl Engine {
         room: RoomId,
         id: RecordId,
     ) -> Result<Message, Failure> {
-        self.place(room)?;
+        // The others stay behind it if the room is still catching up.
+        let end = self.timeline.room(room).end;
+        let sent_at = self.timeline.place_alone(room, id)?;
+        self.correct_marks(room, sent_at, end)?;
         let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
         let target = post.message.post.body.content.amendment().map(|it| it.message);
         let target = target.map(|it| self.visible(asker, room, it)).transpose()?;

@@ -1,5 +1,7 @@
-//! A removal can concern millions of posts, so they are reviewed in the room's turns. Until that is done
-//! the room takes in nothing, and calls that would show it wait.
+//! A removal or a backlog can concern millions of posts, so they are reviewed or placed in the room's turns.
+//! Until that is done the room is *busy*: it takes in nothing, and calls that would show it wait.
+
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use client::Refusal;
@@ -17,20 +19,29 @@ pub enum Held {
 }
 
 impl Engine {
-    /// The room whose review `call` must wait for.
-    pub fn awaited_review(&self, asker: &Asker, call: &Call) -> Option<RoomId> {
-        let mut rooms = self.timeline.unreviewed.iter().copied();
+    pub fn busy_rooms(&self) -> impl Iterator<Item = RoomId> {
+        self.timeline.unreviewed.union(&self.placing).copied()
+    }
+
+    pub fn is_busy(&self, room: RoomId) -> bool {
+        self.timeline.unreviewed.contains(&room) || self.placing.contains(&room)
+    }
+
+    /// The rooms whose reviews `call` must wait for. One that begins later is of a change that came
+    /// after the call, and to wait for those too could last for ever.
+    pub fn awaited_reviews(&self, asker: &Asker, call: &Call) -> BTreeSet<RoomId> {
         let name = match call {
             Call::Me {} | Call::Updates { .. } | Call::LiveUpdates { .. } => None,
             Call::Search(search) => search.room.as_ref(),
             Call::Messages(query) => Some(&query.room),
             Call::MarkRead { room, .. } => Some(room),
-            _ => return None,
+            _ => return BTreeSet::new(),
         };
-        rooms.find(|room| {
+        let is_shown = |room: &RoomId| {
             self.driver.room(asker.account, *room).is_ok()
                 && name.is_none_or(|it| self.find_room(asker, it).ok() == Some(*room))
-        })
+        };
+        self.timeline.unreviewed.iter().copied().filter(is_shown).collect()
     }
 
     /// Whether the post is shown, and no review is about to hide it.
@@ -40,18 +51,29 @@ impl Engine {
                 || self.driver.shows(*room, message.origin, &message.post.byline()))
     }
 
-    pub fn review_next(&mut self, room: RoomId) -> Result<()> {
-        if self.driver.has_room(room) {
+    /// Does a small part of what keeps the room busy.
+    pub fn work_off(&mut self, room: RoomId) -> Result<()> {
+        if !self.timeline.unreviewed.contains(&room) {
+            self.placing.remove(&room);
+            self.place(room)?;
+            Vec::from_iter(self.driver.joined(room))
+                .into_iter()
+                .try_for_each(|it| self.adopt_mark(it, room))?;
+        } else if self.driver.has_room(room) {
             self.timeline.review_next(room, |origin, it| self.driver.shows(room, origin, it))?;
         } else {
             self.timeline.unreviewed.remove(&room);
         }
-        if self.timeline.unreviewed.contains(&room) {
+        if self.is_busy(room) {
             return Ok(());
         }
         self.drain()?;
-        self.held.remove(&room).into_iter().flatten().try_for_each(|held| match held {
-            Held::Call(errand) => self.dispatch(errand),
+        if self.is_busy(room) {
+            return Ok(());
+        }
+        let free = self.held.extract_if(.., |(rooms, _)| rooms.remove(&room) && rooms.is_empty());
+        Vec::from_iter(free).into_iter().try_for_each(|(_, held)| match held {
+            Held::Call(errand) => self.dispatch(errand, true),
             Held::Answer(number, done) => self.conclude(number, done),
         })
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use client::{Code, Refusal};
-use rooms::{AccountId, RoomId, Standing};
+use rooms::{AccountId, RoomId, Standing, Subject};
 use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -21,6 +21,7 @@ use super::pages::page_limit;
 use super::shares::Shares;
 use super::timeline::{Kept, Lookup, Places, Query};
 use super::view::MAX_BYTES;
+use super::work::Party;
 use crate::service::invalid;
 
 const MAX_WORDS: usize = 32;
@@ -30,8 +31,8 @@ const MAX_TIME: Duration = Duration::from_secs(5);
 const THREADS: usize = 4;
 /// Of one account.
 const MAX_WAITING: usize = 64;
-/// It waits so long for its rooms' long messages to be indexed.
-const INDEX_PATIENCE: Duration = Duration::from_secs(1);
+/// It waits so long for what its rooms have been sent to be taken in and indexed.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Searches {
     waiting: VecDeque<Order>,
@@ -109,28 +110,33 @@ impl Engine {
             |room| self.driver.standing(asker.account, room) == Some(Standing::Unknown);
         let is_list_whole = !account.is_catching_up && !self.rooms_of(asker).any(is_unknown);
         let complete = (is_list_whole || search.room.is_some())
-            && rooms.iter().all(|room| self.is_live(*room));
+            && rooms.iter().all(|room| self.hold_up(*room).is_none());
         let ignored = account.ignored.iter().copied();
         let except = ignored.chain(search.mentions.then_some(asker.account)).collect();
         let before = search.before.unwrap_or(u64::MAX);
         Ok(Plan { lookup: Lookup { query, rooms, except, before, limit }.into(), complete })
     }
 
-    /// Whether the node has read the room, and knows of nothing that holds up what is new there.
-    fn is_live(&self, room: RoomId) -> bool {
-        self.driver.has_read(room) && self.hold_up(room).is_none()
+    /// Whether the index has all that the node knew the room to have at that `time`.
+    fn has_indexed(&self, room: RoomId, time: Instant) -> bool {
+        self.driver.is_following(room)
+            && !self.turns.has_work_from_before(&Party::Mail(Subject::Room(room)), time)
+            && !self.is_busy(room)
+            && !self.timeline.unplaced.contains(&room)
+            && !self.timeline.unindexed.contains(&room)
     }
 
     /// They see only what has been committed.
     pub fn start_searches(&mut self) -> Result<()> {
-        let Searches { waiting, running, ends, is_closing, shares } = &mut self.searches;
-        for mut order in std::mem::take(waiting).into_iter().filter(|it| !it.reply.is_closed()) {
+        let orders = std::mem::take(&mut self.searches.waiting);
+        for mut order in orders.into_iter().filter(|it| !it.reply.is_closed()) {
             let (account, lookup) = (order.asker.account, order.plan.lookup.clone());
-            let is_indexed = || !lookup.rooms.iter().any(|it| self.timeline.unindexed.contains(it));
-            if running.len() >= THREADS
-                || running.contains_key(&account)
-                || (order.since.elapsed() < INDEX_PATIENCE && !is_indexed())
-            {
+            let running = &self.searches.running;
+            let has_turn = running.len() < THREADS && !running.contains_key(&account);
+            let is_indexed =
+                has_turn && lookup.rooms.iter().all(|it| self.has_indexed(*it, order.since));
+            let Searches { waiting, running, ends, is_closing, shares } = &mut self.searches;
+            if !has_turn || (order.since.elapsed() < PATIENCE && !is_indexed) {
                 waiting.push_back(order);
                 continue;
             }
@@ -139,7 +145,7 @@ impl Engine {
                 order.reply.send(Err(refusal));
                 continue;
             }
-            order.plan.complete &= is_indexed();
+            order.plan.complete &= is_indexed;
             let (deadline, is_closing) = (order.since + MAX_TIME, is_closing.clone());
             let must_end = move || is_closing.load(Relaxed) || Instant::now() > deadline;
             let (look, ends) = (self.timeline.look_up(lookup, must_end), ends.0.clone());

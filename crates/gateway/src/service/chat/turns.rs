@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::Hash;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub struct Turns<P, W> {
     lanes: HashMap<P, Lane<W>>,
@@ -16,7 +16,8 @@ pub struct Turns<P, W> {
 }
 
 struct Lane<W> {
-    work: VecDeque<(W, usize)>,
+    /// Each with its bytes, and when it came.
+    work: VecDeque<(W, usize, Instant)>,
     bytes: usize,
     last_turn: Duration,
 }
@@ -33,7 +34,7 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
         }
         let (empty, last_turn) = Default::default();
         let lane = self.lanes.entry(party).or_insert(Lane { work: empty, bytes: 0, last_turn });
-        lane.work.push_back((work, bytes));
+        lane.work.push_back((work, bytes, Instant::now()));
         lane.bytes += bytes;
         self.bytes += bytes;
     }
@@ -51,8 +52,14 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
     }
 
     pub fn pop(&mut self, party: &P) -> Option<(W, usize)> {
+        self.pop_if(party, |_| true)
+    }
+
+    /// The first that `is_meant`, which so overtakes the rest.
+    pub fn pop_if(&mut self, party: &P, is_meant: impl Fn(&W) -> bool) -> Option<(W, usize)> {
         let lane = self.lanes.get_mut(party)?;
-        let (work, bytes) = lane.work.pop_front()?;
+        let (work, bytes, _) =
+            lane.work.remove(lane.work.iter().position(|it| is_meant(&it.0))?)?;
         lane.bytes -= bytes;
         self.bytes -= bytes;
         Some((work, bytes))
@@ -71,6 +78,10 @@ impl<P: Clone + Eq + Hash, W> Turns<P, W> {
 
     pub fn has_work(&self, party: &P) -> bool {
         self.lanes.get(party).is_some_and(|lane| !lane.work.is_empty())
+    }
+
+    pub fn has_work_from_before(&self, party: &P, time: Instant) -> bool {
+        self.lanes.get(party).and_then(|lane| lane.work.front()).is_some_and(|it| it.2 <= time)
     }
 
     pub fn is_idle(&self) -> bool {

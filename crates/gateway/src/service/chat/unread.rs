@@ -119,7 +119,7 @@ impl Engine {
     /// Once the room has been read, finds the place here of a mark from another timeline.
     pub fn adopt_mark(&mut self, account: AccountId, room: RoomId) -> Result<()> {
         if let Some(mark) = self.mark(account, room)
-            && self.driver.has_read(room)
+            && self.has_read(room)
             && !self.timeline.has_made(room, mark)?
         {
             self.replace_mark(account, room, self.timeline.locate(room, mark, account)?)?;
@@ -130,6 +130,9 @@ impl Engine {
     /// A message of this time has gone after the room's former `end`. No mark may pass it off as read
     /// elsewhere, nor may the time of a join.
     pub fn correct_marks(&mut self, room: RoomId, sent_at: Stamp, end: u64) -> Result<()> {
+        if self.timeline.room(room).end == end {
+            return Ok(());
+        }
         for account in Vec::from_iter(self.driver.joined(room)) {
             let read = self.driver.account(account).map_or(0, |it| it.mark(room));
             match self.mark(account, room) {

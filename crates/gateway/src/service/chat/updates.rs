@@ -117,7 +117,7 @@ impl Engine {
     /// History is numbered by its times, so a cursor must not pass those before all of it is there. And what
     /// an old file reads again must come in answers that say `rebuilt`.
     fn check_rebuilt(&self, asker: &Asker) -> Result<(), Refusal> {
-        let is_read = |room| self.driver.has_read(room) || self.driver.damaged().contains(&room);
+        let is_read = |room| self.has_read(room) || self.driver.damaged().contains(&room);
         let problem =
             "the node is still reading your rooms; retry shortly, or start without a cursor";
         self.rooms_of(asker)

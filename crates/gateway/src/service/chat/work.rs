@@ -27,6 +27,7 @@ pub enum Party {
     Mail(Subject),
     Lists(RoomId),
     Index,
+    Sweep,
 }
 
 pub enum Work {
@@ -37,9 +38,17 @@ pub enum Work {
     Overrun(u64),
     /// The part of a list after this row.
     List(Ticket, RoomId, Scope, i64),
-    /// Gets a room turns while it is reviewed.
-    Review,
+    /// Gets a room turns while it is busy.
+    Busy,
     Index,
+    Sweep,
+}
+
+impl Work {
+    /// The change that has made a room busy need not wait to be answered.
+    fn is_of_publish(&self) -> bool {
+        matches!(self, Self::Reply(_, mesh::Reply::Tried { .. } | mesh::Reply::Published(_)))
+    }
 }
 
 impl Engine {
@@ -79,8 +88,16 @@ impl Engine {
     }
 
     pub fn has_work(&self) -> bool {
-        let Timeline { unindexed, unreviewed, .. } = &self.timeline;
-        !(self.turns.is_idle() && unindexed.is_empty() && unreviewed.is_empty())
+        !self.turns.is_idle() || self.chores().next().is_some()
+    }
+
+    /// What the timeline has left for later.
+    fn chores(&self) -> impl Iterator<Item = (Party, Work)> {
+        let Timeline { unindexed, forgotten, .. } = &self.timeline;
+        self.busy_rooms()
+            .map(|room| (Party::Mail(Subject::Room(room)), Work::Busy))
+            .chain((!unindexed.is_empty()).then_some((Party::Index, Work::Index)))
+            .chain((!forgotten.is_empty()).then_some((Party::Sweep, Work::Sweep)))
     }
 
     pub fn list(&mut self, ticket: Ticket, room: RoomId, scope: Scope, after: i64) -> Result<()> {
@@ -93,12 +110,9 @@ impl Engine {
     }
 
     pub fn work_a_round(&mut self) -> Result<()> {
-        if !self.timeline.unindexed.is_empty() && !self.turns.has_work(&Party::Index) {
-            self.turns.push(Party::Index, Work::Index, 0);
-        }
-        for party in self.timeline.unreviewed.iter().map(|it| Party::Mail(Subject::Room(*it))) {
+        for (party, work) in Vec::from_iter(self.chores()) {
             if !self.turns.has_work(&party) {
-                self.turns.push(party, Work::Review, 0);
+                self.turns.push(party, work, 0);
             }
         }
         let round = Instant::now();
@@ -117,22 +131,27 @@ impl Engine {
         // A room may be judged whole after each turn, so a long log must come in large parts.
         let (mut taken, mut time, for_log) = (0, TURN, TURN.max(self.turns.last_turn(party) / 3));
         while taken < TURN_BYTES && start.elapsed() < time {
-            if let Party::Mail(Subject::Room(room)) = party
-                && self.timeline.unreviewed.contains(room)
-            {
-                self.review_next(*room)?;
-                continue;
-            }
-            let Some((work, bytes)) = self.turns.pop(party) else { break };
+            let next = match *party {
+                Party::Mail(Subject::Room(room)) if self.is_busy(room) => {
+                    let Some(next) = self.turns.pop_if(party, Work::is_of_publish) else {
+                        self.work_off(room)?;
+                        continue;
+                    };
+                    Some(next)
+                }
+                _ => self.turns.pop(party),
+            };
+            let Some((work, bytes)) = next else { break };
             let is_of_log = matches!(&work, Work::Reply(number, mesh::Reply::Event(_))
                 if self.uplink.ticket(*number).is_some_and(|it| it.is_of_log()));
             (taken, time) = if is_of_log { (taken, for_log) } else { (taken + bytes, TURN) };
             match work {
-                Work::Call(errand) => self.dispatch(errand)?,
+                Work::Call(errand) => self.dispatch(errand, false)?,
                 Work::Reply(number, reply) => self.on_reply(number, reply),
                 Work::Overrun(number) => self.uplink.end_cut(&mut self.driver, number),
                 Work::List(ticket, room, scope, after) => self.list(ticket, room, scope, after)?,
-                Work::Review => {}
+                Work::Busy => {}
+                Work::Sweep => while self.timeline.sweep()? && start.elapsed() < TURN {},
                 Work::Index => while self.timeline.index_next()? && start.elapsed() < TURN {},
             }
         }

@@ -70,7 +70,8 @@ impl Query {
     /// Four of one character count as one, since a script without spaces has only such.
     pub fn words(&self) -> usize {
         let all = self.phrases.iter().flat_map(|it| &it.words);
-        all.map(|it| if it.chars().count() == 1 { 1 } else { 4 }).sum::<usize>().div_ceil(4)
+        let length = |word: &str| word.trim_end_matches(text::VOICING).chars().count();
+        all.map(|it| if length(it) == 1 { 1 } else { 4 }).sum::<usize>().div_ceil(4)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -177,7 +178,7 @@ fn words(kept: &Kept, text: &str) -> Vec<String> {
     [text].into_iter().chain(file).flat_map(text::words).collect()
 }
 
-fn word(room: i64, word: &str) -> String {
+pub(super) fn word(room: i64, word: &str) -> String {
     format!("{room}w{word}")
 }
 

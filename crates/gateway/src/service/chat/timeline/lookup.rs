@@ -13,7 +13,7 @@ use anyhow::Result;
 use rooms::{AccountId, RoomId};
 use rusqlite::ErrorCode;
 
-use super::index::Phrase;
+use super::index::{Phrase, word};
 use super::{Database, Direction, Query, Timeline};
 
 /// SQLite takes three steps for each page of the index, so these read at most 8 MB of it.
@@ -133,7 +133,7 @@ impl Reader {
             let probe = || self.timeline.search(room, &alone, 0..u64::MAX, |_, _| false);
             if prefixes < MAX_PREFIXES
                 && !left_out.contains(last)
-                && self.ends_within(STEPS / 2, probe)?
+                && self.ends_within(self.steps_to(room, last)? + STEPS / 2, probe)?
             {
                 prefixes += 1;
             } else {
@@ -143,6 +143,17 @@ impl Reader {
         }
         loose.phrases.retain(|it| !it.words.is_empty());
         Ok(loose)
+    }
+
+    /// FTS5 reaches a prefix by reading through the term before it, of which it keeps nothing.
+    fn steps_to(&self, room: RoomId, prefix: &str) -> Result<i64> {
+        let database = &self.timeline.database;
+        let terms =
+            "CREATE VIRTUAL TABLE IF NOT EXISTS temp.terms USING fts5vocab(main, words, instance)";
+        database.write(terms, [])?;
+        let (term, before) = (word(self.timeline.room(room).key, prefix), self.steps.load(Relaxed));
+        database.one("SELECT 1 FROM temp.terms WHERE term >= ?", [term], |_| Ok(()))?;
+        Ok(before - self.steps.load(Relaxed))
     }
 
     fn ends_within(&self, steps: i64, work: impl FnOnce() -> Result<()>) -> Result<bool> {

@@ -11,6 +11,7 @@
 //! time, so a cursor of a lost file or of another node is not taken for one of this file.
 
 mod arrivals;
+mod dropping;
 mod index;
 mod lookup;
 mod marks;
@@ -63,6 +64,8 @@ const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_author ON posts (room, author);
     CREATE INDEX IF NOT EXISTS by_origin ON posts (room, origin);
     CREATE INDEX IF NOT EXISTS in_order ON posts (room, position, author) WHERE shown = 1 AND target IS NULL;
+    CREATE INDEX IF NOT EXISTS unplaced ON posts (room, sent_at, id)
+        WHERE position IS NULL AND shown = 1 AND target IS NULL;
     CREATE INDEX IF NOT EXISTS displaced ON posts (room, position) WHERE position > sent_at;
     CREATE INDEX IF NOT EXISTS by_publish ON posts (room, published, sent_at)
         WHERE target IS NULL AND (position IS NOT NULL OR shown = 0);
@@ -97,6 +100,10 @@ const SCHEMA: &str = "
         PRIMARY KEY (room, account, first)
     ) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS by_second ON owed (room, account, second);
+    CREATE TABLE IF NOT EXISTS forgotten (room INTEGER PRIMARY KEY);
+    -- Before version 4, the voicing mark of a kana was a word by itself.
+    INSERT OR IGNORE INTO unindexed SELECT key, words.rowid FROM pragma_user_version CROSS JOIN rooms CROSS JOIN words
+        WHERE user_version < 4 AND words MATCH format('%dw\u{3099} OR %dw\u{309a}', key, key);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
 const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;
@@ -137,7 +144,9 @@ pub struct Timeline {
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
     indexing: index::Progress,
-    /// Those with a review under way.
+    /// The keys of rooms that were [forgotten](Self::forget), and still have rows.
+    pub forgotten: BTreeSet<i64>,
+    /// The rooms with a review under way.
     pub unreviewed: BTreeSet<RoomId>,
     /// How many posts of each have been reviewed since the last commit.
     reviewed: HashMap<RoomId, usize>,
@@ -224,6 +233,7 @@ impl Timeline {
         let has_nameless_room = !database.damage().is_empty();
         let mut timeline = Self {
             imports: arrivals::load_imports(&database)?,
+            forgotten: dropping::load_forgotten(&database)?,
             number: first,
             is_new: last.is_none(),
             first,
@@ -265,6 +275,7 @@ impl Timeline {
             unplaced: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             indexing: index::Progress::default(),
+            forgotten: BTreeSet::new(),
             unreviewed: BTreeSet::new(),
             reviewed: HashMap::new(),
             news: BTreeSet::new(),

@@ -108,7 +108,7 @@ fn messages_of_one_time_each_get_a_position_and_leave_the_index_as_they_expire()
         timeline.keep(ROOM, message, true, true).unwrap();
     }
     assert_eq!(find(&timeline, "same"), 300);
-    timeline.expire(ROOM, clock::wall_clock()).unwrap();
+    timeline.expire(ROOM, clock::wall_clock(), &[].into()).unwrap();
     let sql = "SELECT count(*) FROM words";
     assert_eq!(timeline.database.one(sql, [], |row| Ok(row.get(0)?)).unwrap(), Some(0));
 }
@@ -132,7 +132,7 @@ fn unread_elsewhere(late: &[Message], hours: u32) -> u32 {
         new.keep(ROOM, message, true, false).unwrap();
     }
     late.iter().for_each(|it| new.keep(ROOM, it.clone(), true, false).unwrap());
-    new.expire(ROOM, NOW - hours * HOUR).unwrap();
+    new.expire(ROOM, NOW - hours * HOUR, &[].into()).unwrap();
     let mark = old.mark(ROOM, old.room(ROOM).end, reader).unwrap();
     new.count(ROOM, new.locate(ROOM, &mark, reader).unwrap(), &[reader], 999).unwrap()
 }
@@ -240,9 +240,9 @@ fn a_message_lasts_as_long_as_its_latest_publish() {
     for message in [retry(&a), b.clone(), retry(&b), retry(&c), c, old] {
         timeline.keep(ROOM, message, true, true).unwrap();
     }
-    timeline.expire(ROOM, clock::wall_clock() - HOUR).unwrap();
+    timeline.expire(ROOM, clock::wall_clock() - HOUR, &[].into()).unwrap();
     assert_eq!([find(&timeline, "kept"), find(&timeline, "old")], [3, 0]);
-    timeline.expire(ROOM, clock::wall_clock() + HOUR).unwrap();
+    timeline.expire(ROOM, clock::wall_clock() + HOUR, &[].into()).unwrap();
     assert_eq!(find(&timeline, "kept"), 0);
 }
 
@@ -427,4 +427,80 @@ fn a_long_review_is_done_in_parts_and_a_restart_loses_none() {
         timeline.review_next(ROOM, shows).unwrap();
     }
     assert_eq!(find(&timeline, "spam"), 1);
+}
+
+#[test]
+fn a_rare_prefix_beside_a_very_common_word_is_found_without_reading_all_texts() {
+    let (mut timeline, _dir) = open();
+    say(&mut timeline, "tomatoes".into());
+    (0..400).for_each(|_| _ = say(&mut timeline, "a ".repeat(30_000)));
+    while timeline.index_next().unwrap() {}
+    timeline
+        .database
+        .write("UPDATE posts SET record = x'' WHERE length(record) > 999", [])
+        .unwrap();
+    let found = ["tomato", "seed"].map(|it| look_up(&mut timeline, it, 9, usize::MAX));
+    assert_eq!(found, [Some(1), Some(0)]);
+}
+
+#[test]
+fn a_voiced_kana_is_another_word_in_an_earlier_versions_index_too() {
+    let (mut timeline, dir) = open();
+    say(&mut timeline, "カギ".into());
+    let found = |it: &mut _| ["カキ", "カギ", "ｶｷﾞ"].map(|word| look_up(it, word, 9, usize::MAX));
+    assert_eq!(found(&mut timeline), [0, 1, 1].map(Some));
+    let old =
+        "REPLACE INTO words (rowid, terms) SELECT position, '1wカ 1wキ 1w\u{3099}' FROM posts";
+    for sql in [old, "PRAGMA user_version = 3"] {
+        timeline.database.write(sql, []).unwrap();
+    }
+    timeline.database.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    assert_eq!(found(&mut timeline), [0, 1, 1].map(Some));
+}
+
+#[test]
+fn an_old_message_that_is_excepted_does_not_expire() {
+    let (mut timeline, _dir) = open();
+    let [held, _] = ["held", "gone"].map(|it| say(&mut timeline, it.into()));
+    timeline.expire(ROOM, clock::wall_clock() + HOUR, &[held].into()).unwrap();
+    assert_eq!([find(&timeline, "held"), find(&timeline, "gone")], [1, 0]);
+}
+
+#[test]
+fn a_large_backlog_is_placed_in_parts_and_by_its_times() {
+    let (mut timeline, _dir) = open();
+    timeline.end_history(ROOM).unwrap();
+    (0..1500).for_each(|it| timeline.keep(ROOM, said(it * 7 % 1500), true, true).unwrap());
+    timeline.place(ROOM).unwrap();
+    assert!(find(&timeline, "x") < 1000);
+    while timeline.unplaced.contains(&ROOM) {
+        timeline.place(ROOM).unwrap();
+    }
+    let rows = timeline.since(ROOM, 0, timeline.number(), 9999).unwrap().into_iter();
+    let times = Vec::from_iter(rows.map(|it| timeline.row(ROOM, it.1).unwrap().message.sent_at));
+    assert!(times.len() == 1500 && times.is_sorted());
+}
+
+#[test]
+fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
+    let (mut timeline, dir) = open();
+    let all = Vec::from_iter((0..300).map(said));
+    all.iter().for_each(|it| timeline.keep(ROOM, it.clone(), true, true).unwrap());
+    timeline.forget(ROOM).unwrap();
+    timeline.sweep().unwrap();
+    let rows = |it: &Timeline| {
+        let sql = "SELECT (SELECT count(*) FROM posts), (SELECT count(*) FROM words)";
+        it.database.one(sql, [], |row| Ok(<(u32, u32)>::try_from(row)?)).unwrap().unwrap()
+    };
+    assert!(find(&timeline, "x") == 0 && rows(&timeline).0 > 200);
+    timeline.commit().unwrap();
+    drop(timeline);
+
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    timeline.keep(ROOM, all[0].clone(), true, true).unwrap();
+    assert_eq!(timeline.room(ROOM).end, all[0].sent_at.0);
+    while timeline.sweep().unwrap() {}
+    assert_eq!((find(&timeline, "x"), rows(&timeline)), (1, (1, 1)));
 }

@@ -1,4 +1,4 @@
-//! Keeps posts, gives them their positions and numbers, and drops them.
+//! Keeps posts, and gives them their positions and numbers.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
@@ -16,6 +16,8 @@ const LATE: Duration = Duration::from_secs(10);
 /// History that was sent within this time before the file was made is news, since it may have been on
 /// its way.
 const OVERLAP: Duration = Duration::from_secs(60);
+/// A backlog is placed in parts of so many messages.
+const A_PART: usize = 512;
 
 impl Timeline {
     /// Unless it `is_told`, no client hears of a post that is hidden or that belongs to the history.
@@ -103,10 +105,10 @@ impl Timeline {
 
     /// Numbers the history once all of it has come, and puts the later messages at the end of the room.
     /// Both go by their times, and never by this node's clock. Returns the earliest time of the later ones.
+    /// If there are many, the room stays [`unplaced`](Self::unplaced).
     pub fn place(&mut self, id: RoomId) -> Result<Stamp> {
-        let mut earliest = Stamp::MAX;
         if !self.room(id).has_history || !self.unplaced.remove(&id) {
-            return Ok(earliest);
+            return Ok(Stamp::MAX);
         }
         let sql = "SELECT rowid FROM posts WHERE room = ? AND number = ? ORDER BY position";
         for row in
@@ -116,12 +118,29 @@ impl Timeline {
             self.room_mut(id)?.history_number = number;
             self.set_number(row, number)?;
         }
+        let sql = "SELECT rowid FROM posts INDEXED BY unplaced
+            WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id LIMIT ?";
+        let rows =
+            self.database.all(sql, [self.room(id).key, A_PART as i64], |row| Ok(row.get(0)?))?;
+        self.unplaced.extend((rows.len() == A_PART).then_some(id));
+        self.append(id, &rows)
+    }
+
+    /// The same for one message, ahead of any others that wait.
+    pub fn place_alone(&mut self, id: RoomId, message: RecordId) -> Result<Stamp> {
+        let sql = "SELECT rowid FROM posts INDEXED BY by_id
+            WHERE room = ? AND id = ? AND position IS NULL AND shown = 1 AND target IS NULL";
+        let rows =
+            self.database.all(sql, (self.room(id).key, message.0.0), |row| Ok(row.get(0)?))?;
+        self.append(id, &rows)
+    }
+
+    fn append(&mut self, id: RoomId, rows: &[i64]) -> Result<Stamp> {
         // IRC names a place by its millisecond, so one that is past and has been shown takes no more.
         let next = (self.room(id).end + 1).next_multiple_of(1000);
         let floor = if next <= clock::wall_clock().0 { next } else { 0 };
-        let sql = "SELECT rowid FROM posts INDEXED BY in_order
-            WHERE room = ? AND position IS NULL AND shown = 1 AND target IS NULL ORDER BY sent_at, id";
-        for row in self.database.all(sql, [self.room(id).key], |row| Ok(row.get(0)?))? {
+        let mut earliest = Stamp::MAX;
+        for &row in rows {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
             let Message { sent_at, published, .. } = kept.message;
             self.forget_digests(id, published..=published);
@@ -138,34 +157,6 @@ impl Timeline {
             earliest = earliest.min(sent_at);
         }
         Ok(earliest)
-    }
-
-    /// Drops what was last published `before` that time, and with [`Stamp::MAX`] all that the room has had.
-    pub fn expire(&mut self, id: RoomId, before: Stamp) -> Result<()> {
-        self.forget_digests(id, Stamp(0)..=before);
-        let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
-        let range = (room.key, before.0.checked_sub(1).map_or(-1, integer));
-        // Nothing is published before it is sent, and that time has the index.
-        let posts =
-            "FROM posts INDEXED BY by_time WHERE room = ?1 AND sent_at <= ?2 AND published <= ?2
-            AND id NOT IN (SELECT id FROM copies WHERE room = ?1 AND published > ?2)";
-        let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
-        room.revision += self.database.write(&words, range)? as u64;
-        self.database.write(&format!("DELETE {posts}"), range)?;
-        self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
-        self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
-        let owed = "DELETE FROM owed WHERE room = ?1
-            AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND number = first)";
-        self.database.write(owed, [range.0])?;
-        if before == Stamp::MAX {
-            (room.dropped, room.end, room.time) = (room.dropped.max(room.end), 0, Stamp(0));
-            (room.has_history, room.is_inherited) = (false, false);
-            self.unsaved.insert(id);
-            self.unplaced.remove(&id);
-            self.database.write("DELETE FROM inherited WHERE room = ?", [range.0])?;
-            self.forget_arrivals(range.0)?;
-        }
-        Ok(())
     }
 
     pub fn note_try(&mut self, room: RoomId, id: RecordId, at: Stamp) -> Result<()> {
@@ -216,8 +207,7 @@ impl Timeline {
     fn take_position(&mut self, id: RoomId, lowest: u64, sent_at: Stamp) -> Result<u64> {
         let wanted = sent_at.0.min(LATEST).max(lowest);
         let (mut position, mut spread) = (wanted, 1);
-        let sql = "SELECT 1 FROM posts WHERE position = ?";
-        while self.database.one(sql, [integer(position)], |_| Ok(()))?.is_some() {
+        while !self.vacate(position)? {
             // Steps of one would let a flood of equal times cost its square.
             position = wanted + 1 + RandomState::new().hash_one(position) % spread;
             spread *= 2;

@@ -1,0 +1,81 @@
+//! What a node reads of a room's topics, and when it counts as having caught up.
+
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+#[test]
+fn a_room_is_not_followed_until_pages_have_brought_what_overran_its_node() {
+    let (mut world, all @ [_, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.run(5 * SECOND);
+    world.overrun(bob.node);
+    assert!(!world.nodes[bob.node].driver.is_following(room));
+    world.run(5 * SECOND);
+    assert!(world.nodes[bob.node].driver.is_following(room));
+}
+
+#[test]
+fn a_room_that_moves_is_catching_up_until_its_old_topic_has_been_read() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    world.run(5 * SECOND);
+    world.nodes[bob.node].lag = 600 * SECOND;
+    world.say(ada, room, "first");
+    world.act(ada, room, remove(cy));
+    world.say(ada, room, "second");
+    world.start(bob, Request::In(room, Action::Typing));
+    for _ in 0..100 {
+        world.run(SECOND / 20);
+        let is_held = world.nodes[bob.node].driver.is_catching_up(room);
+        assert!(is_held || world.texts(bob, room) != ["second"]);
+    }
+    assert_eq!(world.texts(bob, room), ["first", "second"]);
+}
+
+#[test]
+fn a_message_that_is_imported_into_an_old_topic_comes_unasked() {
+    for (pause, wait) in [(120, 60), (2400, 900)] {
+        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(Kind::Private, &all);
+        let topic = Modified::of(&world, ada, room).topics(&world)[1].id();
+        [bob, cy].iter().for_each(|it| world.nodes[it.node].is_cut_off = true);
+        world.nodes[ada.node].lag = RETENTION;
+        world.say(ada, room, "apart");
+        let apart = world.topics.get_mut(&topic).unwrap().pop();
+        world.nodes[bob.node].is_cut_off = false;
+        world.act(ada, room, remove(cy));
+        world.run(pause * SECOND);
+        world.topics.get_mut(&topic).unwrap().extend(apart);
+        world.run(wait * SECOND);
+        assert_eq!(world.texts(bob, room), ["apart"]);
+    }
+}
+
+#[test]
+fn a_gap_in_the_log_never_drops_what_the_network_holds_and_outlasts_a_restart() {
+    for restart_at in 0..8 {
+        let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(Kind::Public, &all);
+        let message = world.say(bob, room, "gone");
+        world.nodes[bob.node].is_cut_off = true;
+        world.act(ada, room, Action::Delete(message));
+        world.run(RETENTION + SECOND);
+        let right = world.nodes[ada.node].clock;
+        world.nodes[ada.node].clock = right - 2 * RETENTION;
+        world.say(ada, room, "held");
+        (world.nodes[ada.node].clock, world.nodes[bob.node].is_cut_off) = (right, false);
+        let mut was_shown = false;
+        for step in 0..200 {
+            world.run(SECOND / 20);
+            let is_shown = world.texts(bob, room).contains(&"held");
+            assert!(is_shown >= was_shown, "it was dropped, and will come again elsewhere");
+            was_shown = is_shown;
+            if step == restart_at {
+                world.restart(bob.node);
+            }
+        }
+        assert_eq!(world.texts(bob, room), ["held"]);
+    }
+}
