@@ -12,4 +12,4 @@
 
 **Cost.** After a long stop, use that has lapsed counts until the node has a neighbour.
 
-**What is left.** A store's meters of other operators' use [still lapse early](use-dated-by-a-wrong-clock.md) in that case.
+A store's meters of other operators' use [followed](meters-lapse-by-the-neighbours-clocks.md).

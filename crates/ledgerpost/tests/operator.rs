@@ -131,7 +131,8 @@ impl Network {
         loop {
             let output = self.command(args).output().unwrap();
             let text = str::from_utf8(&output.stdout).unwrap();
-            if output.status.success() && wanted(text) {
+            let is_unready = args.starts_with("status") && text.contains(" not ready: ");
+            if output.status.success() != is_unready && wanted(text) {
                 return text.to_owned();
             }
             assert!(started.elapsed() < PATIENCE, "{args}: {output:?}");

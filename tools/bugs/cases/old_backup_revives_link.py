@@ -38,6 +38,7 @@ def revived(case):
         home.binary = BINARY
         if case == "restore":
             start()
+            need(sign_up(code) == 200, "the upgrade ended the link")
             home.stop()
         file.unlink()
         start()

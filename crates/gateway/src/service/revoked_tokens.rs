@@ -174,6 +174,10 @@ impl RevokedTokens {
         Ok(())
     }
 
+    pub fn admin(&self) -> Option<&Admin> {
+        self.admin.as_ref()
+    }
+
     /// Revokes the admin token that `admin` replaces.
     pub fn set_admin(&mut self, admin: Admin, era: &str) -> io::Result<()> {
         match self.admin.replace(admin.clone()) {

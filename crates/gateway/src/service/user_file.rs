@@ -185,8 +185,8 @@ impl UserFile {
         self.is_inherited = is_own && snapshot.birth.is_none();
         let is_covered =
             self.revoked_tokens.era().is_some_and(|it| snapshot.era.as_deref() == Some(it));
-        // A backup may lack users too, as a missing file does.
-        if !(is_covered && is_own) {
+        // A backup may lack users too, as a missing file does, and may have been copied into the original.
+        if !(is_covered && is_own && is_untouched) {
             self.era = Token::generate().0;
         }
         self.suspended = snapshot.suspended || !(is_own || is_covered);
@@ -252,6 +252,11 @@ impl UserFile {
     pub fn list_or_warn(&mut self, token_hashes: &[String]) {
         let listed = self.list_revoked(token_hashes);
         listed.unwrap_or_else(|error| tracing::warn!(%error, "cannot list revoked tokens"));
+    }
+
+    /// The admin token that the data folder last saw.
+    pub fn admin(&self) -> Option<&Admin> {
+        self.revoked_tokens.admin()
     }
 
     /// Revokes the admin token that this one replaces.

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use devices::Device;
-pub use sign_ups::SignUp;
+pub use sign_ups::{OpenLinks, SignUp};
 use usage_files::UsageFiles;
 
 use super::admin_marks::{self, AdminMarks};
@@ -479,7 +479,14 @@ fn adopt_admin_token(
     let is_listed = |file: &UserFile, hash: &str| {
         file.revoked().iter().any(|it| admin_marks::is_same(it, hash))
     };
-    if is_listed(file, &token_hash) || marks.is_replaced(&token_hash) {
+    let is_replaced = is_listed(file, &token_hash) || marks.is_replaced(&token_hash);
+    if is_replaced
+        || file.admin().is_some_and(|it| it.token_hash != token_hash || it.node != node)
+        || marks.others(&token_hash).any(|it| !is_listed(file, &it))
+    {
+        file.list_or_warn(&[sign_ups::inherited_links(node)]);
+    }
+    if is_replaced {
         ensure!(
             config.token.is_none(),
             "api.token was replaced once, and stays revoked; set a new one"

@@ -11,9 +11,11 @@ use parking_lot::RwLock;
 use rustls_acme::acme::ACME_TLS_ALPN_NAME;
 use rustls_acme::caches::DirCache;
 use rustls_acme::{
-    AcmeConfig, CertEventError, CertEventOk, EventError, EventOk, is_tls_alpn_challenge,
+    AcmeConfig, CertCache, CertEventError, CertEventOk, CertType, EventError, EventOk,
+    is_tls_alpn_challenge,
 };
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
@@ -25,6 +27,8 @@ const FOLDER: &str = "acme";
 /// once the wall clock has gained this much, by a step or while the machine slept.
 const MAX_GAIN: Duration = Duration::from_secs(3600);
 const CLOCK_CHECK: Duration = Duration::from_secs(10);
+/// That of a certificate that could not be saved.
+const SHORT_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 /// The library serves a new certificate before it saves it. A crash between the two would leave a
 /// node that has served with none, for as long as its authority is away.
@@ -65,16 +69,33 @@ async fn order(acme: &Acme, folder: &Path, resolver: &OnceSaved) {
         .state();
     *resolver.ordering.write() = Some(orders.resolver());
     while let Some(event) = orders.next().await {
-        if let Ok(EventOk::Cert(_, CertEventOk::DeployedCachedCert | CertEventOk::CacheStore))
-        | Err(EventError::Cert(_, CertEventError::CacheStore(_))) = event
-        {
+        let is_new = matches!(
+            event,
+            Ok(EventOk::Cert(_, CertEventOk::CacheStore))
+                | Err(EventError::Cert(_, CertEventError::CacheStore(_)))
+        );
+        if is_new || matches!(event, Ok(EventOk::Cert(_, CertEventOk::DeployedCachedCert))) {
             *resolver.serving.write() = Some(orders.resolver());
         }
         match event {
             Ok(event) => tracing::info!(?event, "api.acme"),
             Err(error) => tracing::warn!("api.acme failed, and will try again: {error}"),
         }
+        if is_new {
+            // By a wall clock that is far ahead, each new one is due at once.
+            tokio::time::sleep(saved_life(acme, folder).await.unwrap_or(SHORT_LIFE) / 3).await;
+        }
     }
+}
+
+/// For how long the saved certificate was issued.
+async fn saved_life(acme: &Acme, folder: &Path) -> Option<Duration> {
+    let cache = DirCache::new(folder.to_owned());
+    let pem =
+        cache.load_cert(&acme.domains, &acme.directory, &CertType::default()).await.ok()??;
+    let der = CertificateDer::from_pem_slice(&pem).ok()?;
+    let validity = x509_parser::parse_x509_certificate(&der).ok()?.1.validity().clone();
+    (validity.not_after - validity.not_before)?.try_into().ok()
 }
 
 async fn wall_clock_gains() {

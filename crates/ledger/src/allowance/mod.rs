@@ -36,7 +36,7 @@ pub(crate) const NOTICE: Duration = Duration::from_secs(8);
 const NOTICE_GAP: Duration = Duration::from_millis(250);
 /// It may pass its limit by one part in this many meanwhile, and is served again as far below it.
 const SLACK: u64 = 16;
-/// A restart forgets less than one part in this many of a limit.
+/// A crash forgets less than one part in this many of a limit.
 const UNSAVED: u64 = 16;
 /// Up to one part in this many of the traffic may have been charged, and still wait to be sent.
 const QUEUED: u64 = 1024;
@@ -159,7 +159,7 @@ impl Allowances {
             unreported: 0,
             uncopied: 0,
             unpaid: Purses::default(),
-            timeline: Timeline::resume(Now { instant: now, wall: Stamp(0) }, None, Stamp(0)),
+            timeline: Timeline::resume(Now { instant: now, wall: Stamp(0) }, None, None),
             swept: now,
             meters: Map::default(),
             notices: Map::default(),
@@ -170,7 +170,7 @@ impl Allowances {
 
     /// Goes on from the `saved` meters.
     pub fn resume(&mut self, now: Now, saved: Vec<(Vec<u8>, Vec<u8>)>) {
-        let (mut lead, mut newest) = (None, Stamp(0));
+        let (mut lead, mut newest) = (None, None);
         for (key, value) in saved {
             if key == timeline::KEY {
                 lead = Some(value);
@@ -181,16 +181,29 @@ impl Allowances {
                 self.saves.push_back((key, None));
                 continue;
             };
-            newest = newest.max(meter.newest());
+            newest = newest.max(Some(meter.newest()));
             self.meters.insert(key, meter);
         }
         self.timeline = Timeline::resume(now, lead.as_deref(), newest);
-        self.on_clock(now);
     }
 
-    /// Call about twice a second.
-    pub fn on_clock(&mut self, now: Now) {
-        self.saves.extend(self.timeline.compare(now).map(|it| (timeline::KEY.into(), Some(it))));
+    /// Call about twice a second. `theirs` is the time by the middle neighbour's clock.
+    pub fn on_clock(&mut self, now: Now, theirs: impl FnOnce() -> Option<Stamp>) {
+        let lead = self.timeline.compare(now, theirs);
+        self.saves.extend(lead.map(|it| (timeline::KEY.into(), Some(it))));
+    }
+
+    /// Saves every meter that has grown, as the node stops.
+    pub fn save_all(&mut self, now: Instant) {
+        let grown = self.meters.iter().filter(|it| it.1.unsaved > 0).map(|it| *it.0);
+        for key in grown.collect::<Vec<_>>() {
+            self.update(now, key, 0, 0);
+        }
+    }
+
+    /// Counts what this node's own users have stored here. It is shown, and limits nobody.
+    pub fn on_own_write(&mut self, now: Instant, bytes: u64) {
+        self.add(now, Holder::Node, Kind::Disk, bytes, self.disk.0 / SLACK);
     }
 
     pub fn set_stakes(&mut self, stakes: Arc<Stakes>) {

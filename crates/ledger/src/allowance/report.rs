@@ -133,6 +133,11 @@ impl Allowances {
         })
     }
 
+    /// The bytes that this node's own users have stored here.
+    pub(crate) fn own_disk(&self, now: Instant) -> u64 {
+        self.used(now, Holder::Node, Kind::Disk)
+    }
+
     /// How many families of operators run stores.
     pub(crate) fn families(&self) -> usize {
         self.stakes.families()

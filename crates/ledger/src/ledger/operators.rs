@@ -216,6 +216,9 @@ impl Ledger {
         if let Some(own) = own {
             let report = &mut reports[&own.operator];
             (report.own, report.name) = (true, self.config.operator.clone());
+            let unlimited = self.allowances.own_disk(now);
+            report.disk.used = report.disk.used.saturating_add(unlimited);
+            report.disk.limit = report.disk.limit.saturating_add(unlimited);
         }
         let strangers = reports.get_mut(&Payer::STRANGERS.operator);
         strangers.into_iter().for_each(|report| report.name = Some("strangers".into()));

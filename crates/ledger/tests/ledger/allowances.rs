@@ -58,6 +58,11 @@ impl Store {
     }
 
     fn restart(&mut self) {
+        self.restart_beside(Some(self.clock().wall));
+    }
+
+    /// Among neighbours whose clocks show `theirs`.
+    fn restart_beside(&mut self, theirs: Option<Stamp>) {
         while let Some((key, value)) = self.allowances.poll_save() {
             match value {
                 Some(value) => self.saved.insert(key, value),
@@ -67,6 +72,7 @@ impl Store {
         let config = Config { monthly_traffic: Size(BUDGET), ..Config::default() };
         self.allowances = Allowances::new(&config, self.now);
         self.allowances.resume(self.clock(), self.saved.clone().into_iter().collect());
+        self.allowances.on_clock(self.clock(), || theirs);
         self.list(self.stores);
         self.wait(Duration::ZERO);
     }
@@ -250,7 +256,7 @@ fn use_lapses_on_time_after_a_start_with_a_wrong_clock() {
         store.allowances.spend(store.now, BUDGET);
         store.days_ahead = 0;
         match is_mended_while_running {
-            true => store.allowances.on_clock(store.clock()),
+            true => store.allowances.on_clock(store.clock(), || None),
             // A clock that is set forward while the node is down looks like time that has passed.
             false if wrong_by < 0 => continue,
             false => store.restart(),
@@ -261,6 +267,30 @@ fn use_lapses_on_time_after_a_start_with_a_wrong_clock() {
             assert!(day == 6 || store.allowances.is_spent(store.now) == (day < 6), "day {day}");
         }
     }
+}
+
+#[test]
+fn use_lapses_over_a_stop_only_as_far_as_the_neighbours_clocks_say() {
+    for (days_down, is_spent) in [(0, true), (7, false)] {
+        let mut store = Store::among(3);
+        store.allowances.spend(store.now, BUDGET);
+        store.now = store.now + DAY * days_down;
+        let theirs = store.clock().wall;
+        store.days_ahead = 40;
+        store.restart_beside(None);
+        assert!(store.allowances.is_spent(store.now));
+        store.restart_beside(Some(theirs));
+        assert_eq!(store.allowances.is_spent(store.now), is_spent);
+    }
+}
+
+#[test]
+fn a_stop_forgets_no_use() {
+    let mut store = Store::among(3);
+    store.allowances.spend(store.now, 1);
+    store.allowances.save_all(store.now);
+    store.restart();
+    assert_eq!(store.allowances.budgets(store.now).traffic.used, 1);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `ledgerpost invite`.
 
+use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -52,8 +53,10 @@ pub fn run(args: Args) -> Result<()> {
     let out = out.unwrap_or_else(|| format!("{name}.json").into());
     ensure_absent(&out)?;
     ensure!(durable::folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
-    // It is written before its serials are counted, and gets its name only after that.
     let unwritten = || format!("cannot write {}", out.display());
+    // An empty file holds the name. The invitation is written before its serials are counted, and takes its place after that.
+    File::create_new(&out).with_context(unwritten)?;
+    let placeholder = tempfile::TempPath::try_from_path(&out)?;
     let folder = tempfile::tempdir_in(durable::folder_of(&out)).with_context(unwritten)?;
     let draft = folder.path().join("draft");
     let left = InvitationFile::update(&from, |own| {
@@ -71,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
         InvitationFile::create(&draft, invitation).with_context(unwritten)?;
         Ok(left)
     })?;
-    tempfile::TempPath::try_from_path(draft)?.persist_noclobber(&out).with_context(unwritten)?;
+    fs::rename(draft, placeholder.keep()?).with_context(unwritten)?;
     durable::sync_name(&out).with_context(unwritten)?;
     say!("Wrote {} for {name}; {}.", out.display(), describe(left))?;
     say!("It holds a private key: send it privately, then delete your copy. Its holder runs:")?;

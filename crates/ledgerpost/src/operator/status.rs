@@ -1,6 +1,6 @@
 //! `ledgerpost status`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{NodeId, Status};
 use ledger::Budgets;
 use serde::Deserialize;
@@ -158,7 +158,9 @@ pub async fn run(args: Args) -> Result<()> {
     let refused = limited(&status).map(|it| [("limited", it.reason), ("remedy", it.remedy)]);
     let (node, totals) =
         (node.into_iter().chain(refused.into_iter().flatten()), totals.into_iter().chain(budget));
-    print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))
+    print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))?;
+    ensure!(status.not_ready.is_none(), "the node is not ready");
+    Ok(())
 }
 
 fn address(status: &Status) -> String {

@@ -1,6 +1,6 @@
 //! Routes what the ledger wants done.
 
-use base::Lineage;
+use base::{Lineage, Stamp};
 use ledger::{Price, Service};
 use membership::Credential;
 
@@ -20,7 +20,10 @@ impl Core {
 
     pub(super) fn ledger_tick(&mut self) {
         self.ledger.tick(self.now.instant);
-        self.ledger.allowances_mut().on_clock(self.now);
+        self.ledger.allowances_mut().on_clock(self.now, || {
+            let ahead = self.clocks.ahead_ms(self.now, &self.links)?;
+            Some(Stamp(self.now.wall.0.saturating_add_signed(ahead.saturating_mul(-1000))))
+        });
         self.ledger.discredit(|id| {
             let store = self.gossip.directory().live_store(id)?;
             Some(Lineage { operator: store.operator, family: store.family })

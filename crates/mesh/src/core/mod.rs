@@ -224,7 +224,10 @@ impl Core {
         let now = self.now.instant;
         match input {
             Input::Wake => self.on_wake(),
-            Input::Stop => self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now)),
+            Input::Stop => {
+                self.ledger.allowances_mut().save_all(now);
+                self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now));
+            }
             Input::LinkUp { link, peer, address, dialed } => {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))
             }

@@ -67,6 +67,7 @@ impl Transfer {
         need: u8,
     ) -> Result<(), Refusal> {
         let (from, kind) = (self.jobs[&job].link(), self.jobs[&job].kind());
+        self.jobs[&job].bill().map_or(Ok(()), |bill| bill.may_pass(net))?;
         let link = net.links.get(id).ok_or(Refusal::Unreachable)?;
         // Our own queue for that link.
         let busy = if from == LOCAL { kind.backlogged() } else { Refusal::RelayBusy };

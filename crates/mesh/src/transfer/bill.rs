@@ -54,6 +54,11 @@ pub struct Chore {
 }
 
 impl Bill {
+    /// Whether its work may be sent to one more neighbour.
+    pub fn may_pass(&self, net: &mut Net) -> Result<(), Refusal> {
+        self.tab.check_passing(net.now, net.ledger, self.account)
+    }
+
     /// Its `work` has been sent to one more neighbour.
     pub fn on_passed(&mut self, net: &mut Net, work: &Work) {
         self.is_token = false;
@@ -239,8 +244,10 @@ impl Transfer {
 
     /// Charges for what a record has added to our disk, which for a retry is little or nothing.
     pub fn handle_wrote(&mut self, net: &mut Net, wrote: Wrote) {
-        let chore = self.chores.get(&(wrote.owner.job, wrote.slot));
-        let Some(write) = chore.and_then(|it| it.write.as_ref()) else { return };
+        let Some(chore) = self.chores.get(&(wrote.owner.job, wrote.slot)) else {
+            return net.ledger.allowances_mut().on_own_write(net.now, wrote.disk().unwrap_or(0));
+        };
+        let Some(write) = &chore.write else { return };
         let outgrown = self.writes.charge(net.now, net.ledger, write, wrote);
         self.actions.extend(outgrown.map(|(topic, size)| Action::Outgrown { topic, size }));
     }

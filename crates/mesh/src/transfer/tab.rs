@@ -72,11 +72,8 @@ impl Tab {
         account: AccountId,
         writes: &Writes,
     ) -> Result<(), Refusal> {
-        if self.is_a_strangers()
-            && self.expected.links > 0
-            && !ledger.grants_unpaid(now, account, Unpaid::Onward, false)
-        {
-            return Err(Refusal::RelayBusy);
+        if self.expected.links > 0 {
+            self.check_unpaid(now, ledger, account)?;
         }
         let disk = writes.with_those_under_way(self.payer, self.expected.disk);
         ledger.allows(now, account, self.payer, Usage { disk, ..self.expected })?;
@@ -85,6 +82,31 @@ impl Tab {
             true => Ok(()),
             false => ledger.allowances_mut().check(now, Payer::Through(self.neighbour), links),
         }
+    }
+
+    /// The same before it is passed on, if that is to a spare.
+    pub fn check_passing(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        account: AccountId,
+    ) -> Result<(), Refusal> {
+        if self.passed < self.expected.links {
+            Ok(())
+        } else {
+            self.check_unpaid(now, ledger, account)
+        }
+    }
+
+    fn check_unpaid(
+        &self,
+        now: Instant,
+        ledger: &mut Ledger,
+        account: AccountId,
+    ) -> Result<(), Refusal> {
+        let granted =
+            !self.is_a_strangers() || ledger.grants_unpaid(now, account, Unpaid::Onward, false);
+        granted.then_some(()).ok_or(Refusal::RelayBusy)
     }
 
     /// The same for the disk alone, once our store is asked as a spare.
@@ -150,6 +172,17 @@ impl Tab {
     }
 }
 
+impl Wrote {
+    /// The bytes that it has added to our disk, if any.
+    pub(super) fn disk(&self) -> Option<u64> {
+        match self.added {
+            Added::Record => Some(self.bytes as u64 + RECORD_OVERHEAD),
+            Added::Arrival => Some(RECORD_OVERHEAD),
+            Added::Nothing => None,
+        }
+    }
+}
+
 /// A neighbour's records on their way to our disk. They get there whatever becomes of its link.
 pub struct Write {
     payer: Payer,
@@ -173,11 +206,7 @@ impl Writes {
         &Write { payer, .. }: &Write,
         wrote: Wrote,
     ) -> Option<(TopicId, u64)> {
-        let disk = match wrote.added {
-            Added::Record => wrote.bytes as u64 + RECORD_OVERHEAD,
-            Added::Arrival => RECORD_OVERHEAD,
-            Added::Nothing => return None,
-        };
+        let disk = wrote.disk()?;
         while self.recent.len() == MAX_RECENT
             || self.recent.front().is_some_and(|it| wrote.arrived - it.0 > RECENT)
         {

@@ -288,7 +288,7 @@ impl Engine {
             }
             Call::SignUpLink { uses, expires_in } => {
                 let (code, expires) = (Token::generate(), now + expires_in.unwrap_or(SIGN_UP_LIFE));
-                let series = self.service.users.link_series();
+                let series = self.service.users.open_links().series;
                 // Were the token replaced just now, that would be its successor's.
                 user.map_or(Ok(()), User::check)?;
                 self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires, &series)?;
@@ -296,7 +296,7 @@ impl Engine {
             }
             Call::CloseSignUps {} => {
                 let mut hashes = self.registry.open_sign_ups()?;
-                hashes.push(self.service.users.link_series());
+                hashes.extend(self.service.users.link_closers());
                 self.service.users.revoke_secrets(&hashes)?;
                 self.registry.close_sign_ups()?
             }
@@ -312,8 +312,8 @@ impl Engine {
     /// Finds a use of `code` that is not spent, and spends none.
     fn next_sign_up(&self, code: &str) -> Result<Value, Failure> {
         let users = &self.service.users;
-        let series = users.link_series();
-        while let Some(it) = self.registry.next_sign_up(code, clock::wall_clock(), &series)?
+        let open = users.open_links();
+        while let Some(it) = self.registry.next_sign_up(code, clock::wall_clock(), &open)?
             && !users.is_revoked(&it.code_hash)
         {
             if !users.is_revoked(&it.use_hash) {

@@ -117,7 +117,6 @@ impl Engine {
         };
         let now = clock::now();
         let registry = Registry::open(&service.chat.registry)?;
-        registry.claim_sign_ups(&service.users.first_link_series())?;
         registry.follow_admin(&service.users.admin_name())?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
         let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;

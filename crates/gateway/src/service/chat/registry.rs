@@ -9,7 +9,7 @@ use base::Stamp;
 use rooms::AccountId;
 
 use super::database::{Database, integer};
-use crate::service::users::SignUp;
+use crate::service::users::{OpenLinks, SignUp};
 
 pub const FILE: &str = "accounts.db";
 const SCHEMA: &str = "
@@ -125,18 +125,13 @@ impl Registry {
         self.0.write("INSERT INTO sign_up_series VALUES (?, ?)", (hash(code), series)).map(drop)
     }
 
-    /// Earlier releases gave their codes no series, so those join this one.
-    pub fn claim_sign_ups(&self, series: &str) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO sign_up_series SELECT hash, ? FROM sign_ups";
-        self.0.write(sql, [series]).map(drop)
-    }
-
-    /// The next use that this file has left for `code`, if that is of this `series`. It may be spent.
-    pub fn next_sign_up(&self, code: &str, now: Stamp, series: &str) -> Result<Option<SignUp>> {
-        let sql = "SELECT uses FROM sign_ups JOIN sign_up_series USING (hash)
-            WHERE hash = ? AND uses > 0 AND expires > ? AND series = ?";
+    /// The next use that this file has left for `code`, if that is of an open series. It may be spent.
+    pub fn next_sign_up(&self, code: &str, now: Stamp, open: &OpenLinks) -> Result<Option<SignUp>> {
+        let sql = "SELECT uses FROM sign_ups LEFT JOIN sign_up_series USING (hash)
+            WHERE hash = ? AND uses > 0 AND expires > ? AND ifnull(series = ?, ?)";
         let hash = hash(code);
-        let found = self.0.sound("sign_ups", sql, (hash, integer(now.0), series), |row| {
+        let values = (hash, integer(now.0), &open.series, open.inherited);
+        let found = self.0.sound("sign_ups", sql, values, |row| {
             let left: u32 = row.get(0)?;
             let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
             Ok(SignUp { code_hash: hex::encode(hash), use_hash })

@@ -1,5 +1,6 @@
 //! Users who come by a link. Each use of one is revoked as a token is, so that no restore gives it back.
 
+use base::NodeId;
 use client::Refusal;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,14 @@ const FIRST_DEVICE: &str = "first";
 pub struct SignUp {
     pub code_hash: String,
     pub use_hash: String,
+}
+
+/// Which links work.
+pub struct OpenLinks {
+    /// It ends with the admin token or the node's key, or when it is revoked.
+    pub series: String,
+    /// Those of 0.3.0, which have no series. They are revoked whenever an admin token is.
+    pub inherited: bool,
 }
 
 impl Users {
@@ -38,25 +47,25 @@ impl Users {
         Ok(Some(token))
     }
 
-    /// Only links of this series work. It ends with the admin token or the node's key, or when it is
-    /// revoked, which thus closes links that today's files know nothing of. May wait for the disk.
-    pub fn link_series(&self) -> String {
-        let state = self.state.lock();
-        if state.file.is_revoked(&state.admin_hash) {
-            return hash(&Token::generate().0);
+    /// May wait for the disk.
+    pub fn open_links(&self) -> OpenLinks {
+        let State { file, node, admin_hash, .. } = &*self.state.lock();
+        if file.is_revoked(admin_hash) {
+            return OpenLinks { series: hash(&Token::generate().0), inherited: false };
         }
-        let is_closed = |number: &usize| state.file.is_revoked(&state.link_series(*number));
-        state.link_series((0..).take_while(is_closed).count())
+        let series = |number: usize| hash(&format!("sign-up links {node} {admin_hash} {number}"));
+        let closed = (0..).take_while(|&number| file.is_revoked(&series(number))).count();
+        OpenLinks { series: series(closed), inherited: !file.is_revoked(&inherited_links(*node)) }
     }
 
-    /// That of an admin token which has closed none. May wait for the disk.
-    pub fn first_link_series(&self) -> String {
-        self.state.lock().link_series(0)
+    /// To revoke these closes all links, even those that today's files know nothing of.
+    pub fn link_closers(&self) -> [String; 2] {
+        let node = self.state.lock().node;
+        [self.open_links().series, inherited_links(node)]
     }
 }
 
-impl State {
-    fn link_series(&self, number: usize) -> String {
-        hash(&format!("sign-up links {} {} {number}", self.node, self.admin_hash))
-    }
+/// The name under which the links with no series are revoked.
+pub(super) fn inherited_links(node: NodeId) -> String {
+    hash(&format!("sign-up links {node}"))
 }

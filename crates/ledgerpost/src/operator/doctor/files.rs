@@ -20,14 +20,14 @@ pub fn identity(config: &Config) -> Result<(NodeId, NetworkId, String)> {
             let credential: Credential = read_json(&config.resolve(path))?;
             let fits = credential.verify(&charter, &id);
             fits.context("the credential is not for this key and this charter")?;
-            "a member of"
+            "has a credential for"
         }
         None => {
             ensure!(config.store.is_none(), "only a member can store; set `credential`");
-            "a stranger in"
+            "is a stranger in"
         }
     };
-    Ok((id, charter.network(), format!("{id:?} is {role} {}", charter.name)))
+    Ok((id, charter.network(), format!("{id:?} {role} {}", charter.name)))
 }
 
 pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
