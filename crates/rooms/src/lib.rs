@@ -36,7 +36,8 @@ pub mod text;
 pub use account::{Account, Invited, Joined, Level, MAX_POSITION, Mark};
 pub use address::{Address, Kind, Link};
 pub use driver::{
-    Action, Blocked, Done, Driver, FRESH, Output, Page, Request, Saved, Standing, Subject, Ticket,
+    Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, Standing,
+    Subject, Ticket,
 };
 pub use error::Error;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};

@@ -2,6 +2,7 @@
 His mark must start at the join, and history must not notify.
 
 --sender has his clock right, and that of the senders' node 2 minutes fast.
+--second has another user of his node in the room already.
 --control leaves both right."""
 
 import json
@@ -37,6 +38,8 @@ with cluster('--nodes 5 --stores 3 --set api.notifications.allowed_networks=["12
     ada, bob = Person(first, "ada"), Person(second, "bob")
     bob.do("add_webhook", url=f"http://127.0.0.1:{server.server_port}/")
     room = ada.do("create", name="garden", kind="public")["room"]
+    if "--second" in sys.argv:
+        Person(second, "cy").do("join", link=ada.do("link", room=room)["link"])
     for number in range(10):
         ada.do("send", room=room, text=f"@bob old {number}")
     time.sleep(10)

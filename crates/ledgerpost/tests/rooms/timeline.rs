@@ -146,3 +146,19 @@ async fn a_restart_brings_back_no_mark_from_before_a_new_join() {
     bob.sees(&room, &["read", "meanwhile"]).await;
     assert_eq!(bob.me().await["rooms"][0]["unread"], 0);
 }
+
+#[tokio::test]
+async fn what_came_just_before_a_leave_is_owed_to_one_who_is_back() {
+    let (cluster, _dir) = network(&[]).await;
+    let node = &cluster.nodes()[RELAYS[0]];
+    let (ada, bob) = (Person::new(node, "ada").await, Person::new(node, "bob").await);
+    let room = text(&ada.call("direct", json!({ "who": bob.id().await })).await["room"]);
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    bob.sees(&room, &[]).await;
+    let mut cursor = bob.me().await["cursor"].take();
+    ada.say(&room, "wait").await;
+    bob.call("leave", json!({ "room": room })).await;
+    assert_eq!(poll(&bob, &mut cursor).await, [""; 0]);
+    bob.call("direct", json!({ "who": ada.id().await })).await;
+    assert_eq!(poll(&bob, &mut cursor).await, ["wait"]);
+}

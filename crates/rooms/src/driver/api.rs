@@ -145,6 +145,22 @@ impl Ticket {
     }
 }
 
+/// Which messages a read is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    All,
+    /// The earliest by its time.
+    First,
+    /// The latest, and so a cursor at the end.
+    Last,
+}
+
+/// These accounts have brought the node to a room, and of all that it has read there, only the `news` has come since.
+pub struct Entered {
+    pub accounts: BTreeSet<AccountId>,
+    pub news: Ids,
+}
+
 /// A whole page. A partial one must be given as a failure.
 #[derive(Debug)]
 pub struct Page {
@@ -187,8 +203,7 @@ pub enum Output<E> {
         ticket: Ticket,
         topic: Topic,
         after: Option<String>,
-        /// One message will do: the earliest by its time.
-        first_only: bool,
+        extent: Extent,
     },
     /// Answered by [`on_event`](super::Driver::on_event), until
     /// [`on_stream_end`](super::Driver::on_stream_end).
@@ -202,7 +217,7 @@ pub enum Output<E> {
     /// Keep this message, whether or not the driver [shows](super::Driver::shows) it. It may come again.
     Keep(RoomId, Box<Message>),
     /// The node has now read all of the room's history. It is told once after each start.
-    HasRead(RoomId),
+    HasRead(RoomId, Option<Entered>),
     /// Ask again which of these are shown.
     Review(RoomId, Scope),
     /// Give the kept messages to [`on_listed`](super::Driver::on_listed).

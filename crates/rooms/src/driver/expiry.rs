@@ -7,7 +7,7 @@ use std::iter;
 use base::{Instant, Stamp, Topic};
 
 use super::Cx;
-use super::api::{Output, Page, Source, Ticket};
+use super::api::{Extent, Output, Page, Source, Ticket};
 use super::space::Space;
 use crate::Message;
 use crate::record::Ids;
@@ -60,7 +60,7 @@ impl Expiry {
     fn ask<E>(&mut self, cx: &mut Cx<E>, source: Source, topic: Topic, after: Option<String>) {
         let ticket = cx.ticket(source);
         self.reads.insert(ticket, topic.clone());
-        cx.push(Output::Read { ticket, topic, after, first_only: true });
+        cx.push(Output::Read { ticket, topic, after, extent: Extent::First });
     }
 }
 
@@ -105,6 +105,7 @@ impl<E: Clone> Space<E> {
         let before = cx.now.wall - self.room.retention(&cx.network);
         self.expiry.gap = Some(Gap { before, held: Ids::new() });
         self.expiry.reads.clear();
+        self.entrance.iter_mut().for_each(|it| it.news = None);
         self.topics.values_mut().for_each(|it| it.feed.reset(cx));
     }
 

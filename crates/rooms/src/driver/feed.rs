@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Instant, Now, Topic};
 
-use super::api::{Output, Page, Source, Ticket};
+use super::api::{Extent, Output, Page, Source, Ticket};
 use super::{Cx, Slot};
 use crate::AccountId;
 
@@ -200,8 +200,12 @@ impl<E: Clone> Feed<E> {
 
     /// Goes back to the start of history.
     pub fn reset(&mut self, cx: &mut Cx<E>) {
+        self.rewind(cx, None);
+    }
+
+    pub fn rewind(&mut self, cx: &mut Cx<E>, cursor: Option<String>) {
         self.stop(cx);
-        self.cursor = None;
+        self.cursor = cursor;
         self.save(cx);
     }
 
@@ -273,7 +277,7 @@ impl<E: Clone> Feed<E> {
             ticket,
             topic: self.topic.clone(),
             after: self.cursor.clone(),
-            first_only: false,
+            extent: Extent::All,
         });
     }
 

@@ -447,6 +447,9 @@ impl<E: Clone> Space<E> {
         if is_read && is_moderated && matches!(job.task, Task::Act(Action::Send { .. })) {
             _ = self.log.require(cx, caller, job.number, Need::Within(FRESH - READ_AHEAD));
         }
+        if is_read && job.is_join() {
+            is_read = self.find_ends(cx, job.account).map_err(Error::Network)?;
+        }
         if let Some(need) =
             messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
         {

@@ -7,6 +7,7 @@ mod accounts;
 mod api;
 mod backups;
 mod draft;
+mod entrance;
 mod expiry;
 mod feed;
 mod jobs;
@@ -21,7 +22,9 @@ use std::time::Duration;
 use base::{Instant, NodeId, Now, Stamp, codec};
 use serde::{Deserialize, Serialize};
 
-pub use api::{Action, Blocked, Done, Output, Page, Request, Saved, Standing, Subject, Ticket};
+pub use api::{
+    Action, Blocked, Done, Entered, Extent, Output, Page, Request, Saved, Standing, Subject, Ticket,
+};
 
 use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
@@ -87,6 +90,7 @@ enum Slot {
     Cursor(Source),
     /// What was blocked when the kept messages were last reviewed.
     Blocked,
+    Entrance(RoomId),
 }
 
 impl<E> Cx<E> {
@@ -224,6 +228,10 @@ impl<E: Clone> Driver<E> {
                 }
             }
             Slot::Blocked => self.blocked = crate::record::decode(&value)?,
+            Slot::Entrance(id) => {
+                let entrance = crate::record::decode(&value)?;
+                self.spaces.entry(id).and_modify(|it| it.entrance = Some(entrance));
+            }
             Slot::Cursor(source) => {
                 let cursor = Some(String::from_utf8(value).ok()?);
                 self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
@@ -411,10 +419,13 @@ impl<E: Clone> Driver<E> {
                 Source::Inbox(_) | Source::Messages(..) => {}
             }
         }
-        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source)
-            && space.expiry.awaits(ticket)
-        {
-            return space.on_oldest(&mut self.cx, ticket, page);
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
+            if space.expiry.awaits(ticket) {
+                return space.on_oldest(&mut self.cx, ticket, page);
+            }
+            if let Some(entrance) = space.entrance.as_mut().filter(|it| it.awaits(ticket)) {
+                return entrance.on_end(ticket, page);
+            }
         }
         if let Ok(Page { expired: true, .. }) = page {
             self.on_expired(ticket);

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::api::{Done, Output, Source};
 use super::draft::Draft;
+use super::entrance::Entrance;
 use super::expiry::Expiry;
 use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
@@ -27,7 +28,7 @@ pub(super) fn upkeep_interval<E>(cx: &mut Cx<E>, retention: Duration) -> Duratio
 }
 
 /// Whether members may still be sending to the topic of this key.
-fn is_in_use(room: &Room, key: Option<KeyId>) -> bool {
+pub(super) fn is_in_use(room: &Room, key: Option<KeyId>) -> bool {
     key.is_none_or(|key| room.keyring.in_use.contains(&key))
 }
 
@@ -43,6 +44,7 @@ pub(super) struct Space<E> {
     patience: f64,
     next_upkeep: Instant,
     pub expiry: Expiry,
+    pub entrance: Option<Entrance<E>>,
     /// All its topics have been read since the start.
     pub has_read: bool,
     /// As its users were last told.
@@ -70,6 +72,7 @@ impl<E: Clone> Space<E> {
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
             expiry: Expiry::default(),
+            entrance: None,
             has_read: false,
             is_held_up: false,
             kept_until: Instant(0),
@@ -152,6 +155,9 @@ impl<E: Clone> Space<E> {
                 if let Some(message) = &message {
                     self.room.note_copy(message, cx.now.wall);
                     self.expiry.spare(message);
+                    if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
+                        news.insert(message.post.id);
+                    }
                     if origin == cx.network.node {
                         self.room.note_own(message.post.byline());
                     }
@@ -164,6 +170,7 @@ impl<E: Clone> Space<E> {
     pub fn drive(&mut self, cx: &mut Cx<E>, accounts: &Accounts) -> Vec<Finished<E>> {
         self.settle(cx, accounts);
         self.expire_before_gap(cx);
+        self.read_news(cx);
         if self.log.has_been_read() && cx.now.instant >= self.next_upkeep {
             self.upkeep(cx, accounts);
         }
@@ -179,7 +186,8 @@ impl<E: Clone> Space<E> {
             self.drive_topics(cx);
             if !self.has_read && self.topics.values().all(|it| it.feed.has_been_read()) {
                 self.has_read = true;
-                cx.push(Output::HasRead(self.room.id));
+                let entered = self.end_entrance(cx);
+                cx.push(Output::HasRead(self.room.id, entered));
             }
         }
         if self.is_held_up != self.hold_up().is_some() {
@@ -194,6 +202,7 @@ impl<E: Clone> Space<E> {
 
     /// Forgets all of it.
     pub fn close(mut self, cx: &mut Cx<E>) {
+        self.end_entrance(cx);
         self.log.reset(cx);
         self.topics.values_mut().for_each(|topic| topic.feed.reset(cx));
         cx.push(Output::Forget(self.room.id));

@@ -156,6 +156,17 @@ impl Room {
         self.hears(&origin) && self.could_send(post) && !self.is_deleted(post)
     }
 
+    /// Whether a change that can hide or show messages has been undone.
+    pub fn has_reversals(&self) -> bool {
+        self.records().any(|it| match &it.body.act {
+            Act::Delete(_) | Act::Remove(_) => {
+                it.body.under.is_some() && !self.roster.valid.contains(&it.id)
+            }
+            Act::Describe { about, .. } => about.open != self.is_open(),
+            _ => false,
+        })
+    }
+
     pub(crate) fn could_send(&self, post: &Byline) -> bool {
         self.roster.person(post.author).could_send(post, self.role_to_send())
     }

@@ -72,7 +72,7 @@ enum Event {
     Store(TopicId, base::Message),
     Glimpse(TopicId, base::Message),
     Acknowledge(Ticket, Result<Stamp, &'static str>),
-    Read(Ticket, TopicId, usize, bool),
+    Read(Ticket, TopicId, usize, Extent),
     Page(Ticket, Result<Page, &'static str>),
 }
 
@@ -386,14 +386,15 @@ impl World {
             }
             Event::Acknowledge(ticket, result) => node.driver.on_published(ticket, result),
             Event::Page(ticket, page) => node.driver.on_page(ticket, page),
-            Event::Read(ticket, topic, from, first_only) => {
+            Event::Read(ticket, topic, from, extent) => {
                 let all = self.topics.entry(topic).or_default();
+                let from = if extent == Extent::Last { all.len().saturating_sub(1) } else { from };
                 let gone = all[from..].iter().take_while(|it| !it.is_held(self.now)).count();
                 let end = all.len().min(from + gone + self.rng.usize(20..200));
                 let held = |end| {
                     all[from..end].iter().filter(|it| it.is_held(self.now)).map(|it| &it.message)
                 };
-                let mut messages: Vec<_> = match first_only {
+                let mut messages: Vec<_> = match extent == Extent::First {
                     true => held(all.len()).min_by_key(|it| it.key).into_iter().cloned().collect(),
                     false => held(end).cloned().collect(),
                 };
@@ -446,14 +447,14 @@ impl World {
                 }
                 self.plan(index, there + back, Event::Acknowledge(ticket, result));
             }
-            Output::Read { ticket, topic, after, first_only } => {
+            Output::Read { ticket, topic, after, extent } => {
                 let readers = driver.readers(ticket);
                 if !readers.is_empty() && readers.iter().all(|it| self.broke.contains(it)) {
                     return driver.on_unpaid(ticket, "over quota");
                 }
                 *reads += 1;
                 let (from, delay) = (after.map_or(0, |it| it.parse().unwrap()), self.delay());
-                self.plan(index, delay, Event::Read(ticket, topic.id(), from, first_only));
+                self.plan(index, delay, Event::Read(ticket, topic.id(), from, extent));
             }
             Output::Follow { ticket, topic, after } => {
                 streams.insert(ticket, (topic.id(), after.parse().unwrap()));
@@ -488,7 +489,7 @@ impl World {
                 key.0 != room || it.0.sent_at >= before || except.contains(&key.1)
             }),
             Output::Forget(room) => kept.retain(|key, _| key.0 != room),
-            Output::HasRead(_) | Output::RoomChanged(_) | Output::AccountChanged(_) => {}
+            Output::HasRead(..) | Output::RoomChanged(_) | Output::AccountChanged(_) => {}
             Output::Answer(call, answer) => {
                 assert!(self.answers.insert(call, (answer, self.now)).is_none(), "answered twice");
             }

@@ -33,6 +33,8 @@ pub struct Pending {
     room: Option<RoomId>,
     /// It waits for a read, and then begins again.
     is_deferred: bool,
+    /// The time as it was asked, and the timeline's number.
+    asked: (base::Stamp, u64),
     reply: Reply,
 }
 
@@ -143,7 +145,8 @@ impl Engine {
             return self.answer(reply, Err(refusal.into()));
         }
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
-        self.request(request, Pending { asker, call, room, is_deferred, reply });
+        let asked = (clock::wall_clock(), self.timeline.number());
+        self.request(request, Pending { asker, call, room, is_deferred, asked, reply });
         Ok(())
     }
 
@@ -176,7 +179,7 @@ impl Engine {
                 return Ok(());
             }
         }
-        let Pending { asker, call, room, is_deferred, reply } =
+        let Pending { asker, call, room, is_deferred, asked, reply } =
             self.pending.remove(&number).expect("it was asked");
         // A lasting refusal would say that nothing was published before its user was revoked.
         let done = self.driver.account(asker.account).ok_or(Error::Unconfirmed).and(done);
@@ -186,7 +189,7 @@ impl Engine {
         if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
             && let Some(edit) = self.outlived_edit(room, *id)?
         {
-            let pending = Pending { asker, call, room: Some(room), is_deferred, reply };
+            let pending = Pending { asker, call, room: Some(room), is_deferred, asked, reply };
             self.request(Request::In(room, edit), pending);
             return Ok(());
         }
@@ -202,7 +205,10 @@ impl Engine {
                     json!(self.find_piece(&asker, room, &message, None)?.to_string())
                 }
                 (Done::Sent(id), _, Some(room)) => json!(self.posted(&asker, room, id)?),
-                (Done::Joined(room), ..) => json!({ "room": room }),
+                (Done::Joined(room), ..) => {
+                    self.on_join(asker.account, room, asked)?;
+                    json!({ "room": room })
+                }
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
                 _ => json!({}),
             })

@@ -389,10 +389,10 @@ impl Engine {
                     (Err(refusal), ..) => self.driver.on_published(ticket, Err(refusal)),
                 }
             }
-            Output::Read { ticket, topic, after, first_only } => {
+            Output::Read { ticket, topic, after, extent } => {
                 let readers = self.readers(ticket);
                 if let Err(refusal) =
-                    self.uplink.read(ticket, &readers, topic, after.as_deref(), first_only)
+                    self.uplink.read(ticket, &readers, topic, after.as_deref(), extent)
                 {
                     self.driver.on_unpaid(ticket, refusal);
                 }
@@ -410,15 +410,7 @@ impl Engine {
                 let is_told = self.is_told(room, &message, is_shown);
                 self.timeline.keep(room, *message, is_shown, is_told)?;
             }
-            Output::HasRead(room) => {
-                self.timeline.end_history(room)?;
-                self.lower_floors(room)?;
-                self.place(room)?;
-                for account in Vec::from_iter(self.driver.joined(room)) {
-                    self.arrive(account, room)?;
-                    self.adopt_mark(account, room)?;
-                }
-            }
+            Output::HasRead(room, entered) => self.on_read(room, entered)?,
             Output::Review(room, scope) => {
                 self.timeline
                     .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;

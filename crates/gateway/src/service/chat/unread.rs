@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use base::Stamp;
-use rooms::{AccountId, Error, Kind, Mark, RoomId};
+use rooms::{AccountId, Entered, Error, Kind, Mark, RoomId};
 
 use super::answer::Unread;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::Query;
+use super::timeline::{Direction, Query};
 
 /// Counting stops here, which bounds what one room can cost.
 pub const MAX_UNREAD: u32 = 999;
@@ -54,6 +54,66 @@ impl Engine {
         tally.marked = self.timeline.next_number();
         self.accounts_with_news.insert(account);
         Ok(())
+    }
+
+    /// The node has read the room to its end.
+    pub fn on_read(&mut self, room: RoomId, entered: Option<Entered>) -> Result<()> {
+        let entered = entered.filter(|_| !self.timeline.room(room).has_history);
+        let (entrants, news) = entered.map(|it| (it.accounts, it.news)).unwrap_or_default();
+        let places = self.timeline.take_for_news(room, &news)?;
+        let end = self.timeline.room(room).end;
+        let start = |account| {
+            let unread = places.iter().filter(|(_, author)| *author != account);
+            unread.map(|(position, _)| position.saturating_sub(1)).min().unwrap_or(end)
+        };
+        self.timeline.end_history(room)?;
+        self.place(room)?;
+        let first_number = self.timeline.first_number(room, &news)?;
+        for account in Vec::from_iter(self.driver.joined(room)) {
+            self.lower_floor(account, room, start(account))?;
+            if entrants.contains(&account) {
+                self.start_mark(account, room, start(account))?;
+            }
+            self.arrive(account, room)?;
+            first_number
+                .into_iter()
+                .try_for_each(|it| self.timeline.arrive_before(room, account, it))?;
+            self.adopt_mark(account, room)?;
+        }
+        Ok(())
+    }
+
+    /// A join is about to be answered, which was asked for at that `time` and `number`.
+    pub fn on_join(
+        &mut self,
+        account: AccountId,
+        room: RoomId,
+        (time, number): (Stamp, u64),
+    ) -> Result<()> {
+        self.timeline.must_sync = true;
+        let joined = self.driver.account(account).and_then(|it| it.rooms.get(&room));
+        let arrival = joined
+            .filter(|it| it.at >= time)
+            .and_then(|it| self.timeline.arrival(room, account, it.at));
+        let had_room = self.timeline.room(room).history_number <= number;
+        match had_room && arrival.is_some_and(|it| it.number >= number) {
+            true => self.start_mark(account, room, self.timeline.end_at(room, number)?),
+            false => Ok(()),
+        }
+    }
+
+    /// Puts a new member's mark at `position`, unless the time of their join comes to the same.
+    fn start_mark(&mut self, account: AccountId, room: RoomId, position: u64) -> Result<()> {
+        let (at, mut differs) = (self.driver.account(account).map_or(0, |it| it.mark(room)), false);
+        let between = at.min(position) + 1..at.max(position) + 1;
+        self.timeline.walk(room, between, Direction::Newer, |_, author| {
+            differs = author != account;
+            !differs
+        })?;
+        match self.mark(account, room) {
+            None if differs => self.replace_mark(account, room, position),
+            _ => Ok(()),
+        }
     }
 
     /// Once the node has the room's history, notes where an account that has joined it came in.

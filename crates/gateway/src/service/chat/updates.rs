@@ -54,8 +54,10 @@ impl Engine {
             if !rooms.iter().try_fold(false, is_own)? {
                 after = 0;
             }
+        } else if rebuilt && rooms.iter().any(|it| self.may_have_wavered(asker, *it)) {
+            after = 0;
         }
-        self.pass_closed_rooms(asker, after)?;
+        self.timeline.pass_all_but(&rooms, asker.account, after)?;
         let is_new = |number: Option<&u64>| *number.unwrap_or(&self.timeline.first) > after;
         let mut updates = Updates { cursor: last, rebuilt, ..Updates::default() };
         updates
@@ -105,13 +107,11 @@ impl Engine {
         Ok(updates)
     }
 
-    /// The asker is given a cursor that leaves out what those have had `after` this one.
-    fn pass_closed_rooms(&mut self, asker: &Asker, after: u64) -> Result<()> {
-        let closed =
-            self.rooms_of(asker).filter(|it| self.driver.room(asker.account, *it).is_err());
-        Vec::from_iter(closed)
-            .into_iter()
-            .try_for_each(|it| self.timeline.pass(it, asker.account, after))
+    /// Whether writes that the file has lost may have hidden what it shows, or shown what it hides. A change that is
+    /// read together with its undoing gets no number.
+    fn may_have_wavered(&self, asker: &Asker, room: RoomId) -> bool {
+        self.room_changes.contains_key(&room)
+            && self.driver.room(asker.account, room).is_ok_and(|it| it.has_reversals())
     }
 
     /// History is numbered by its times, so a cursor must not pass those before all of it is there. And what

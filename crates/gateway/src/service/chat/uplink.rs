@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use base::{Draft, Key, Stamp, Topic, TopicId};
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
-use rooms::{Network, RoomId, Ticket};
+use rooms::{Extent, Network, RoomId, Ticket};
 
 use super::reads::Reads;
 use crate::service::focus::RingPosition;
@@ -166,11 +166,13 @@ impl Uplink {
         readers: &[Arc<User>],
         topic: Topic,
         after: Option<&str>,
-        first_only: bool,
+        extent: Extent,
     ) -> Result<(), Refusal> {
-        let (place, start) = (topic.id().into(), Start::After(cursor(after, &topic)));
+        let (place, after) = (topic.id().into(), Start::After(cursor(after, &topic)));
+        let start = if extent == Extent::Last { Start::Latest } else { after };
         may_read(readers, place)?;
-        let (limit, max_bytes) = (if first_only { 1 } else { mesh::MAX_PAGE }, MAX_PAGE_BYTES);
+        let (limit, max_bytes) =
+            (if extent == Extent::All { mesh::MAX_PAGE } else { 1 }, MAX_PAGE_BYTES);
         let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
         let read = Command::History { topic, start, limit, max_bytes, partial: false };
         self.reads.add(ticket.number, party, read);

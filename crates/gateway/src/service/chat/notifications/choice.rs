@@ -1,6 +1,6 @@
 //! What notifies. It is asked anew before each try, so a retry sends nothing that has been deleted or read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use client::Id;
@@ -24,6 +24,9 @@ const MAX_POSTS: usize = 32;
 pub struct Progress {
     /// The timeline's number.
     pub cursor: u64,
+    /// Where it was as it began to pass each room that was closed to its account.
+    #[serde(default)]
+    passed: BTreeMap<RoomId, u64>,
     /// Those that it has had, or that were there before it.
     invitations: BTreeSet<RecordId>,
     /// The notification that was tried last, and how often it has failed.
@@ -36,6 +39,7 @@ impl Engine {
     pub(super) fn present(&self, account: AccountId) -> Progress {
         Progress {
             cursor: self.timeline.number(),
+            passed: BTreeMap::new(),
             invitations: self
                 .driver
                 .account(account)
@@ -67,16 +71,13 @@ impl Engine {
         FLOORS.put(&self.timeline.database, &id, &subscriber.floors)
     }
 
-    /// The room's history has been read, so what comes from now on is news, whatever the clocks say.
-    pub fn lower_floors(&mut self, room: RoomId) -> Result<()> {
-        let end = self.timeline.room(room).end;
-        for account in self.driver.joined(room) {
-            if let Some(subscriber) = self.notifier.subscribers.get_mut(&account)
-                && subscriber.floors.get(&room) > Some(&end)
-            {
-                subscriber.floors.insert(room, end);
-                FLOORS.put(&self.timeline.database, &account, &subscriber.floors)?;
-            }
+    /// The room's history has been read, so what lies past its `end` is news, whatever the clocks say.
+    pub fn lower_floor(&mut self, account: AccountId, room: RoomId, end: u64) -> Result<()> {
+        if let Some(subscriber) = self.notifier.subscribers.get_mut(&account)
+            && subscriber.floors.get(&room) > Some(&end)
+        {
+            subscriber.floors.insert(room, end);
+            FLOORS.put(&self.timeline.database, &account, &subscriber.floors)?;
         }
         Ok(())
     }
@@ -91,21 +92,39 @@ impl Engine {
         if let Some(invitation) = self.next_invitation(asker, progress) {
             return Ok(Some(invitation));
         }
-        progress.cursor = progress.cursor.max(self.notifier.ages.stale.min(through));
-        let is_heard = |room: &RoomId| {
-            self.timeline.room(*room).number > progress.cursor
-                && self.driver.room(asker.account, *room).is_ok()
-                && self.account(asker).level(*room) != Level::None
-        };
-        let rooms: Vec<_> = self.rooms_of(asker).filter(is_heard).collect();
-        let (posts, end) = self.timeline.since_in(&rooms, progress.cursor, through, MAX_POSTS)?;
+        let (Progress { cursor, passed, .. }, account) = (progress, self.account(asker));
+        let stale = self.notifier.ages.stale.min(through);
+        *cursor = stale.max(*cursor);
+        let is_heard =
+            |room: &RoomId| account.rooms.contains_key(room) && account.level(*room) != Level::None;
+        let is_open = |room: &RoomId| self.driver.room(asker.account, *room).is_ok();
+        passed.retain(|room, from| is_heard(room) && from < cursor);
+        if let Some((room, from)) = passed.iter_mut().find(|it| is_open(it.0)) {
+            *from = stale.max(*from);
+            return self.next_message(asker, &[*room], from, *cursor);
+        }
+        let has_news = |room: &RoomId| self.timeline.room(*room).number > *cursor;
+        let (open, closed): (Vec<_>, _) =
+            self.rooms_of(asker).filter(has_news).filter(is_heard).partition(is_open);
+        closed.into_iter().for_each(|room| _ = passed.entry(room).or_insert(*cursor));
+        self.next_message(asker, &open, cursor, through)
+    }
+
+    fn next_message(
+        &self,
+        asker: &Asker,
+        rooms: &[RoomId],
+        cursor: &mut u64,
+        through: u64,
+    ) -> Result<Option<Notification>> {
+        let (posts, end) = self.timeline.since_in(rooms, *cursor, through, MAX_POSTS)?;
         for (number, room, row) in posts {
             if let Some(message) = self.notification(asker, &self.timeline.row(room, row)?)? {
-                progress.cursor = number;
+                *cursor = number;
                 return Ok(Some(message));
             }
         }
-        progress.cursor = end;
+        *cursor = end;
         Ok(None)
     }
 

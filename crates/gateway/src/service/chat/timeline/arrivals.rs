@@ -82,6 +82,16 @@ impl Timeline {
         )
     }
 
+    /// The post with this `number` came after the account.
+    pub fn arrive_before(&mut self, room: RoomId, account: AccountId, number: u64) -> Result<()> {
+        let Some(it) = self.last_arrival(room, account) else { return Ok(()) };
+        self.set_arrival(
+            self.room(room).key,
+            account,
+            Arrival { number: it.number.min(number - 1), ..it },
+        )
+    }
+
     pub fn extend_backlog(&mut self, room: RoomId, account: AccountId) {
         let key = (account, self.room(room).key);
         self.arrivals.entry(key).and_modify(|it| it.backlog_end = self.number);
@@ -89,12 +99,23 @@ impl Timeline {
 
     /// A cursor of the account goes on from `cursor`, and leaves the room out.
     pub fn pass(&mut self, room: RoomId, account: AccountId, cursor: u64) -> Result<()> {
-        match self.last_arrival(room, account).filter(|it| it.passed.is_none_or(|it| cursor < it)) {
-            Some(it) => self.set_arrival(
-                self.room(room).key,
-                account,
-                Arrival { passed: Some(cursor), ..it },
-            ),
+        self.pass_key(self.room(room).key, account, cursor)
+    }
+
+    /// The same for all that it has had, and that are not `open`.
+    pub fn pass_all_but(&mut self, open: &[RoomId], account: AccountId, cursor: u64) -> Result<()> {
+        self.all_but(open, account)
+            .into_iter()
+            .try_for_each(|it| self.pass_key(it, account, cursor))
+    }
+
+    fn pass_key(&mut self, room: i64, account: AccountId, cursor: u64) -> Result<()> {
+        match self
+            .arrivals
+            .get(&(account, room))
+            .filter(|it| it.passed.is_none_or(|it| cursor < it))
+        {
+            Some(&it) => self.set_arrival(room, account, Arrival { passed: Some(cursor), ..it }),
             None => Ok(()),
         }
     }
@@ -106,10 +127,13 @@ impl Timeline {
 
     /// The same for all that it has had, and that are not `listed`.
     pub fn close_all_but(&mut self, listed: &[RoomId], account: AccountId) -> Result<()> {
+        self.all_but(listed, account).into_iter().try_for_each(|room| self.close_key(room, account))
+    }
+
+    fn all_but(&self, listed: &[RoomId], account: AccountId) -> Vec<i64> {
         let listed = BTreeSet::from_iter(listed.iter().map(|it| self.room(*it).key));
         let had = self.arrivals.range((account, 0)..(account, i64::MAX)).map(|(key, _)| key.1);
-        let left = Vec::from_iter(had.filter(|it| !listed.contains(it)));
-        left.into_iter().try_for_each(|room| self.close_key(room, account))
+        had.filter(|it| !listed.contains(it)).collect()
     }
 
     fn close_key(&mut self, room: i64, account: AccountId) -> Result<()> {

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use base::{NodeId, Stamp};
-use rooms::record::Byline;
+use rooms::record::{Byline, Ids};
 use rooms::{AccountId, RecordId, RoomId, Scope};
 use rusqlite::{Params, Row};
 
-use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number};
+use super::{COLUMNS, Damaged, Kept, Timeline, integer, kept, number, unsigned};
 
 /// So many bytes of a post nearly always hold its byline.
 const START: usize = 2048;
@@ -208,6 +208,14 @@ impl Timeline {
             ORDER BY position DESC LIMIT 1";
         let last = self.rows(room).one(sql, (self.room(room).key, integer(number)), place)?;
         Ok(last.map_or(0, |it| it.0))
+    }
+
+    /// The lowest of those of these posts that are shown.
+    pub fn first_number(&self, room: RoomId, posts: &Ids) -> Result<Option<u64>> {
+        let sql = "SELECT min(number) FROM json_each(?) CROSS JOIN posts INDEXED BY by_id
+            WHERE room = ? AND posts.id = unhex(value) AND shown";
+        let values = (serde_json::to_string(posts)?, self.room(room).key);
+        Ok(self.rows(room).one(sql, values, |row| unsigned(row, 0))?.flatten())
     }
 
     /// The text that a message has now, and whether that is an edit's.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Stamp;
-use rooms::record::{Amendment, Content};
+use rooms::record::{Amendment, Content, Ids};
 use rooms::{AccountId, Message, RecordId, RoomId, text};
 
 use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
@@ -82,6 +82,20 @@ impl Timeline {
             _ if is_told => self.tell(&kept),
             _ => Ok(()),
         }
+    }
+
+    /// Has clients told of these posts of the history. Returns the messages' positions and authors.
+    pub fn take_for_news(&mut self, id: RoomId, posts: &Ids) -> Result<Vec<(u64, AccountId)>> {
+        let mut places = Vec::new();
+        for post in posts {
+            let Some(kept) = self.post(id, *post)? else { continue };
+            if kept.is_shown {
+                self.unplaced.insert(id);
+                self.set_number(kept.row, AWAITED)?;
+            }
+            places.extend(kept.position.zip(kept.is_placed().then_some(kept.message.post.author)));
+        }
+        Ok(places)
     }
 
     /// Says that the node was in the room before this file was made.
