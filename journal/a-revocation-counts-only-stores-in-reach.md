@@ -14,4 +14,4 @@
 
 **Slow machines** gave no verdict, since other work saturated the host. With this and that hour's other fixes, 21% were acknowledged at 195 packets a publish. Without any of them, minutes later, it was 45% at 132. That load makes no revocation.
 
-**What is left.** Two nodes can each take a revocation before they hear of the other's: `revocations_at_once_through_two_nodes_leave_three_stores`. The directory has no agreement by which one could be refused. An idle relay may also not know yet that it is cut off.
+This left two revocations at once, and an idle node that knows of no death. [A roll call](a-roll-call-before-a-revocation.md) has since replaced the check.

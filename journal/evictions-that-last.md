@@ -15,8 +15,8 @@ A record that carries its three votes, and is final, was only reasoned about. A 
 
 **Cost.** About ten more records for each eviction, and three new kinds of record.
 
-**What is left.** An eviction still lapses if its voters are revoked before any others have seen it. Those cannot tell the votes from ones signed after the revocation, which must not count.
-`an_eviction_outlasts_voters_that_are_revoked…` is expected to fail.
+**What was left.** An eviction still lapsed if its voters were revoked before any others had seen it. Those cannot tell the votes from ones signed after the revocation, which must not count.
+That [has since been mended](votes-that-came-with-a-revocation.md).
 
 Letting the two other voters swear that the third vote came in time does not help. Two members and any revoked key could sign the same, so two would be enough to evict.
 Nothing is lost meanwhile: the store is as any dead one, and its fellows vote again.

@@ -24,6 +24,10 @@ pub enum Error {
         "this node reaches fewer than three of the stores that would be left; start or add stores, or use another node"
     )]
     OutOfReach,
+    #[error(
+        "another revocation is under way, and the two would leave fewer than three stores; try again, or add a store first"
+    )]
+    Contested,
     #[error("this node has not met the network yet; use a node that is ready")]
     Uninformed,
     #[error("this node's disk has not saved it; repeat it through another node")]

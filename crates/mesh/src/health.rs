@@ -104,19 +104,6 @@ impl Health<'_> {
         .or_else(|| self.lacks_serials())
     }
 
-    /// Whether `after` lacks one of our stores and lists enough others, of which too few are in reach.
-    pub fn would_strand(&self, after: &Directory) -> bool {
-        let left =
-            self.directory.stores().map(|it| it.id).filter(|id| after.live_store(id).is_some());
-        let is_down = |id: &NodeId| {
-            self.links.keepers().contains(id)
-                && self.links.to(id).is_none()
-                && !self.hearsay.has(id)
-        };
-        (COPIES..self.directory.len()).contains(&left.clone().count())
-            && (self.links.is_isolated() || left.filter(|id| !is_down(id)).count() < COPIES)
-    }
-
     pub fn is_member(&self) -> bool {
         self.credential.is_some() && !self.is_barred()
     }

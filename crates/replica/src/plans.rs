@@ -21,8 +21,9 @@ use crate::share::Share;
 const LAPSE: Duration = Duration::from_secs(2);
 /// A rehearsal is kept this long after its plan, since the new directory may come later.
 const LINGER: Duration = Duration::from_secs(15);
-/// The new plans that are heeded for each serial, since each costs comparisons.
-const NEW_PLANS: Rate = Rate::new(1.0 / 60.0, 32.0);
+/// The new plans that are heeded for each serial, since each costs comparisons. The largest store makes
+/// one for each of its 32 places, another whenever a neighbour's change comes first, and one for each vote.
+const NEW_PLANS: Rate = Rate::new(1.0 / 60.0, 128.0);
 
 #[derive(Debug, Default)]
 pub(crate) struct Plans {

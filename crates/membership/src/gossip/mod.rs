@@ -85,6 +85,8 @@ pub struct Gossip {
     partial: bool,
     /// One of those records began at this node.
     originated: bool,
+    /// One of them is a revocation.
+    revoking: bool,
     /// The last version that was searched for evictions to endorse.
     reviewed: u64,
     /// Until when this store stays for its farewell to be fetched.
@@ -153,6 +155,7 @@ impl Gossip {
             unpublished: false,
             partial: false,
             originated: false,
+            revoking: false,
             reviewed: 0,
             spreading_until: Instant(0),
             past_versions: VecDeque::new(),
@@ -321,10 +324,12 @@ impl Gossip {
         {
             self.actions.push_back(save(record));
             self.unpublished = true;
+            self.revoking |= record.credential().is_none();
         }
     }
 
     fn publish(&mut self) {
+        self.review_evictions_before_revocations();
         self.past_versions.truncate(PAST_VERSIONS - 1);
         self.past_versions.push_front(self.directory.version());
         self.directory = self.directory.successor(self.table.clone());

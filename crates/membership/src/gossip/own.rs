@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use base::{COPIES, GROUP, Instant, NodeId};
+use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use super::Gossip;
 use crate::change::Kind;
 use crate::record::{Ballot, Key, Listing, MAX_VOTES, Offer, USUAL_BYTES};
+use crate::revoked::Revoked;
 use crate::{Change, Credential, Error, Record, Revocation, Store, View, position, sizing};
 
 /// A store takes more places only once the ring has been as it is for this long, and up to a tenth
@@ -31,7 +32,7 @@ impl Gossip {
         self.planned = None;
         match change.0 {
             Kind::Join(listing) => {
-                self.endorse(&listing);
+                self.endorse(&self.directory.clone(), &listing);
                 self.list(now, *listing);
             }
             Kind::Leave => self.leave(now),
@@ -170,20 +171,35 @@ impl Gossip {
     /// Spreads a revocation made with [`crate::Invitation::revoke`], unless that would stop the
     /// network for want of stores.
     pub fn revoke(&mut self, now: Instant, revocation: Revocation) -> Result<(), Error> {
-        let record = Record::from(revocation);
+        self.may_revoke(&revocation).map(|()| self.originate(now, revocation.into()))
+    }
+
+    /// What [`revoke`](Self::revoke) would answer.
+    pub fn may_revoke(&self, revocation: &Revocation) -> Result<(), Error> {
+        let record = Record::from(revocation.clone());
         record.check(&self.directory.verifier(&self.charter))?;
         if !self.directory.is_founded() {
             return Err(Error::Uninformed);
         }
         let mut table = self.table.clone();
-        table.insert(record.clone());
+        table.insert(record);
         let after = self.directory.successor(table);
         let left = self.directory.stores().filter(|it| after.live_store(&it.id).is_some());
         if left.count() < COPIES.min(self.directory.len()) {
             return Err(Error::LastStores);
         }
-        self.originate(now, record);
         Ok(())
+    }
+
+    /// The live stores that `revocation` would end. None if it is forged.
+    pub fn taken_by(&self, revocation: &Revocation) -> Set<NodeId> {
+        let record = Record::from(revocation.clone());
+        if record.check(&self.directory.verifier(&self.charter)).is_err() {
+            return Set::default();
+        }
+        let (revoked, table) = (Revoked::new([&record].into_iter()), self.directory.table());
+        let listings = self.directory.stores().filter_map(|it| table.listing(it.seat()));
+        listings.filter(|it| revoked.covers(&it.credential.pedigree())).map(|it| it.id).collect()
     }
 
     fn vote(&mut self, now: Instant, store: NodeId, out: bool) {

@@ -10,14 +10,27 @@ use base::{Bucket, Instant, Map, Rate};
 
 use super::Gossip;
 use crate::credential::Seat;
-use crate::record::{Body, Charge, Complaint, Exhibit, Key, MAX_VOTES, Record};
+use crate::record::{Body, Charge, Complaint, Exhibit, Key, MAX_PLACES, MAX_VOTES, Record};
 
-/// Replacements of one record that a node takes. The best of the rest waits for its turn.
-const REPLACEMENTS: Rate = Rate::new(1.0 / 60.0, 16.0);
 /// Changes of its places that a store may make without a complaint.
 const MOVES: Rate = Rate::new(1.0 / 300.0, 8.0);
 /// A complaint ends when its store has kept still for this long.
 const CALM: Duration = Duration::from_secs(3600);
+
+/// The replacements of one record that a node takes. The best of the rest waits for its turn.
+///
+/// An author goes by its record at once, so an honest one must never meet this limit. A record that
+/// is a list therefore has room to change one entry at a time.
+fn pace(key: &Key) -> Rate {
+    let steps = match key {
+        Key::Offer(_) => MAX_PLACES,
+        Key::Endorsement(..) => MAX_VOTES,
+        // Each entry may also be taken back, and made again.
+        Key::Ballot(_) | Key::Complaint(_) => 3 * MAX_VOTES,
+        _ => 0,
+    };
+    Rate::new(1.0 / 60.0, (16 + steps) as f64)
+}
 
 #[derive(Default)]
 pub struct Unrest {
@@ -33,7 +46,7 @@ impl Gossip {
     pub(super) fn accept_in_turn(&mut self, now: Instant, record: Record) {
         let Some(old) = self.table.get(&record.key()).cloned() else { return self.accept(record) };
         let Unrest { replacements, waiting, .. } = &mut self.unrest;
-        if !replacements.entry(record.key()).or_default().take(now, REPLACEMENTS, 1.0) {
+        if !replacements.entry(record.key()).or_default().take(now, pace(&record.key()), 1.0) {
             waiting.extend(record.over(waiting.get(&record.key())).map(|it| (it.key(), it)));
             return;
         }
@@ -72,7 +85,7 @@ impl Gossip {
             self.complain(charges);
         }
         self.unrest.moves.retain(|_, (_, last)| now - *last < CALM);
-        self.unrest.replacements.retain(|_, bucket| !bucket.is_full(now, REPLACEMENTS));
+        self.unrest.replacements.retain(|key, bucket| !bucket.is_full(now, pace(key)));
     }
 
     fn on_move(&mut self, now: Instant, seat: Seat) {

@@ -145,10 +145,8 @@ fn one_operator_votes_a_store_out_only_if_it_runs_all_others_but_one() {
     }
 }
 
-/// The others learn of the votes and of the revocation together. To them, the votes may have been
-/// signed after it.
+/// The others learn of the votes and of the revocation together.
 #[test]
-#[should_panic(expected = "the dead store is listed again")]
 fn an_eviction_outlasts_voters_that_are_revoked_before_others_see_it() {
     let mut network = running(World::new(7, 1), 7);
     (0..3).for_each(|near| (3..7).for_each(|far| network.unlink(near, far)));
@@ -157,6 +155,18 @@ fn an_eviction_outlasts_voters_that_are_revoked_before_others_see_it() {
     (4..7).for_each(|far| network.link(0, far));
     network.run(4 * WHILE);
     assert!(!network.lists(3), "the dead store is listed again");
+}
+
+#[test]
+fn a_vote_that_is_brought_in_for_a_revoked_operator_evicts_nobody() {
+    let mut network = running(World::new(7, 1), 7);
+    network.revoke(2).unwrap();
+    for ballot in [0, 1, 2].map(|voter| network.world.ballot(voter, 0, &[3])) {
+        network.act(0, |gossip, now| gossip.originate(now, ballot));
+    }
+    network.nodes[3].stores = false;
+    network.revoke(6).unwrap();
+    assert!(network.lists(3));
 }
 
 #[test]

@@ -1,12 +1,13 @@
-//! A member that keeps listing itself anew.
+//! A member that keeps replacing its records.
 
 use std::time::Duration;
 
+use super::growth::{GB, operators};
 use super::network::Network;
 use super::{World, address};
-use crate::mint;
-use crate::record::Listing;
-use crate::{Directory, Gossip, Record};
+use crate::change::Kind;
+use crate::record::{Listing, MAX_PLACES, MAX_VOTES};
+use crate::{Change, Directory, Gossip, Record, mint};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -83,5 +84,41 @@ fn a_store_may_change_its_address_every_ten_minutes() {
         network.run(600 * SECOND);
         let store = network.directory(3).ever_listed(&network.world.id(0)).unwrap();
         assert_eq!((store.live, store.address), (true, address(turn)));
+    }
+}
+
+#[test]
+fn the_largest_store_takes_its_places_one_by_one_and_is_never_ahead_of_the_others() {
+    let world = operators(6, 3, MAX_PLACES as u32);
+    let directory = world.directory(6);
+    let mut network = Network::new(world, 6, &directory, 1);
+    (0..6).for_each(|n| network.link_around(n, 3));
+    network.act(0, |gossip, now| gossip.offer(now, 1000 * GB));
+    for place in 1..MAX_PLACES as u64 {
+        network.act(0, |gossip, now| gossip.make(now, Change(Kind::Grow(vec![place << 58]))));
+        network.run(3 * SECOND);
+        let places = network.directory(3).places_of(&network.world.id(0));
+        assert_eq!(places as u64, place + 1);
+    }
+}
+
+#[test]
+fn a_store_that_votes_against_many_fellows_is_never_ahead_of_the_others() {
+    let count = 4 + MAX_VOTES;
+    let world = World::new(count, 1);
+    let directory = world.directory(4);
+    let mut network = Network::new(world, count, &directory, 1);
+    (0..count).for_each(|n| network.link_around(n, 3));
+    (0..4).for_each(|n| network.nodes[n].stores = true);
+    for n in 4..count {
+        let (id, credential) = (network.world.id(n), network.world.credentials[n].clone());
+        network.act(n, |gossip, now| gossip.join(now, credential, address(n)));
+        assert!(network.settle(5) < 5 * SECOND);
+        for vote in [Gossip::vote_out, Gossip::pardon] {
+            network.act(0, |gossip, now| vote(gossip, now, id));
+            network.run(2 * SECOND);
+        }
+        (0..3).for_each(|voter| network.act(voter, |gossip, now| gossip.vote_out(now, id)));
+        assert!(network.settle(4) < 5 * SECOND, "at store {n}");
     }
 }

@@ -16,14 +16,14 @@ impl Core {
         self.gossip.poll().map(|action| self.for_gossip(action)).is_some()
     }
 
-    /// It is confirmed only once it is on disk, since no other node may have heard of it.
     pub(super) fn revoke(&mut self, call: Call, revocation: membership::Revocation) {
-        let record = membership::Directory::with([revocation.clone().into()]);
-        if self.health().would_strand(&self.directory().and(&record)) {
-            return self.reply(call, Reply::Revoked(Err(membership::Error::OutOfReach)));
-        }
-        if let Err(error) = self.gossip.revoke(self.now.instant, revocation) {
-            return self.reply(call, Reply::Revoked(Err(error)));
+        self.overlay(|overlay, cx| overlay.revoke(cx, call, revocation));
+    }
+
+    /// It is confirmed only once it is on disk, since no other node may have heard of it.
+    pub(super) fn on_revoked(&mut self, call: Call, result: Result<(), membership::Error>) {
+        if result.is_err() {
+            return self.reply(call, Reply::Revoked(result));
         }
         while self.gossip_step() {}
         self.confirm_once_saved(call);

@@ -40,6 +40,7 @@ impl Core {
             Action::Probe(id) => self.probe(id),
             Action::Unanswered(address) => self.on_unanswered(address),
             Action::Shortcut(id) => self.streams_on_shortcut(id),
+            Action::Revoked(call, result) => self.on_revoked(call, result),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
             Action::SaveSigners(value) => self.save(Shelf::Signers, &[], Some(value)),
             Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
@@ -53,6 +54,8 @@ impl Core {
             self.overlay(Overlay::vet);
         }
         self.overlay(Overlay::tick);
+        let stays = self.keeper.as_ref().is_some_and(|it| !it.is_leaving());
+        self.overlay(|overlay, cx| overlay.roll_call_tick(cx, stays));
         let serves = |link| self.standstill.of(link).is_empty();
         self.overlay.hearsay_tick(self.now.instant, (&self.links, self.gossip.directory()), serves);
     }

@@ -15,6 +15,7 @@ mod handshake;
 mod hearsay;
 mod joining;
 mod plan;
+mod roll_call;
 mod room;
 mod scope;
 mod shortcuts;
@@ -46,6 +47,7 @@ use self::greetings::Greetings;
 pub use self::hearsay::Hearsay;
 use self::joining::Joining;
 use self::plan::Plan;
+use self::roll_call::RollCalls;
 pub use self::scope::is_private;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;
@@ -53,6 +55,7 @@ pub use self::tunnels::Tunnel;
 use self::tunnels::Tunnels;
 use self::vetting::Vetting;
 pub use self::whereabouts::Whereabouts;
+use crate::api::Call;
 use crate::link::{Link, Links, Role};
 use crate::machine::{LinkId, Output};
 use crate::wire::frame::Frame;
@@ -109,6 +112,8 @@ pub enum Action {
     Unanswered(SocketAddr),
     /// A shortcut that we wanted can now be asked for streams.
     Shortcut(LinkId),
+    /// The revocation of this call is in the directory, or has been refused.
+    Revoked(Call, Result<(), membership::Error>),
     SavePartners(Vec<u8>),
     SaveSigners(Vec<u8>),
     SaveDeposit {
@@ -128,6 +133,7 @@ pub struct Overlay {
     callers: Callers,
     further: Further,
     hearsay: Hearsay,
+    roll_calls: RollCalls,
     tunnels: Tunnels,
     rng: fastrand::Rng,
     plan: Plan,
@@ -181,6 +187,7 @@ impl Overlay {
             callers: Callers::default(),
             further: Further::default(),
             hearsay: Hearsay::default(),
+            roll_calls: RollCalls::default(),
             tunnels: Tunnels::default(),
             rng: fastrand::Rng::with_seed(config.seed),
             plan: Plan::new(id, config.cells),
@@ -328,6 +335,11 @@ impl Overlay {
             }
             Note::Hear(_) => {}
             Note::Heard(store) => self.hearsay.on_answer(cx.now.instant, id, store),
+            Note::RollCall(number, revocation) => self.on_roll_call(cx, id, number, *revocation),
+            Note::Present { number, stays, earlier } => {
+                self.on_present(cx, (id, number), stays, &earlier)
+            }
+            Note::CalledOff(number) => self.on_called_off(peer, number),
         }
     }
 

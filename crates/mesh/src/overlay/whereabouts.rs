@@ -5,7 +5,8 @@
 //! firewall only where a stranger's dial would. A store that is given no address takes one that passes.
 //!
 //! Stores that move together lose each other, and so their observers. One that is short of observers
-//! asks those that it has where they see the others.
+//! asks those that it has where they see the others. If it stays alone with one, it follows that one's word,
+//! and goes back if another observer reaches it at the old address.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -24,6 +25,8 @@ use crate::wire::meeting::{CallBacks, Note};
 const OBSERVERS: usize = 4;
 /// The operators whose word it takes, if the network has so many.
 const AGREEING: usize = 2;
+/// How long a store waits for those before it moves on the word of one.
+const ALONE: Duration = Duration::from_secs(60);
 const TRIES: u8 = 3;
 const TRY_TIME: Duration = Duration::from_secs(1);
 /// The least time before a test. It doubles with each that fails.
@@ -69,8 +72,12 @@ pub struct Whereabouts {
     seen: Option<IpAddr>,
     /// Whether each address was open, if the last test could tell.
     verdicts: Map<SocketAddr, bool>,
-    /// An address that this store would have taken, but for the want of a second observer.
-    unconfirmed: Option<SocketAddr>,
+    /// An address that this store would have taken, but for the want of a second observer, and since when.
+    unconfirmed: Option<(SocketAddr, Instant)>,
+    /// The one that it has left on the word of one observer.
+    former: Option<SocketAddr>,
+    /// The stores that have been listed at this one's IP address.
+    housemates: Set<NodeId>,
     test: Option<Box<Test>>,
     /// Of the next test, or the next step of this one.
     due: Instant,
@@ -103,6 +110,8 @@ impl Whereabouts {
             seen: None,
             verdicts: Map::default(),
             unconfirmed: None,
+            former: None,
+            housemates: Set::default(),
             test: None,
             due: now + PAUSE,
             observers: Vec::new(),
@@ -163,6 +172,11 @@ impl Whereabouts {
         let store = directory.ever_listed(&self.id);
         let before = store.map(|it| directory.addresses(it)).unwrap_or_default();
         self.listed = before.first().copied();
+        if self.is_seeking() {
+            let ip = self.address().map(|it| it.ip()).filter(|it| !is_private(*it));
+            let beside = directory.stores().filter(|it| Some(it.address.ip()) == ip);
+            self.housemates.extend(beside.map(|it| it.id));
+        }
         let Some(main) = self.own() else { return self.listing = before.to_vec() };
         self.listing = if self.given.is_empty() { vec![main] } else { self.given.clone() };
         // Many routers do not turn packets back. Only a store behind the same one has a use for this.
@@ -229,15 +243,18 @@ impl Whereabouts {
             !is_private(it.address.ip())
                 && links.to(&it.id).is_some_and(|(_, link)| is_private(link.reached_at.ip()))
         };
-        let outside: Vec<_> =
-            stores.filter(|it| !self.is_beside(it) && !is_linked_inside(it)).collect();
+        // Or one observer could do away with a second, by saying that it sees us at that one's address.
+        let may_move = self.is_seeking() && self.address().is_some();
+        let is_beside =
+            |it: &Store| self.is_beside(it) && (!may_move || self.housemates.contains(&it.id));
+        let outside: Vec<_> = stores.filter(|it| !is_beside(it) && !is_linked_inside(it)).collect();
         let needed = operators(&outside).clamp(1, AGREEING);
         let verdict = |address| test.verdict(address, needed);
         let has_passed = test.tries > 0
             && (self.address().is_some() || !self.stores && test.seen().is_some())
             && self.claimed().all(|it| verdict(it) == Some(true) || !test.has_tried(it));
         if has_passed || test.tries == TRIES {
-            self.conclude(now, &test, needed);
+            self.conclude(now, &test, (&outside, needed));
             return true;
         }
         test.recruit(&outside, links);
@@ -320,14 +337,32 @@ impl Whereabouts {
         }
     }
 
-    fn conclude(&mut self, now: Instant, test: &Test, needed: usize) {
+    /// Takes the address that `test` has shown, if enough of the stores `outside` agree.
+    fn follow(&mut self, now: Instant, test: &Test, (outside, needed): (&[&Store], usize)) {
+        let candidates = self.candidates(test);
+        let open =
+            |needed| candidates.iter().copied().find(|it| test.verdict(*it, needed) == Some(true));
+        if let Some(address) = open(needed).or(self.former.filter(|it| test.has_reached(*it))) {
+            (self.found, self.former) = (Some(address), None);
+        }
+        let before = self.unconfirmed;
+        let dated = |new| before.filter(|it| it.0 == new).unwrap_or((new, now));
+        self.unconfirmed = open(1).filter(|it| Some(*it) != self.address()).map(dated);
+        if let (Some(old), Some((new, since))) = (self.address(), self.unconfirmed)
+            && now - since >= ALONE
+            && test.answering().count() == 1
+            && !test.has_reached(old)
+            && outside.iter().all(|it| it.address.ip() != new.ip())
+        {
+            self.former.get_or_insert(old);
+            (self.found, self.unconfirmed) = (Some(new), None);
+        }
+    }
+
+    fn conclude(&mut self, now: Instant, test: &Test, (outside, needed): (&[&Store], usize)) {
         let candidates = self.candidates(test);
         if self.is_seeking() {
-            let open = |needed| {
-                candidates.iter().copied().find(|it| test.verdict(*it, needed) == Some(true))
-            };
-            self.found = open(needed).or(self.found);
-            self.unconfirmed = open(1).filter(|it| Some(*it) != self.address());
+            self.follow(now, test, (outside, needed));
         }
         let before = std::mem::take(&mut self.verdicts);
         for address in candidates {
@@ -356,9 +391,9 @@ impl Whereabouts {
     pub fn trouble(&self) -> Option<String> {
         let is_closed = |it: &SocketAddr| self.verdicts.get(it) == Some(&false);
         if self.is_seeking() {
-            if let Some((old, new)) = self.address().filter(is_closed).zip(self.unconfirmed) {
+            if let Some((old, (new, _))) = self.address().filter(is_closed).zip(self.unconfirmed) {
                 return Some(format!(
-                    "others cannot reach this store at its address {old}; one store reaches it at {new}, but a move takes the word of two operators' stores. Start those that are down, or set `address`"
+                    "others cannot reach this store at its address {old}; one store reaches it at {new}, but a move waits a minute or more for the word of a second operator's store. Start those that are down, or set `address`"
                 ));
             }
             let (&tried, _) = self.verdicts.iter().find(|(it, _)| Some(it.ip()) == self.seen)?;
@@ -413,6 +448,10 @@ impl Test {
 
     fn has_tried(&self, address: SocketAddr) -> bool {
         self.observers.iter().any(|it| it.calls.contains_key(&address))
+    }
+
+    fn has_reached(&self, address: SocketAddr) -> bool {
+        self.observers.iter().any(|it| it.calls.get(&address) == Some(&true))
     }
 
     /// Whether `address` is open, if most observers and at least those `needed` agree. One that is

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use arrayvec::ArrayVec;
 use base::{NodeId, Stamp};
 use bytes::Bytes;
-use membership::{Abilities, Credential};
+use membership::{Abilities, Credential, Revocation};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::frame::ShortId;
@@ -103,6 +103,18 @@ pub enum Note {
     Carried(ShortId, Bytes),
     /// Refuses a deposit until the receiver has recalled the one that another process of its key has made.
     Displaced,
+    /// The sender is about to make this revocation, and asks which stores would be left.
+    RollCall(u32, Box<Revocation>),
+    /// Answers the roll call of that number.
+    Present {
+        number: u32,
+        /// The sender is a listed store, and is not leaving.
+        stays: bool,
+        /// The other revocations that it has lately been asked about.
+        earlier: Vec<Revocation>,
+    },
+    /// The revocation of that roll call was refused.
+    CalledOff(u32),
 }
 
 pub type Process = [u8; 4];

@@ -252,18 +252,25 @@ fn a_store_imports_old_messages_of_its_own_too_and_a_relay_imports_nothing() {
     }
 }
 
+/// The second relay is cut off, and would refuse. So it starts with its half, as if it had taken them under 0.3.0.
+fn revoke_half_through_each_relay(world: &mut World, seed: u64) {
+    let (relays, (mint, invitations)) = (world.relays(), invitations(seed));
+    let revoke = |n: usize| mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
+    (0..3).for_each(|n| _ = world.command(relays[0], Command::Revoke(Box::new(revoke(n)))));
+    world.stop(relays[1]);
+    let setup = world.setup_mut(relays[1]);
+    setup.directory = setup.directory.and(&Directory::with((3..6).map(|n| revoke(n).into())));
+    world.start(relays[1]);
+}
+
 /// Each half of the stores is revoked through a node that knows nothing of the other half's revocation.
 #[test]
 fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
     assert_none(4, |seed| {
         let mut world = filled(Settings { relays: 2, ..lossy(seed, 6) });
-        let (old, relays, (mint, invitations)) =
-            (world.stores(), world.relays(), invitations(seed));
+        let (old, relays) = (world.stores(), world.relays());
         let cut = world.partition(&relays[1..], Blocks::Both);
-        for n in 0..6 {
-            let revocation = mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
-            world.command(relays[n / 3], Command::Revoke(Box::new(revocation)));
-        }
+        revoke_half_through_each_relay(&mut world, seed);
         // The first three have handed over by then, or have not.
         world.run_for(seed as u32 % 2 * 30 * SECOND);
         world.heal(cut);
@@ -292,14 +299,10 @@ fn new_stores_wait_for_revoked_ones_if_no_other_is_left() {
 fn new_stores_wait_for_revoked_ones_if_they_join_before_they_hear_of_the_first_revocation() {
     assert_none(4, |seed| {
         let mut world = filled(Settings { relays: 2, ..lossy(seed, 6) });
-        let (old, relays, (mint, invitations)) =
-            (world.stores(), world.relays(), invitations(seed));
+        let (old, relays) = (world.stores(), world.relays());
         let new = [(); 3].map(|()| world.add(Role::Store));
         let cut = world.partition(&[&relays[1..], &new].concat(), Blocks::Both);
-        for n in 0..6 {
-            let revocation = mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
-            world.command(relays[n / 3], Command::Revoke(Box::new(revocation)));
-        }
+        revoke_half_through_each_relay(&mut world, seed);
         world.run_for(30 * SECOND);
         old.iter().for_each(|&store| world.stop(store));
         for store in new {

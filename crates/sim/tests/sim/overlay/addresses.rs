@@ -250,7 +250,6 @@ fn a_store_that_moves_with_one_observer_up_says_so_and_follows_once_a_second_is_
 }
 
 #[test]
-#[should_panic(expected = "it keeps its old address")]
 fn a_store_that_moves_while_only_one_other_is_up_follows() {
     let (mut world, routers) = with_homes(1, 2, 1);
     world.kill(Node(1));
@@ -259,9 +258,23 @@ fn a_store_that_moves_while_only_one_other_is_up_follows() {
     assert_eq!(world.status(Node(2)).address.given_out, [outside(50)], "it keeps its old address");
 }
 
-/// The third store then seems to be behind the same router, and so is not needed as an observer.
 #[test]
-#[should_panic(expected = "it lists a false address")]
+fn a_store_that_its_only_observer_has_misled_goes_back_once_it_has_a_second() {
+    let (mut world, routers) = with_homes(1, 2, 1);
+    world.kill(Node(1));
+    let lied_to = Router::new(Node(2), outside(2));
+    *routers[0].lock().unwrap() = Router { forwards: false, liars: vec![Node(0)], ..lied_to };
+    world.command(Node(2), Command::TestAddress);
+    world.run_for(120 * SECOND);
+    assert_eq!(world.status(Node(2)).address.given_out, [LIE]);
+    routers[0].lock().unwrap().forwards = true;
+    world.start(Node(1));
+    world.run_for(45 * SECOND);
+    assert_eq!(world.status(Node(2)).address.given_out, [outside(2)]);
+}
+
+/// The third store would then seem to be behind the same router, and so not be needed as an observer.
+#[test]
 fn a_lone_observer_cannot_give_a_store_the_address_of_the_only_other() {
     let (mut world, routers) = with_homes(1, 1, 2);
     routers[1].lock().unwrap().address = SocketAddr::new(LIE.ip(), LIE.port() + 1);

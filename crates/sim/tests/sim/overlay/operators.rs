@@ -1,7 +1,7 @@
 //! Operators with several nodes, and their revocation.
 
-use membership::Allowance;
 use membership::mint::{self, Mint};
+use membership::{Allowance, Error};
 use mesh::{Command, Reply};
 use sim::{Node, Role, Settings, World};
 
@@ -42,12 +42,12 @@ fn a_revocation_is_confirmed_only_once_it_is_on_disk() {
         let mut world = World::running(Settings { relays: 0, ..Settings::default() });
         let (founder, mut eve) = invite(0, 1);
         add_stores(&mut world, &mut eve, 1);
-        world.stores().into_iter().skip(1).for_each(|store| world.stop(store));
         world.hang_disk(Node(0), hangs);
         let revocation = Box::new(founder.revoke(eve.chain()).unwrap());
         let call = world.command(Node(0), Command::Revoke(revocation));
         let is_confirmed = matches!(world.wait(call), Reply::Revoked(Ok(())));
         world.power_cut(Node(0));
+        world.stores().into_iter().skip(1).for_each(|store| world.stop(store));
         world.hang_disk(Node(0), false);
         world.start(Node(0));
         assert_eq!(is_confirmed, !hangs);
@@ -148,7 +148,6 @@ fn a_revocation_counts_on_no_store_that_is_out_of_reach() {
 }
 
 #[test]
-#[should_panic(expected = "too few stores are left")]
 fn revocations_at_once_through_two_nodes_leave_three_stores() {
     let (mut world, [one, other]) = revocable(3);
     world.command(Node(2), Command::Leave);
@@ -158,4 +157,47 @@ fn revocations_at_once_through_two_nodes_leave_three_stores() {
     world.command(Node(1), other);
     world.run_for(30 * SECOND);
     assert!(world.status(Node(0)).stores >= 3, "too few stores are left");
+}
+
+fn again(command: &Command) -> Command {
+    let Command::Revoke(revocation) = command else { panic!("another command") };
+    Command::Revoke(revocation.clone())
+}
+
+fn outcome(world: &mut World, node: Node, revoke: &Command) -> Result<(), Error> {
+    let call = world.command(node, again(revoke));
+    let Reply::Revoked(result) = world.wait(call) else { panic!("another reply") };
+    result
+}
+
+#[test]
+fn a_revocation_counts_on_no_store_whose_death_has_gone_unnoticed() {
+    for node in [Node(0), Node(3)] {
+        let (mut world, [revoke]) = revocable(3);
+        world.kill(Node(1));
+        assert_eq!(outcome(&mut world, node, &revoke), Err(Error::OutOfReach));
+        world.start(Node(1));
+        world.run_for(10 * SECOND);
+        assert_eq!(outcome(&mut world, node, &revoke), Ok(()));
+    }
+}
+
+#[test]
+fn a_revocation_counts_on_no_store_that_is_leaving() {
+    let (mut world, [revoke]) = revocable(3);
+    world.command(Node(1), Command::Leave);
+    world.run_for(SECOND / 2);
+    assert!(outcome(&mut world, Node(3), &revoke).is_err());
+}
+
+#[test]
+fn revocations_that_refused_each_other_can_be_made_one_at_a_time() {
+    let (mut world, [one, other]) = revocable(3);
+    world.command(Node(2), Command::Leave);
+    world.run_for(60 * SECOND);
+    world.command(Node(0), again(&one));
+    assert_eq!(outcome(&mut world, Node(1), &other), Err(Error::Contested));
+    world.run_for(SECOND);
+    assert_eq!(outcome(&mut world, Node(1), &other), Ok(()));
+    assert!(outcome(&mut world, Node(0), &one).is_err());
 }
