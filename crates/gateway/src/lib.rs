@@ -22,6 +22,7 @@ mod tcp;
 mod tls;
 mod workers;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -58,4 +59,14 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let router = http::router(service);
     listener.serve(&port, move |stream, seat| http::serve(router.clone(), stream, seat))?;
     Ok(port)
+}
+
+/// Fails as [`start`] would for a file in `home`, but changes nothing.
+pub fn check_files(config: &Config, irc: Option<&IrcConfig>, home: &Path) -> anyhow::Result<()> {
+    for (key, tls) in
+        [("api.tls", config.tls.as_ref()), ("irc.tls", irc.and_then(|it| it.tls.as_ref()))]
+    {
+        tls.map(|tls| tls::Files::load(tls, home)).transpose().context(key)?;
+    }
+    config.check_users(home)
 }

@@ -82,6 +82,14 @@ impl Launch {
         })
     }
 
+    /// Fails as a start would for a label or a file of the API, but changes nothing.
+    pub fn check_files(&self) -> Result<()> {
+        let Self { config, charter, identity, .. } = self;
+        let data = config.resolve(&config.data);
+        crate::disk::check_labels(&data, charter, identity.id(), config.store.is_some())?;
+        gateway::check_files(&config.api, config.irc.as_ref(), &config.home)
+    }
+
     /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
     pub fn start(self, wrap: impl FnOnce(Core) -> Box<dyn Machine>) -> Result<Node> {
         let Self { config, identity, charter, credential, directory, keep_state, serve_api } = self;

@@ -85,6 +85,18 @@ enum Change {
     Remove(String),
 }
 
+impl Change {
+    fn apply(self, accounts: &mut Accounts) {
+        match self {
+            Change::Put(it) => accounts.insert(it.profile.name.to_ascii_lowercase(), it),
+            Change::Remove(name) => accounts.remove(&name.to_ascii_lowercase()),
+        };
+    }
+}
+
+/// By name, in lower case.
+pub type Accounts = BTreeMap<String, Account>;
+
 pub struct UserFile {
     path: PathBuf,
     revoked_tokens: RevokedTokens,
@@ -94,8 +106,7 @@ pub struct UserFile {
     is_inherited: bool,
     /// A new one begins whenever the list may have missed a revocation.
     era: String,
-    /// By name, in lower case.
-    accounts: BTreeMap<String, Account>,
+    accounts: Accounts,
     /// Lines after the snapshot. `None` if the file is missing or may end in a torn one.
     changes: Option<usize>,
     /// The bytes that they may yet take.
@@ -131,7 +142,7 @@ impl UserFile {
             file.era = Token::generate().0;
             return Ok(file);
         }
-        let snapshot = file.load()?;
+        let snapshot = load(&file.path, &mut file.accounts)?;
         file.judge(&snapshot, &file.path.metadata()?, data);
         file.list_or_warn(&Vec::from_iter(file.accounts().filter_map(|it| it.sign_up.clone())));
         let count = file.accounts.len();
@@ -284,7 +295,7 @@ impl UserFile {
         self.tidy()?;
         let change = Change::Put(account);
         self.append(&change)?;
-        self.apply(change);
+        change.apply(&mut self.accounts);
         Ok(())
     }
 
@@ -300,14 +311,16 @@ impl UserFile {
         self.append(&change)?;
         self.revocations += 1;
         self.set_mark()?;
-        self.apply(change);
+        change.apply(&mut self.accounts);
         self.seal();
         Ok(())
     }
 
     fn tidy(&mut self) -> io::Result<()> {
         let is_due = self.changes.is_none_or(|changes| changes > self.accounts.len().max(64));
-        if is_due || self.slack == 0 { self.rewrite() } else { Ok(()) }
+        // A change means nothing without the list before it.
+        let is_lost = !self.path.metadata().is_ok_and(|file| file.len() > 0);
+        if is_due || is_lost || self.slack == 0 { self.rewrite() } else { Ok(()) }
     }
 
     fn set_mark(&mut self) -> io::Result<Birth> {
@@ -337,42 +350,6 @@ impl UserFile {
         Ok(())
     }
 
-    fn apply(&mut self, change: Change) {
-        match change {
-            Change::Put(it) => self.accounts.insert(it.profile.name.to_ascii_lowercase(), it),
-            Change::Remove(name) => self.accounts.remove(&name.to_ascii_lowercase()),
-        };
-    }
-
-    /// Returns the snapshot, less its users, and with the revocations since counted in.
-    fn load(&mut self) -> Result<Snapshot> {
-        let text = match before_torn_line(&fs::read(&self.path)?) {
-            Some(text) => text.to_owned(),
-            None => durable::read_text(&self.path)?,
-        };
-        let mut values = serde_json::Deserializer::from_str(&text).into_iter();
-        let mut snapshot: Snapshot = values.next().context("it is empty")??;
-        let format = snapshot.format;
-        ensure!((1..=FORMAT).contains(&format), "its format is {format}, not {FORMAT}");
-        snapshot.users.drain(..).for_each(|account| self.apply(Change::Put(account)));
-        for line in
-            text[values.byte_offset()..].split_inclusive('\n').filter(|it| !it.trim().is_empty())
-        {
-            match serde_json::from_str(line) {
-                Ok(change) => {
-                    snapshot.revocations += u64::from(matches!(change, Change::Remove(_)));
-                    self.apply(change);
-                }
-                // A crash tore it, so it was never confirmed.
-                Err(_) if !line.ends_with('\n') => {}
-                Err(error) => {
-                    return Err(error).context("a change after the list of users is damaged");
-                }
-            }
-        }
-        Ok(snapshot)
-    }
-
     fn rewrite(&mut self) -> io::Result<()> {
         let mark = Some(self.set_mark()?);
         let mut snapshot = Snapshot {
@@ -400,6 +377,44 @@ impl UserFile {
         self.seal();
         Ok(())
     }
+}
+
+/// The users in `home`, revoked ones too. It changes nothing.
+pub fn read(home: &Path) -> Result<Accounts> {
+    let (path, mut accounts) = (home.join(FILE), Accounts::new());
+    if durable::exists(&path)? {
+        load(&path, &mut accounts).with_context(|| format!("cannot read {}", path.display()))?;
+    }
+    Ok(accounts)
+}
+
+/// Returns the snapshot, less its users, and with the revocations since counted in.
+fn load(path: &Path, accounts: &mut Accounts) -> Result<Snapshot> {
+    let text = match before_torn_line(&fs::read(path)?) {
+        Some(text) => text.to_owned(),
+        None => durable::read_text(path)?,
+    };
+    let mut values = serde_json::Deserializer::from_str(&text).into_iter();
+    let mut snapshot: Snapshot = values.next().context("it is empty")??;
+    let format = snapshot.format;
+    ensure!((1..=FORMAT).contains(&format), "its format is {format}, not {FORMAT}");
+    snapshot.users.drain(..).for_each(|account| Change::Put(account).apply(accounts));
+    for line in
+        text[values.byte_offset()..].split_inclusive('\n').filter(|it| !it.trim().is_empty())
+    {
+        match serde_json::from_str(line) {
+            Ok(change) => {
+                snapshot.revocations += u64::from(matches!(change, Change::Remove(_)));
+                change.apply(accounts);
+            }
+            // A crash tore it, so it was never confirmed.
+            Err(_) if !line.ends_with('\n') => {}
+            Err(error) => {
+                return Err(error).context("a change after the list of users is damaged");
+            }
+        }
+    }
+    Ok(snapshot)
 }
 
 /// The rest of a file whose last line a power cut has left with zeros, or with half of a letter.

@@ -1,5 +1,6 @@
 //! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
 
+mod admin_token;
 mod devices;
 mod sign_ups;
 #[cfg(test)]
@@ -11,9 +12,8 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{fs, io};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use base::{Identity, NodeId, Stamp};
 use client::{Code, Refusal};
 use parking_lot::{Mutex, RwLock};
@@ -24,11 +24,10 @@ pub use devices::Device;
 pub use sign_ups::{OpenLinks, SignUp};
 use usage_files::UsageFiles;
 
-use super::admin_marks::{self, AdminMarks};
+use super::admin_marks;
 use super::continuity::Continuity;
 use super::limits::Pools;
 use super::metrics_token::MetricsToken;
-use super::revoked_tokens::Admin;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
 use super::{User, clock, invalid};
@@ -99,20 +98,18 @@ impl Users {
         identity: &Identity,
         pools: Pools,
     ) -> anyhow::Result<Self> {
-        ensure!(is_name(&config.admin_name), "api.admin_name: {NAME_RULE}");
         durable::create_folder(data)?;
         let mut file = UserFile::open(home, data)
             .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
         let continuity = Continuity::open(home, data, identity, &file.digest())?;
         let node = identity.id();
-        let is_free = file.get(&config.admin_name).is_none();
-        ensure!(is_free, "api.admin_name is also a user's name; choose another");
+        admin_token::check_name(&config.admin_name, file.accounts())?;
         let commons = Arc::new(Commons::default());
         commons.set_default_quota(config.user_quota.amounts());
         let usage_files = UsageFiles::new(data);
         let (mut days, mut places) = usage_files.load()?;
         commons.resume_from(days.values());
-        let admin_hash = adopt_admin_token(config, home, node, &mut file)?;
+        let admin_hash = admin_token::adopt(config, home, node, &mut file)?;
         if !continuity.is_in_doubt() {
             file.note_checked();
         }
@@ -159,7 +156,7 @@ impl Users {
         let mut state = self.state.lock();
         let is_deleted = state.config.token.is_none()
             && home.join(&state.config.token_file).try_exists().is_ok_and(|exists| !exists);
-        let adopted = adopt_admin_token(config, home, state.node, &mut state.file);
+        let adopted = admin_token::adopt(config, home, state.node, &mut state.file);
         if is_deleted && adopted.is_err() {
             tracing::warn!("the deleted admin token is revoked; reload again to make another");
             self.revoke_admin(&mut state);
@@ -263,7 +260,7 @@ impl Users {
         }
         if token_hashes.iter().any(|it| admin_marks::is_same(it, &state.admin_hash)) {
             self.revoke_admin(state);
-            match adopt_admin_token(&state.config, &self.home, state.node, &mut state.file) {
+            match admin_token::adopt(&state.config, &self.home, state.node, &mut state.file) {
                 Ok(admin_hash) => self.set_admin(state, admin_hash),
                 Err(error) => tracing::error!("{error:#}"),
             }
@@ -444,71 +441,10 @@ impl Users {
     }
 }
 
-impl Config {
-    /// The admin token, from the config or its file. Creates that file if it is missing.
-    pub fn admin_token(&self, home: &Path) -> anyhow::Result<Token> {
-        let path = home.join(&self.token_file);
-        let token = match &self.token {
-            Some(token) => token.clone(),
-            None => read_or_create(&path)
-                .with_context(|| format!("api.token_file: cannot use {}", path.display()))?,
-        };
-        ensure!(
-            !token.0.is_empty() && token.0.bytes().all(|byte| byte.is_ascii_graphic()),
-            "the admin token must be printable ASCII, not empty and without spaces"
-        );
-        Ok(token)
-    }
-}
-
 /// The admin stays the same user when the token is replaced.
 fn admin(name: &str, token_hash: &str) -> Account {
     let profile = Profile { name: name.into(), ..Profile::default() };
     Account { has_own_keys: false, ..Account::new(profile, token_hash.into()) }
-}
-
-/// Returns the admin token's hash. One that was replaced has come back from a backup, and stays revoked.
-fn adopt_admin_token(
-    config: &Config,
-    home: &Path,
-    node: NodeId,
-    file: &mut UserFile,
-) -> anyhow::Result<String> {
-    let mut token_hash = hash(&config.admin_token(home)?.0);
-    let marks = AdminMarks::find(home);
-    let is_listed = |file: &UserFile, hash: &str| {
-        file.revoked().iter().any(|it| admin_marks::is_same(it, hash))
-    };
-    let is_replaced = is_listed(file, &token_hash) || marks.is_replaced(&token_hash);
-    if is_replaced
-        || file.admin().is_some_and(|it| it.token_hash != token_hash || it.node != node)
-        || marks.others(&token_hash).any(|it| !is_listed(file, &it))
-    {
-        file.list_or_warn(&[sign_ups::inherited_links(node)]);
-    }
-    if is_replaced {
-        ensure!(
-            config.token.is_none(),
-            "api.token was replaced once, and stays revoked; set a new one"
-        );
-        let path = home.join(&config.token_file);
-        tracing::warn!("{} had a token that was replaced since; it has a new one", path.display());
-        fs::remove_file(&path).with_context(|| format!("cannot replace {}", path.display()))?;
-        token_hash = hash(&config.admin_token(home)?.0);
-    }
-    // The config's folder may be read-only, and the data folder keeps a record too.
-    _ = marks.add(&token_hash).inspect_err(|error| tracing::debug!(%error, "no admin mark"));
-    file.set_admin(Admin { node, token_hash: token_hash.clone() });
-    let unlisted: Vec<_> = marks.others(&token_hash).filter(|it| !is_listed(file, it)).collect();
-    file.list_or_warn(&unlisted);
-    Ok(token_hash)
-}
-
-fn read_or_create(path: &Path) -> io::Result<Token> {
-    if !path.try_exists()? {
-        durable::write_private(path, format!("{}\n", Token::generate().0).as_bytes())?;
-    }
-    Ok(Token(durable::read_text(path)?.trim().to_owned()))
 }
 
 fn named(file: &UserFile, name: &str) -> Result<Account, Refusal> {

@@ -5,17 +5,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base::{Identity, NodeId};
-use membership::{Charter, Credential, Directory};
-use node::files::{random, read_json, write_json, write_key, write_private};
-use node::{Address, Config, Rate, Size, StoreConfig, known};
+use membership::{Charter, Credential, Directory, Invitation};
+use node::files::{random, read_json};
+use node::{Address, Config, Rate, Size, StoreConfig};
 
+use super::address;
 use super::first_node::{self, Found};
-use super::invitation_file::{InvitationFile, MAX_BOOTSTRAP, ensure_absent, give_to};
+use super::invitation_file::{InvitationFile, MAX_BOOTSTRAP};
+use super::node_files::{CREDENTIAL, NodeFiles};
 use super::print::{safe, say};
 use super::target::SERVICE_CONFIG;
-use super::{address, template};
-
-const CREDENTIAL: &str = "credential.json";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,13 +96,21 @@ pub fn run(args: Args) -> Result<()> {
         args.to_config(if args.bootstrap.is_empty() { &addresses } else { &args.bootstrap })?;
     let ticket = args.ticket(&config, &charter);
     ticket.iter().filter(|_| !args.first).try_for_each(Found::ensure_original)?;
-    make_room(&args.config, &config, &charter)?;
 
     let identity = Identity::from_seed(random());
-    let credential = args.invitation.as_ref().map(|path| args.admit(path, &identity.id()));
-    let credential = credential.transpose()?;
+    let mut files = NodeFiles::write(&args.config, &config, &charter, &identity)?;
+    if let Some(path) = &args.invitation {
+        InvitationFile::update(path, |file| {
+            let credential = args.admit(&mut file.invitation, &identity.id())?;
+            files.add_credential(&credential)?;
+            if ticket.is_some() || args.first {
+                files.add_founding(&charter, &Directory::found(&charter, &identity, credential))?;
+            }
+            Ok(())
+        })?;
+    }
     let is_first = ticket.map_or(Ok(false), Found::take)? || args.first;
-    write(&args.config, &config, &charter, &identity, credential, is_first)?;
+    files.keep(is_first)?;
     if config.bootstrap.is_empty() && !is_first {
         eprintln!(
             "warning: it has no other node to join through, so it waits to be called. Add a running \
@@ -199,68 +206,16 @@ impl Args {
         find(durable::folder_of(invitation)).or_else(|| find(Path::new(".")))
     }
 
-    fn admit(&self, path: &Path, node: &NodeId) -> Result<Credential> {
-        InvitationFile::update(path, |InvitationFile { invitation, .. }| {
-            let known = &mut invitation.bootstrap;
-            let new = self
-                .address
-                .first()
-                .map(Address::to_string)
-                .filter(|address| !known.contains(address));
-            known.extend(new);
-            known.drain(..known.len().saturating_sub(MAX_BOOTSTRAP));
-            let credential = match self.index {
-                Some(index) => invitation.admit_nth(node, index),
-                None => invitation.admit(node),
-            };
-            credential.ok().context("the invitation has no room for this node; ask for another")
-        })
+    fn admit(&self, invitation: &mut Invitation, node: &NodeId) -> Result<Credential> {
+        let known = &mut invitation.bootstrap;
+        let new =
+            self.address.first().map(Address::to_string).filter(|address| !known.contains(address));
+        known.extend(new);
+        known.drain(..known.len().saturating_sub(MAX_BOOTSTRAP));
+        let credential = match self.index {
+            Some(index) => invitation.admit_nth(node, index),
+            None => invitation.admit(node),
+        };
+        credential.ok().context("the invitation has no room for this node; ask for another")
     }
-}
-
-/// Creates the node's folder, and makes sure that nothing in it will be overwritten.
-fn make_room(path: &Path, config: &Config, charter: &Charter) -> Result<()> {
-    ensure_absent(path)?;
-    for file in [&config.key, Path::new(CREDENTIAL), &config.data] {
-        ensure_absent(&config.resolve(file))?;
-    }
-    let found = config.resolve(&config.charter);
-    let fits = !found.exists() || read_json::<Charter>(&found)? == *charter;
-    ensure!(fits, "{} is another network's; choose another folder", found.display());
-    let folder = durable::create_folder(&config.home);
-    // Fail now if it cannot be written to, before the invitation is used.
-    let trial = folder.and_then(|()| tempfile::tempfile_in(&config.home));
-    trial.map(drop).with_context(|| format!("cannot write in {}", config.home.display()))
-}
-
-fn write(
-    path: &Path,
-    config: &Config,
-    charter: &Charter,
-    identity: &Identity,
-    credential: Option<Credential>,
-    is_first: bool,
-) -> Result<()> {
-    let owner = config.home.metadata()?;
-    let mut files = vec![&config.key, &config.charter, &config.api.token_file];
-    write_key(&config.resolve(&config.key), identity)?;
-    // Without it, the first start only waits for the network before it admits a token.
-    if let Ok(note) = gateway::vouch_for_new_key(&config.home, identity) {
-        give_to(&note, &owner)?;
-    }
-    write_json(&config.resolve(&config.charter), charter)?;
-    config.api.admin_token(&config.home)?;
-    if let Some((file, credential)) = config.credential.as_ref().zip(credential) {
-        write_json(&config.resolve(file), &credential)?;
-        files.push(file);
-        if is_first {
-            let directory = Directory::found(charter, identity, credential);
-            let founding = known::begin(config, charter.network(), &directory)?;
-            give_to(&founding, &owner)?;
-            files.push(&config.data);
-        }
-    }
-    write_private(path, template::render(config).as_bytes())?;
-    files.into_iter().try_for_each(|file| give_to(&config.resolve(file), &owner))?;
-    give_to(path, &owner)
 }

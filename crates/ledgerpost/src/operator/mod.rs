@@ -11,6 +11,7 @@ mod join;
 mod leave;
 mod mark_stopped;
 mod metrics_token;
+mod node_files;
 mod peers;
 mod publish;
 mod revoke;

@@ -217,7 +217,13 @@ impl Config {
         let config: Self = toml::from_str(text).map_err(|error| {
             // The error's own display quotes the line, which may hold a token.
             let line = error.span().map_or(1, |span| line_at(text, span.start));
-            anyhow::anyhow!("line {line}: {}", error.message())
+            match error.message().rsplit_once(", expected ") {
+                // So does serde the value.
+                Some((found, wanted)) if found.starts_with("invalid ") => {
+                    anyhow::anyhow!("line {line}: expected {wanted}")
+                }
+                _ => anyhow::anyhow!("line {line}: {}", error.message()),
+            }
         })?;
         let Err(problem) = config.validate() else { return Ok(config) };
         match problem.split(' ').next().and_then(|key| offset_of(text, key)) {

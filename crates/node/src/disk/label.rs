@@ -15,9 +15,32 @@ pub const NODE: &str = "node";
 /// Refuses the folder of another network or node, and labels one that has no labels yet. Returns
 /// whether it had the node's.
 pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Result<bool> {
+    let (lacking, had_label) =
+        (check(data, charter, me, saved)?, durable::exists(&data.join(NODE))?);
+    lacking.iter().for_each(|(name, ours)| write(&data.join(name), ours));
+    Ok(had_label)
+}
+
+/// Refuses the folders that a start would by their labels, but changes nothing.
+pub fn check_labels(data: &Path, charter: &Charter, me: NodeId, stores: bool) -> Result<()> {
+    check(data, charter, me, &Saved::new())?;
+    let log = data.join(super::LOG_FOLDER);
+    if stores {
+        check_log(&log, me).with_context(|| format!("cannot open {}", log.display()))?;
+    }
+    Ok(())
+}
+
+/// Returns the labels that it lacks, with their texts.
+fn check(
+    data: &Path,
+    charter: &Charter,
+    me: NodeId,
+    saved: &Saved,
+) -> Result<Vec<(&'static str, String)>> {
     let labels = [(super::NETWORK_LABEL, charter.network().to_string()), (NODE, me.to_string())];
     let [network, node] = labels.each_ref().map(|(name, ours)| says(&data.join(name), ours));
-    let (network, node, had_label) = (network?, node?, durable::exists(&data.join(NODE))?);
+    let (network, node) = (network?, node?);
     ensure!(
         network.unwrap_or_else(|| !mesh::is_foreign(charter, saved)),
         "{} holds the data of another network than {:?}; set `data` to an empty folder, or \
@@ -30,23 +53,24 @@ pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Resul
         "{} holds the data of another node; set `data` to an empty folder, or `key` to that node's",
         data.display(),
     );
-    for ((name, ours), _) in labels.iter().zip([network, node]).filter(|it| it.1.is_none()) {
-        write(&data.join(name), ours);
-    }
-    Ok(had_label)
+    Ok(labels.into_iter().zip([network, node]).filter(|it| it.1.is_none()).map(|it| it.0).collect())
 }
 
 /// The same for the log's folder, which may have been restored apart from the rest.
 pub fn claim_log(log: &Path, me: NodeId) -> Result<bool> {
-    let (path, ours) = (log.join(NODE), me.to_string());
-    let node = says(&path, &ours)?;
+    let had_label = check_log(log, me)?;
+    if !had_label {
+        write(&log.join(NODE), &me.to_string());
+    }
+    Ok(had_label)
+}
+
+fn check_log(log: &Path, me: NodeId) -> Result<bool> {
+    let node = says(&log.join(NODE), &me.to_string())?;
     ensure!(
         node != Some(false),
         "it holds the messages of another store; move it away, and this one will catch up"
     );
-    if node.is_none() {
-        write(&path, &ours);
-    }
     Ok(node.is_some())
 }
 

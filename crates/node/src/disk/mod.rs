@@ -22,6 +22,7 @@ use mesh::Input;
 use replica::Intact;
 use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreError};
 
+pub use self::label::check_labels;
 pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
 pub use self::state::Saved;

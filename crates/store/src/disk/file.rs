@@ -127,7 +127,9 @@ impl Disk for FileDisk {
     }
 
     fn sync(&self, name: FileName) -> io::Result<()> {
-        self.file(name)?.sync_data()
+        self.file(name)?.sync_data()?;
+        // A descriptor outlives its name, and the next start would not find what it took.
+        Ok(rustix::fs::access(self.path_of(name), rustix::fs::Access::EXISTS)?)
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {

@@ -7,8 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use base::{NetworkId, NodeId};
 use membership::{Charter, Credential};
-use node::Config;
 use node::files::{read_json, read_key};
+use node::{Config, Launch};
 
 use super::{Finding, Verdict};
 
@@ -30,16 +30,22 @@ pub fn identity(config: &Config) -> Result<(NodeId, NetworkId, String)> {
     Ok((id, charter.network(), format!("{id:?} {role} {}", charter.name)))
 }
 
+/// The rest of what a start reads. The key must exist.
+pub fn others(config: &Config) -> Result<Finding> {
+    Launch::load(config.clone())?.check_files()?;
+    Ok((Verdict::Ok, "the users, certificates and data folder fit this node".into()))
+}
+
 pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
     let Config { key, api, home, .. } = config;
     let token = if api.token.is_some() { path.to_owned() } else { config.resolve(&api.token_file) };
-    let tls = api.tls.as_ref().map(|tls| config.resolve(&tls.key));
+    let tls = api.tls.iter().chain(config.irc.iter().flat_map(|irc| &irc.tls));
     let has = |path: &Path, bits: u32| path.metadata().is_ok_and(|file| file.mode() & bits != 0);
     for secret in [config.resolve(key), token, home.join(gateway::ACCOUNTS_FILE)] {
         ensure!(!has(&secret, 0o077), "others can use {}; run `chmod 600` on it", secret.display());
     }
     // A certificate's key is often shared with a group.
-    if let Some(key) = tls.filter(|key| has(key, 0o007)) {
+    if let Some(key) = tls.map(|tls| config.resolve(&tls.key)).find(|key| has(key, 0o007)) {
         bail!("anyone can read {}; run `chmod o=` on it", key.display());
     }
     Ok(match [path, home].into_iter().find(|path| has(path, 0o002)) {

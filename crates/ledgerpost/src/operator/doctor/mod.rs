@@ -99,6 +99,7 @@ async fn examine(report: &mut Report, path: &Path, config: &Config, target: &Tar
         }
         Err(error) => return report.add("identity", Err(error)),
     };
+    report.add("files", files::others(config));
     let status = running::status(report, config, target, id).await;
     if let Some(status) = &status {
         report.add("clock", Ok(running::clock(status)));
