@@ -1,0 +1,13 @@
+# A change after `users.json` was deleted writes all users
+
+**Found by** a tester, a model, following the manual.
+
+**How it showed.** After a `user add` and a crash, the node did not start.
+
+**Cause.** The change was appended to a new file, which then had no list of users.
+
+**Fix.** A file that is missing or empty is written anew from memory before any change.
+
+**Tests.** `users_file_lost_while_running`.
+
+**Cost.** One `stat` for each change.
