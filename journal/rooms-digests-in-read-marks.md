@@ -22,3 +22,6 @@ The first would have let a hundred readers of such a room fill the node's one th
 
 **Left open.** A room's oldest span shrinks as it expires, so a lower count is excused there, and can hide a late message. Not excusing it would make everything unread after each rebuild, wherever the retention is a day or two.
 A test that is expected to fail shows it.
+
+No digest of a fixed size can mend that. Expiry can stop at any message, and the new timeline must then tell whether the oldest that it holds was among those read. That takes some bits for each message.
+Only the first option would do, since keepers know when each message arrived. It has not been built.

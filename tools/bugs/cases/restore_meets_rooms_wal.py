@@ -6,13 +6,17 @@ That also leaves `rooms.db-wal`, which every kill leaves and no clean backup has
 `messages` then answers 200 without the 30, also after a restart, and health has no warning. When Ada removes Bob, with no purge,
 her node lists only what it has, and the 30 are void on every node. With more in the WAL, the file is malformed and all rooms stay out of service.
 
-With --old the node runs 0.3.0 until the kill. --control deletes `rooms.db-wal` and `rooms.db-shm` at the restore.
+With --old the node runs 0.3.0 until the kill. With --live it is only paused for the backup, which leaves the WAL out, and runs on until its WAL has begun anew.
+--control deletes `rooms.db-wal` and `rooms.db-shm` at the restore.
 """
 
 import os
 import shutil
+import signal
+import sqlite3
 import sys
 import time
+from contextlib import closing
 
 from operator_rooms import User, back_up, confirm, need, stores, verdict
 from ops import BINARY, network, say, within
@@ -37,12 +41,30 @@ with network() as net:
         need(within(15, lambda: ada.texts(room) == sent), "Ada lacks messages before any fault")
 
     send(3)
-    relay.stop()
-    backup = back_up(relay, "backup", data=True)
-    relay.start()
-    send(30)
-    relay.stop()
-    relay.start()
+    if "--live" in sys.argv:
+
+        def checkpoint():
+            with closing(sqlite3.connect(relay.data / "rooms.db")) as database:
+                need(
+                    within(10, lambda: len(set(database.execute("PRAGMA wal_checkpoint").fetchone()[1:])) == 1),
+                    "no checkpoint",
+                )
+
+        checkpoint()
+        os.kill(relay.child.pid, signal.SIGSTOP)
+        backup = back_up(relay, "backup", data=True)
+        os.kill(relay.child.pid, signal.SIGCONT)
+        for left in list(backup.rglob("rooms.db-*")):
+            left.unlink()
+        send(30)
+        checkpoint()
+    else:
+        relay.stop()
+        backup = back_up(relay, "backup", data=True)
+        relay.start()
+        send(30)
+        relay.stop()
+        relay.start()
     send(0)
     time.sleep(15)
     send(0)

@@ -35,14 +35,42 @@ async fn a_node_that_is_killed_or_loses_its_data_folder_has_its_rooms_again_and_
 }
 
 #[tokio::test]
-async fn a_damaged_timeline_stops_only_rooms_and_only_until_it_is_removed() {
+async fn a_timeline_with_a_damaged_page_is_read_again_and_keeps_its_read_marks() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let read = ada.say(&room, "read").await;
+    ada.say(&room, "unread").await;
+    bob.sees(&room, &["read", "unread"]).await;
+    bob.call("mark_read", json!({ "room": room, "message": read })).await;
+    cluster.kill(RELAYS[1]);
+    let file = bob.node.data.join("rooms.db");
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'posts'";
+    let page: u32 =
+        rusqlite::Connection::open(&file).unwrap().query_one(sql, [], |it| it.get(0)).unwrap();
+    let mut bytes = std::fs::read(&file).unwrap();
+    bytes.chunks_mut(4096).nth(page as usize - 1).unwrap().fill(0);
+    std::fs::write(&file, bytes).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    assert_eq!(bob.texts(&room).await, ["read", "unread"]);
+    assert_eq!(bob.me().await["rooms"][0]["unread"], 1);
+
+    cluster.kill(RELAYS[1]);
+    std::fs::remove_file(file.with_extension("db-wal")).unwrap();
+    std::fs::write(&file, [7; 8192]).unwrap();
+    cluster.restart(RELAYS[1]).unwrap();
+    assert_eq!(bob.texts(&room).await, ["read", "unread"]);
+    assert!(std::fs::read_to_string(&bob.node.log).unwrap().contains("rooms.db was damaged"));
+}
+
+#[tokio::test]
+async fn a_later_releases_timeline_stops_only_rooms_and_only_until_it_is_removed() {
     let (mut cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "private").await;
     ada.say(&room, "hello").await;
     cluster.kill(RELAYS[1]);
     let file = bob.node.data.join("rooms.db");
     std::fs::remove_file(file.with_extension("db-wal")).unwrap();
-    std::fs::write(&file, [7; 8192]).unwrap();
+    rusqlite::Connection::open(&file).unwrap().pragma_update(None, "user_version", 777).unwrap();
     cluster.restart(RELAYS[1]).unwrap();
     eventually(true, async || client::Client::connect(bob.endpoint()).await.is_ok()).await;
     assert_eq!(code(bob.try_once("me", json!({})).await), Some(Code::Unavailable));

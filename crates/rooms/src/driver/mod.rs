@@ -195,6 +195,11 @@ impl<E: Clone> Driver<E> {
         (driver, bad_keys)
     }
 
+    /// Whether the row with this key still holds if kept messages are lost. Without the others, rooms are read again.
+    pub fn outlasts_messages(key: &[u8]) -> bool {
+        matches!(codec::decode(key), Ok(Slot::Room(..) | Slot::Marks(_) | Slot::Entrance(_)))
+    }
+
     fn load_or_spare(&mut self, slot: Slot, value: Vec<u8>) {
         if self.load(slot, value).is_none() {
             self.cx.spared.insert(slot);

@@ -1,19 +1,25 @@
 //! Rows that cannot be decoded. Each is left as it is, and takes at most its own room or account out of
-//! service.
+//! service. A timeline with a damaged page is begun anew.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Now;
-use rooms::{Network, RoomId};
+use rooms::{Network, RoomId, Saved};
+use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
 
+use super::Chat;
 use super::database::Database;
 use super::registry::{self, Registry};
 use super::timeline::{self, Timeline};
 use super::uplink::Driver;
 
 const STALL: Duration = Duration::from_secs(5);
+/// A disk that damages the timeline more often would have all rooms read again and again.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// What the engine has met since the node started.
 #[derive(Default)]
@@ -24,6 +30,8 @@ pub struct Faults {
     pub busy_since: Option<Instant>,
     /// Those in which it has come upon a damaged row while it ran.
     pub rooms: BTreeSet<RoomId>,
+    /// When the timeline was last begun anew.
+    renewed: Option<Instant>,
     /// What has been logged, by the names of the files.
     rows: BTreeSet<(&'static str, String)>,
 }
@@ -42,19 +50,64 @@ impl Faults {
         }
     }
 
+    fn has_just_renewed(&self) -> bool {
+        self.renewed.is_some_and(|it| it.elapsed() < RENEWAL_INTERVAL)
+    }
+
     pub fn warning(&self) -> Option<String> {
         let Some(failure) = &self.failure else {
             if let Some(stall) = self.busy_since.map(|it| it.elapsed()).filter(|it| *it > STALL) {
                 let seconds = stall.as_secs();
                 return Some(format!("rooms have stood still for {seconds} s; check disk and CPU"));
             }
-            let (file, _) = self.rows.first()?;
+            let Some((file, _)) = self.rows.first() else {
+                let warning = || {
+                    format!(
+                        "{} was damaged, and has been made anew; check the disk",
+                        timeline::FILE
+                    )
+                };
+                return self.has_just_renewed().then(warning);
+            };
             return Some(format!("{file} has a damaged row; the log says what to do"));
         };
         let file = [registry::FILE, timeline::FILE].into_iter().find(|it| failure.contains(it));
         let cause = file.map(|it| format!(", since {it} cannot be used")).unwrap_or_default();
         Some(format!("rooms are out of service{cause}; the log says why"))
     }
+}
+
+/// Empties the timeline, if `error` says that its pages are damaged. Returns whether it did.
+pub fn renew(chat: &Chat, error: &anyhow::Error) -> Result<bool> {
+    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    if !matches!(code, Some(DatabaseCorrupt | NotADatabase))
+        || !error.chain().any(|it| it.to_string().ends_with(timeline::FILE))
+        || chat.faults.lock().has_just_renewed()
+    {
+        return Ok(false);
+    }
+    salvage(&chat.timeline)?;
+    let (path, cause) = (chat.timeline.display(), error.root_cause());
+    tracing::error!("{path} was damaged, so all rooms are read again: {cause}");
+    let mut faults = chat.faults.lock();
+    faults.renewed = Some(Instant::now());
+    faults.rooms.clear();
+    faults.rows.retain(|it| it.0 != timeline::FILE);
+    Ok(true)
+}
+
+/// Keeps only read marks and rooms' records, which the network may lack, and those only if they can be read.
+fn salvage(path: &Path) -> Result<()> {
+    let rows = Database::open_snapshot(path, i32::MAX, || false).and_then(|it| it.saved());
+    // SQLite removes the log of an empty file.
+    File::create(path)?.sync_all()?;
+    let database = Database::open(path, "")?;
+    for (key, value) in
+        rows.unwrap_or_default().into_iter().filter(|it| Driver::outlasts_messages(&it.0))
+    {
+        database.save(Saved { key, value: Some(value), is_of_account: false })?;
+    }
+    database.commit()
 }
 
 /// Afterwards the driver and the timeline have set the same rooms aside.
@@ -66,6 +119,18 @@ pub fn open_driver(
 ) -> Result<Driver> {
     let mut seed = [0; 32];
     aws_lc_rs::rand::fill(&mut seed).expect("the system supplies randomness");
+    if timeline.database.is_in_doubt()? {
+        tracing::warn!(
+            "{} may not fit the log beside it, so all rooms are read again",
+            timeline::FILE
+        );
+        for (key, _) in
+            timeline.database.saved()?.into_iter().filter(|it| !Driver::outlasts_messages(&it.0))
+        {
+            timeline.database.save(Saved { key, value: None, is_of_account: false })?;
+        }
+        timeline.database.end_doubt()?;
+    }
     let accounts = registry.0.saved()?;
     let account_keys: BTreeSet<_> = accounts.iter().map(|(key, _)| key.clone()).collect();
     let saved = accounts.into_iter().chain(timeline.database.saved()?);

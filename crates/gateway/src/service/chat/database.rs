@@ -5,7 +5,7 @@ mod image;
 mod tests;
 mod wal;
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
 use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, Params, Row};
+use rusqlite::{Connection, OpenFlags, Params, Row, ffi};
 
 use image::Image;
 
@@ -25,8 +25,8 @@ pub struct Database {
     /// With an `image`, it is to a copy in memory.
     connection: Connection,
     image: Option<RefCell<Image>>,
-    /// What begins a transaction.
-    begin: String,
+    /// That of the last transaction, if it has a [log](wal).
+    serial: Cell<Option<i32>>,
     /// Of what each row is that could not be decoded.
     damage: RefCell<BTreeSet<String>>,
 }
@@ -39,9 +39,18 @@ impl Database {
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
                 durable::sync_name(path)?;
             }
-            wal::remove_if_foreign(&path.canonicalize()?)?;
-            let mut database = Self::prepare(path, Connection::open(path)?, schema, FORMAT, None)?;
-            database.begin = wal::begin_run(&database.connection)?;
+            let is_in_doubt = wal::vet(&path.canonicalize()?)?;
+            let database = Self::prepare(path, Connection::open(path)?, schema, FORMAT, None)?;
+            if is_in_doubt {
+                database.connection.execute_batch("CREATE TABLE IF NOT EXISTS doubt (unused)")?;
+            }
+            if database.is_in_doubt()? {
+                let sql = "PRAGMA integrity_check(1)";
+                let verdict: String = database.connection.query_one(sql, [], |row| row.get(0))?;
+                let code = ffi::Error::new(ffi::SQLITE_CORRUPT);
+                ensure!(verdict == "ok", rusqlite::Error::SqliteFailure(code, Some(verdict)));
+            }
+            database.serial.set(Some(wal::begin_run(&database.connection)?));
             anyhow::Ok(database)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
@@ -69,8 +78,8 @@ impl Database {
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
             connection.execute_batch("PRAGMA temp_store = MEMORY; BEGIN")?;
             connection.progress_handler(steps, Some(is_over))?;
-            let (image, begin, damage) = Default::default();
-            anyhow::Ok(Self { path: path.into(), connection, image, begin, damage })
+            let (image, serial, damage) = Default::default();
+            anyhow::Ok(Self { path: path.into(), connection, image, serial, damage })
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
@@ -95,7 +104,7 @@ impl Database {
             connection.pragma_update(None, "user_version", latest)?;
         }
         let (image, damage) = (image.map(RefCell::new), RefCell::default());
-        Ok(Self { path: path.into(), connection, image, begin: "BEGIN".into(), damage })
+        Ok(Self { path: path.into(), connection, image, serial: Cell::default(), damage })
     }
 
     /// Names the file in any error.
@@ -118,7 +127,7 @@ impl Database {
 
     fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
         if self.connection.is_autocommit() {
-            self.connection.execute_batch(&self.begin)?;
+            self.connection.execute_batch(&format!("BEGIN; {}", self.next_stamp()))?;
         }
         let mut statement = self.connection.prepare_cached(sql)?;
         let Some(image) = &self.image else { return Ok(statement.execute(params)?) };
@@ -128,6 +137,20 @@ impl Database {
             image.borrow_mut().push(statement.expanded_sql().context("a row is too large")?);
         }
         Ok(rows)
+    }
+
+    fn next_stamp(&self) -> String {
+        self.serial.update(|it| it.map(|it| it.wrapping_add(1)));
+        self.serial.get().map(wal::stamp).unwrap_or_default()
+    }
+
+    /// Whether its pages may be of different times, so that rows can be missing without a sign.
+    pub fn is_in_doubt(&self) -> Result<bool> {
+        Ok(self.one("SELECT 1 FROM sqlite_schema WHERE name = 'doubt'", [], |_| Ok(()))?.is_some())
+    }
+
+    pub fn end_doubt(&self) -> Result<()> {
+        self.write("DROP TABLE doubt", []).map(drop)
     }
 
     /// Counts of the changes to rows, and to tables.
@@ -155,7 +178,7 @@ impl Database {
     /// Syncs all that has been committed, in a file whose commits do not.
     pub fn sync(&self) -> Result<()> {
         // SQLite syncs only at a commit that has written something.
-        let write = format!("PRAGMA user_version = {FORMAT}");
+        let write = self.next_stamp();
         let sql = format!("PRAGMA synchronous = FULL; {write}; PRAGMA synchronous = NORMAL");
         self.naming(|| Ok(self.connection.execute_batch(&sql)?))
     }

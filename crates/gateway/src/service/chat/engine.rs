@@ -90,6 +90,11 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
             {
                 continue;
             }
+            let error = match damage::renew(&service.chat, &error) {
+                Ok(true) => continue,
+                Ok(false) => error,
+                Err(cause) => error.context(format!("{cause:#}")),
+            };
             service.chat.faults.lock().failure = Some(format!("{error:#}"));
             if Instant::now() >= next_report {
                 next_report = Instant::now() + REPORT_INTERVAL;

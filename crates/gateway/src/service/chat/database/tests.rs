@@ -141,3 +141,23 @@ fn a_link_whose_file_is_away_is_no_missing_file() {
 fn an_empty_file_is_no_missing_file() {
     assert!(format!("{:#}", rows_in(&[]).unwrap_err()).contains("it is empty"));
 }
+
+#[test]
+fn a_log_is_not_played_onto_a_copy_from_earlier_in_its_run() {
+    let (_folder, path) = folder();
+    let open = |path: &Path| Database::open(path, "PRAGMA journal_mode = WAL").unwrap();
+    let database = open(&path);
+    // Each of the long ones ends in a checkpoint, after which the log begins anew.
+    let [old, _, fitting, own] = [0..2000, 2000..4000, 4000..4001, 4001..4002].map(|keys| {
+        commit(&database, keys);
+        database.sync().unwrap();
+        fs::read(&path).unwrap()
+    });
+    for (bytes, rows) in [(own, 4002), (fitting, 4002), (old, 2000)] {
+        let (_folder, restored) = folder();
+        fs::write(&restored, bytes).unwrap();
+        fs::copy(image::beside(&path, "-wal"), image::beside(&restored, "-wal")).unwrap();
+        assert_eq!(open(&restored).saved().unwrap().len(), rows);
+        assert_eq!(open(&restored).is_in_doubt().unwrap(), rows < 4002);
+    }
+}
