@@ -1,0 +1,22 @@
+"""`@Ada` reaches everybody of that name (rooms.md, Daily use).
+
+In `@bob/@ada can one of you look?` only Bob is mentioned: any `@` after a slash is taken for part of a web address. No fault.
+With --control a comma stands between the names.
+"""
+
+import sys
+
+from chat_rooms import CONTROL, Person
+from harness import cluster
+
+with cluster("--nodes 3 --stores 3 --set ledger.allowances=false") as net:
+    cy, bob, ada = (Person(node, name) for node, name in zip(net.nodes, ["cy", "bob", "ada"]))
+    room = cy.do("create", name="Office")["room"]
+    link = cy.do("link", room=room)["link"]
+    bob.do("join", link=link), ada.do("join", link=link)
+    sent = cy.do("send", room=room, text=f"@bob{',' if CONTROL else '/'}@ada can one of you look?")["id"]
+    missed = sum(
+        not it.do("messages", room=room, around=sent, limit=1)["messages"][0]["mentions_me"] for it in (bob, ada)
+    )
+print(f"{missed} of 2 people were not mentioned")
+sys.exit(bool(missed))
