@@ -35,6 +35,7 @@ pub enum Mention {
 /// is a word, so a phrase finds any part of a sentence.
 pub fn words(text: &str) -> Vec<String> {
     let (mut words, mut length) = (Vec::<String>::new(), 0);
+    let text = uncoloured(text);
     // A sign such as ™ would otherwise become letters of the word before it.
     let letters =
         text.chars().map(|it| if it.is_alphanumeric() || is_xid_continue(it) { it } else { ' ' });
@@ -62,6 +63,36 @@ pub fn words(text: &str) -> Vec<String> {
         }
     }
     words
+}
+
+/// Without the numbers that follow IRC's codes for colours, which are no part of the next word.
+fn uncoloured(text: &str) -> String {
+    let (mut kept, mut rest) = (String::new(), text);
+    while let Some(at) = rest.find(['\x03', '\x04']) {
+        let (before, after) = rest.split_at(at + 1);
+        let (radix, most) = if before.ends_with('\x03') { (10, 2) } else { (16, 6) };
+        let digits = |it: &str| it.chars().take(most).take_while(|it| it.is_digit(radix)).count();
+        kept += before;
+        rest = &after[digits(after)..];
+        if let Some(ground) =
+            rest.strip_prefix(',').filter(|it| digits(after) > 0 && digits(it) > 0)
+        {
+            rest = &ground[digits(ground)..];
+        }
+    }
+    kept + rest
+}
+
+/// Whether an `@` after `text` is part of an email or a web address, and not of a list such as `@bob/@ada`.
+fn begins_address(text: &str) -> bool {
+    match text.strip_suffix('/') {
+        Some(path) => !path
+            .chars()
+            .rev()
+            .take_while(|it| *it != '/' && !it.is_whitespace())
+            .any(|it| it == '@'),
+        None => text.ends_with(|it: char| it.is_ascii_alphanumeric()),
+    }
 }
 
 /// The letters that stand for one whose accent or case Unicode does not take apart.
@@ -104,12 +135,13 @@ pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
         let is_id = digits.len() == SHORT_ID && digits.bytes().all(|it| it.is_ascii_hexdigit());
         is_id.then(|| Mention::ShortId(digits.to_ascii_lowercase()))
     };
+    let text = uncoloured(text);
     let written = text.match_indices(['@', '＠', '|']).filter_map(|(at, sign)| {
         let (before, rest) = (&text[..at], &text[at + sign.len()..]);
         if sign == "|" {
             return Some(vec![short_id(rest).filter(|_| before.ends_with(is_xid_continue))?]);
         }
-        if before.ends_with(|it: char| it.is_ascii_alphanumeric() || it == '/') {
+        if begins_address(before) {
             return None;
         }
         let ends_name = |&(at, char): &(usize, char)| match char {
@@ -189,6 +221,10 @@ mod tests {
         );
         assert_eq!(words("去Tokyo東京。लक्ष्मी"), ["去", "tokyo", "東", "京", "लक्ष्मी"]);
         assert_eq!(words("Straße ışık Łódź Đà Acme™"), words("STRASSE IŞIK lodz da acme"));
+        assert_eq!(
+            words("\x0304failed\x03,2 \x03035 \x04ff0000,00ff00bad"),
+            ["failed", "2", "5", "bad"]
+        );
         assert_eq!(words(&"a".repeat(99)), ["a".repeat(MAX_WORD)]);
     }
 
@@ -200,6 +236,8 @@ mod tests {
         };
         for text in [
             "@ada?",
+            "@bob/@ada",
+            "\x0304,1@ada\x03",
             "@Ada's",
             "thanks, @Ada.",
             "@ada.lovelace",

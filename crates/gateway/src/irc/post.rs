@@ -34,6 +34,10 @@ impl Post {
         Self { ids: vec![names::msgid(key)], ..post }
     }
 
+    pub(super) fn verb(is_notice: bool) -> &'static str {
+        if is_notice { "NOTICE" } else { "PRIVMSG" }
+    }
+
     /// Each line has an id, so that it can be deleted. A reaction is cut to one.
     pub(super) fn in_room(head: [&str; 3], text: &str, at: Stamp, of: Origin) -> Self {
         let mut post = Self::of(head, text.as_bytes(), at);

@@ -217,13 +217,13 @@ impl Rooms {
             }
         }
         // Each has the time of the room's last message, so that history from there skips nothing.
-        for Aside { room, of, account, name, text } in &updates.asides {
+        for Aside { room, of, account, name, text, is_notice } in &updates.asides {
             let Some(seat) = self.seats.get_mut(room) else { continue };
             if seat.shown == 0 {
                 seat.borrowed.get_or_insert(seat.latest);
             }
             let source = Source::new(caller, *account, name, &out.node);
-            let head = [&*source.0, "PRIVMSG", seat.target(*account, out)];
+            let head = [&*source.0, Post::verb(*is_notice), seat.target(*account, out)];
             out.post(&Post::in_room(head, text, Stamp(seat.latest), *of));
         }
     }

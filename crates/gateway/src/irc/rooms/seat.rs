@@ -22,8 +22,6 @@ use crate::service::chat::{Caller, handle};
 const MAX_FOLLOWED: usize = 250;
 /// The memory of a member, roughly.
 pub const MEMBER_BYTES: usize = 192;
-/// How a notice is stored, so that it reads well outside IRC.
-pub const STORED_NOTICE: &str = "/notice ";
 /// The bytes of names that fit in any line.
 const NAMES_A_LINE: usize = 380;
 
@@ -122,14 +120,12 @@ impl Seat {
     /// Its time is its position, so times never go back, and each names a place in the room.
     pub fn post(&self, caller: &Caller, message: &Message, out: &Output) -> Post {
         let source = Source::new(caller, message.account, &message.name, &out.node);
-        let is_notice = message.text.as_ref().is_some_and(|it| it.starts_with(STORED_NOTICE));
-        let mut text = message.plain().replacen(STORED_NOTICE, "", is_notice.into());
+        let (mut text, is_notice) = message.plain_or_notice();
         // A client highlights only its own nick.
         if message.mentions_me {
             text += &format!(" [{}]", out.nick);
         }
-        let verb = if is_notice { "NOTICE" } else { "PRIVMSG" };
-        let head = [&*source.0, verb, self.target(message.account, out)];
+        let head = [&*source.0, Post::verb(is_notice), self.target(message.account, out)];
         Post::in_room(head, &text, Stamp(message.position), Origin::Message(message.id))
     }
 

@@ -4,13 +4,13 @@ use ::client::Code;
 use clap::Parser;
 use rooms::RoomId;
 
-use super::seat::STORED_NOTICE;
 use super::task::{NO_ROOM, Outcome, Task, fail};
 use super::{PREFIX, SERVICE, tell, words};
 use crate::irc::caps::Cap;
 use crate::irc::{numeric, post};
 use crate::service::chat::answer::Message;
 use crate::service::chat::lines::Origin;
+use crate::service::chat::lines::STORED_NOTICE;
 use crate::service::chat::{Call, lines};
 use crate::service::invalid;
 

@@ -15,6 +15,8 @@ use crate::irc::Post;
 
 /// A deletion names at most so many lines.
 pub const MAX_DELETED_LINES: usize = 2000;
+/// How a notice is stored, so that it reads well outside IRC.
+pub const STORED_NOTICE: &str = "/notice ";
 
 /// Calls read only what follows the last `-`. So they take a line of a message, or of its edit, for that
 /// message, and the line of a reaction for none.
@@ -39,18 +41,20 @@ pub struct Aside {
     pub account: AccountId,
     pub name: String,
     pub text: String,
+    pub is_notice: bool,
 }
 
 impl Aside {
     pub(super) fn edit(edit: RecordId, message: Message) -> Self {
-        let (text, Message { room, id, account, name, .. }) = (message.plain(), message);
-        Self { room, of: Origin::Edit { edit, message: id }, account, name, text }
+        let ((text, is_notice), Message { room, id, account, name, .. }) =
+            (message.plain_or_notice(), message);
+        Self { room, of: Origin::Edit { edit, message: id }, account, name, text, is_notice }
     }
 
     pub(super) fn reaction(id: RecordId, reacted: Reacted) -> Option<Self> {
         let Reacted { room, message, account, name, emoji, on, .. } = reacted;
         let text = format!("/me reacted {emoji} to {message}");
-        on.then_some(Self { room, of: Origin::Reaction(id), account, name, text })
+        on.then_some(Self { room, of: Origin::Reaction(id), account, name, text, is_notice: false })
     }
 }
 

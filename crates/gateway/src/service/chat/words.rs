@@ -149,10 +149,20 @@ impl Updates {
 impl Message {
     /// Its text, with what must be said of it where there is only text.
     pub fn plain(&self) -> String {
+        self.plain_with(self.text.as_deref())
+    }
+
+    /// The same without the mark of a notice, and whether it has that.
+    pub fn plain_or_notice(&self) -> (String, bool) {
+        let notice = self.text.as_deref().and_then(|it| it.strip_prefix(STORED_NOTICE));
+        (self.plain_with(notice.or(self.text.as_deref())), notice.is_some())
+    }
+
+    fn plain_with(&self, text: Option<&str>) -> String {
         let notes = [(self.late, "(delayed) "), (self.edited, "(edited) ")];
         let notes: String = notes.iter().filter(|it| it.0).map(|it| it.1).collect();
         let quote = self.reply_to.as_ref().map(|it| format!("(re {it}) ")).unwrap_or_default();
-        let text = self.text.as_deref().unwrap_or("(a kind of message that this node cannot show)");
+        let text = text.unwrap_or("(a kind of message that this node cannot show)");
         let file = self.file.as_ref().map(|it| {
             let (size, gap) = (
                 bytesize::ByteSize(it.size).display().si(),
