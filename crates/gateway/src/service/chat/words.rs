@@ -10,6 +10,7 @@ use serde_json::{Value, from_value, json};
 use super::answer::{
     Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates, excerpt,
 };
+use super::lines::STORED_NOTICE;
 use super::unread::MAX_UNREAD;
 use super::{Call, handle};
 

@@ -40,6 +40,8 @@ pub struct Image {
     page_bytes: u64,
     line_bytes: u64,
     rewrite_at: Instant,
+    has_existed: bool,
+    restore_at: Instant,
     /// Those of the open transaction.
     statements: Vec<String>,
 }
@@ -64,10 +66,12 @@ impl Image {
             page_bytes: 0,
             line_bytes: 0,
             rewrite_at: Instant::now(),
+            // A link's file may only be away, with its volume.
+            has_existed: path.try_exists()? || path.is_symlink(),
+            restore_at: Instant::now(),
             statements: Vec::new(),
         };
-        // A link's file may only be away, with its volume.
-        if !path.try_exists()? && !path.is_symlink() {
+        if !image.has_existed {
             return Ok((image, Connection::open_in_memory()?));
         }
         image.path = path.canonicalize()?;
@@ -149,6 +153,10 @@ impl Image {
 
     /// Makes durable what `memory` has committed. After an error, load the file again.
     pub fn commit(&mut self, memory: &Connection) -> Result<()> {
+        if self.is_deleted() && (!self.statements.is_empty() || Instant::now() >= self.restore_at) {
+            self.restore_at = Instant::now() + REST;
+            return self.restore(memory);
+        }
         if !self.statements.is_empty() && (!self.is_open() || self.page_bytes <= SMALL) {
             match self.rewrite(memory) {
                 // A disk without room for a copy may have some for a line.
@@ -171,9 +179,21 @@ impl Image {
 
     /// Leaves a plain SQLite file, as other programs expect.
     pub fn close(&mut self, memory: &Connection) {
-        if self.line_bytes > 0 && self.is_open() && self.statements.is_empty() {
+        let is_due = self.line_bytes > 0 && self.is_open() || self.is_deleted();
+        if is_due && self.statements.is_empty() {
             _ = self.rewrite(memory);
         }
+    }
+
+    /// Then the copy in memory may be the last.
+    fn is_deleted(&self) -> bool {
+        self.has_existed && self.path.try_exists().is_ok_and(|exists| !exists)
+    }
+
+    /// It fails only if a change is not saved.
+    fn restore(&mut self, memory: &Connection) -> Result<()> {
+        tracing::warn!("{} is gone, so the node writes it again", self.path.display());
+        self.rewrite(memory).or_else(|error| self.statements.is_empty().then_some(()).ok_or(error))
     }
 
     fn is_open(&self) -> bool {
@@ -213,6 +233,7 @@ impl Image {
         let file = self.write_draft(memory).inspect_err(|_| _ = self.remove_draft())?;
         self.end = End::Closed;
         fs::rename(beside(&self.path, DRAFT), &self.path)?;
+        self.has_existed = true;
         durable::sync_name(&self.path)?;
         self.remove_journal()?;
         (self.page_bytes, self.line_bytes) = (file.metadata()?.len(), 0);
