@@ -93,6 +93,8 @@ pub enum Command {
     Leave,
     /// Has neighbours call this node back now. [`Status::address`] shows the outcome. Not answered.
     TestAddress,
+    /// Pings a few neighbours, if [none has been heard](Status::is_unheard) for a while. Not answered.
+    Ping,
     /// Tells the fellows of this store that it will never run again. Answered by [`Reply::GivenUp`].
     GiveUp(NodeId),
     /// Answered by [`Reply::Membership`].
@@ -243,6 +245,9 @@ pub struct Status {
     pub id: NodeId,
     /// Why the node is not ready, if it is not.
     pub not_ready: Option<String>,
+    /// No neighbour has been heard for a while, so the node may be cut off and not know it.
+    #[serde(skip)]
+    pub is_unheard: bool,
     /// Trouble that leaves it ready.
     pub warning: Option<String>,
     /// Where another process is running with this store's key.

@@ -205,6 +205,11 @@ impl Links {
         self.changed_at
     }
 
+    /// Whether all links have been silent for so long that only using one would tell if they work.
+    pub fn is_unheard(&self, now: Instant) -> bool {
+        now - self.last_heard > std::time::Duration::from_secs(10)
+    }
+
     /// Whether no other node can be reached. Links that have not been used may still look open.
     pub fn is_isolated(&self) -> bool {
         // The nodes of one machine are lost in the same instant.

@@ -17,7 +17,7 @@ use crate::service::{Profile, Quota, Service, Users, invalid};
 
 pub async fn health(State(service): State<Arc<Service>>, uri: Uri) -> Result<Json<Value>> {
     extract::check_query(&Method::GET, &uri)?;
-    let status = service.status().await?;
+    let status = service.tested_status().await?;
     match (status.not_ready, status.warning) {
         (None, None) => Ok(Json(json!({ "ready": true }))),
         (None, Some(warning)) => Ok(Json(json!({ "ready": true, "warning": warning }))),

@@ -74,6 +74,8 @@ use topics::Topics;
 use trails::Trails;
 use tries::Tries;
 
+/// How long the health check waits for a neighbour.
+const PING_TIME: Duration = Duration::from_secs(4);
 /// The core answers sooner. This holds when the core or the disk is stuck.
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
@@ -310,6 +312,24 @@ impl Service {
         }
         self.switch.submit([(Call { session: 0, number: 0 }, Command::Leave)]);
         Ok(())
+    }
+
+    /// The status once a neighbour has lately been heard, or none answers.
+    pub async fn tested_status(&self) -> Result<Box<mesh::Status>, Refusal> {
+        let began = std::time::Instant::now();
+        loop {
+            let mut status = self.status().await?;
+            if status.is_unheard && began.elapsed() > PING_TIME {
+                status
+                    .not_ready
+                    .get_or_insert("no neighbour answers; check that UDP gets through".into());
+            }
+            if !status.is_unheard || status.not_ready.is_some() {
+                return Ok(status);
+            }
+            self.switch.submit([(Call { session: 0, number: 0 }, Command::Ping)]);
+            tokio::time::sleep(PING_TIME / 100).await;
+        }
     }
 
     pub fn test_address(&self) {

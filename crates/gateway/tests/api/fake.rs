@@ -187,6 +187,7 @@ impl Core {
                 return;
             }
             Command::Status => Reply::Status(Box::new(Status {
+                is_unheard: false,
                 twin: None,
                 address: <_>::default(),
                 versions: <_>::default(),
@@ -217,7 +218,7 @@ impl Core {
             Command::Leave | Command::GiveUp(_) | Command::Import(_) => {
                 unreachable!("this is no store")
             }
-            Command::TestAddress => return,
+            Command::TestAddress | Command::Ping => return,
             Command::Revoke(_) | Command::Membership => unreachable!("this is in no network"),
         };
         self.replies.push((call, reply));

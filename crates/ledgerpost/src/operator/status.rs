@@ -1,7 +1,7 @@
 //! `ledgerpost status`.
 
 use anyhow::{Context, Result, ensure};
-use client::{NodeId, Status};
+use client::{Endpoint, Error, NodeId, Status};
 use ledger::Budgets;
 use serde::Deserialize;
 
@@ -95,8 +95,16 @@ fn versions(status: &Status) -> Option<String> {
     Some(all["own"].as_str()?.to_owned() + &peers.chain(able).collect::<String>())
 }
 
+/// The health check makes an idle node find out whether it is cut off.
+pub async fn tested(endpoint: &Endpoint) -> Result<Status> {
+    match endpoint.health().await {
+        Err(error @ Error::Connection(_)) => Err(error.into()),
+        _ => Ok(endpoint.status().await?),
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
-    let status = args.target.endpoint()?.status().await?;
+    let status = tested(&args.target.endpoint()?).await?;
     if args.format.json {
         return print::json(&status);
     }

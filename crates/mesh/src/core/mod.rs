@@ -325,6 +325,7 @@ impl Core {
             }
             Command::Leave => self.leave(),
             Command::TestAddress => self.overlay.test_address(self.now.instant),
+            Command::Ping => self.overlay(Overlay::ping),
             Command::GiveUp(store) => self.give_up(call, store),
             Command::Revoke(revocation) => self.revoke(call, *revocation),
             Command::Import(records) => {

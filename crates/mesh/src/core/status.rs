@@ -78,6 +78,7 @@ impl Core {
             warning: (!is_timely)
                 .then(|| Refusal::OwnClock.to_string())
                 .or(health.warning(store.as_ref())),
+            is_unheard: self.links.is_unheard(self.now.instant),
             twin: self.twin.other(),
             address: self.overlay.whereabouts().status(),
             member: health.is_member(),

@@ -136,6 +136,8 @@ pub struct Overlay {
     roll_calls: RollCalls,
     tunnels: Tunnels,
     rng: fastrand::Rng,
+    /// When neighbours were last pinged on request.
+    pinged: Instant,
     plan: Plan,
     /// The stores that the replica needs links to, beside its fellows.
     wanted: Set<NodeId>,
@@ -190,6 +192,7 @@ impl Overlay {
             roll_calls: RollCalls::default(),
             tunnels: Tunnels::default(),
             rng: fastrand::Rng::with_seed(config.seed),
+            pinged: now,
             plan: Plan::new(id, config.cells),
             wanted: Set::default(),
             greetings: Greetings::default(),
@@ -369,6 +372,12 @@ impl Overlay {
     pub fn wake(&mut self, cx: &mut Context) {
         if self.next_wake() <= cx.now.instant {
             self.dial_missing(cx);
+        }
+    }
+
+    pub fn ping(&mut self, cx: &mut Context) {
+        for id in silence::on_request(cx, &mut self.rng, &mut self.pinged) {
+            self.send(id, Note::Ping);
         }
     }
 

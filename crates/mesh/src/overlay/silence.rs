@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{COPIES, GROUP, NodeId};
+use base::{COPIES, GROUP, Instant, NodeId};
 
 use super::Context;
 use super::signers::Signers;
@@ -45,9 +45,19 @@ pub fn after_loss(cx: &Context, rng: &mut fastrand::Rng) -> Vec<LinkId> {
         1 if cx.now.instant - cx.links.last_heard() >= DYING => Links::ISOLATING_LOSSES - 1,
         _ => 0,
     };
-    if count == 0 {
+    if count == 0 { Vec::new() } else { any(cx, rng, count) }
+}
+
+/// The links to ping for an operator who asks whether the node is well.
+pub fn on_request(cx: &Context, rng: &mut fastrand::Rng, last: &mut Instant) -> Vec<LinkId> {
+    if !cx.links.is_unheard(cx.now.instant) || cx.now.instant - *last < DYING {
         return Vec::new();
     }
+    *last = cx.now.instant;
+    any(cx, rng, Links::ISOLATING_LOSSES)
+}
+
+fn any(cx: &Context, rng: &mut fastrand::Rng, count: usize) -> Vec<LinkId> {
     rng.choose_multiple(cx.links.iter().filter(|(_, it)| it.is_ready()).map(|(id, _)| id), count)
 }
 

@@ -9,7 +9,7 @@ use node::Config;
 
 use super::{Finding, Report, Verdict};
 use crate::operator::peers::limited;
-use crate::operator::status::Store;
+use crate::operator::status::{Store, tested};
 use crate::operator::target::Target;
 
 /// Past this, messages from different nodes are visibly out of order.
@@ -51,7 +51,7 @@ pub async fn status(
 
 async fn ask(target: &Target, id: NodeId) -> Result<Status> {
     let endpoint = target.endpoint()?;
-    let status = endpoint.status().await?;
+    let status = tested(&endpoint).await?;
     ensure!(status.id.0 == id.0, "another node answers at this API; change api.listen");
     let has_address = status.store.is_some() || !status.address.given_out.is_empty();
     if has_address && status.member && status.links > 0 {
