@@ -319,7 +319,7 @@ impl UserFile {
     fn tidy(&mut self) -> io::Result<()> {
         let is_due = self.changes.is_none_or(|changes| changes > self.accounts.len().max(64));
         // A change means nothing without the list before it.
-        let is_lost = !self.path.metadata().is_ok_and(|file| file.len() > 0);
+        let is_lost = !self.path.metadata().is_ok_and(|file| !file.is_file() || file.len() > 0);
         if is_due || is_lost || self.slack == 0 { self.rewrite() } else { Ok(()) }
     }
 
