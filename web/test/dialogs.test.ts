@@ -92,3 +92,18 @@ test("the last owner cannot leave a room to one who declined", async (t) => {
     .then(() => ada.api.call("leave", { room }));
   await assert.rejects(left, { code: "invalid" });
 });
+
+test("one who is unbanned from a private room is no longer told of a ban", async (t) => {
+  const { ada, bob, room } = await pair(t, "private");
+  await ada.api.call("remove", { room, who: bob.id, ban: true });
+  await bob.page.getByText("You have been banned").waitFor();
+  await ada.api.call("unban", { room, who: bob.id });
+  await eventually(async () => assert(!(await me(bob.api)).rooms[0]?.banned));
+  await bob.page.getByText("You have been banned").waitFor({ state: "hidden" });
+});
+
+test("a withdrawn invitation is no longer listed", async (t) => {
+  const { ada, bob, room } = await invited(t);
+  await ada.api.call("remove", { room, who: bob.id });
+  await eventually(async () => assert.deepEqual((await me(bob.api)).invitations, []));
+});

@@ -2,20 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::{Identity, NetworkId, NodeId, Stamp, Topic};
-use bytes::Bytes;
+use base::{Identity, NetworkId, Stamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::address::{from_text, to_text};
 use crate::backup::{MAX_SUBJECTS, Subject, Version};
-use crate::crypto::{self, Rng};
-use crate::record::{Body, Ids, Invitation, Signed, is_name};
+use crate::inbox::{Invited, MAX_INVITATIONS};
+use crate::record::{Ids, is_name};
 use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
 
 const EXPORT: &str = "account1.";
-/// Past this many, the [least needed](Account::shed_invitation) goes.
-const MAX_INVITATIONS: usize = 200;
-
 /// Of rooms, levels or ignored people. Each node keeps to [`MAX_ROOMS`], but those of two can cross.
 const MAX_IMPORTED: usize = 2 * MAX_ROOMS;
 
@@ -94,16 +90,6 @@ pub struct Joined {
     pub(crate) after: Ids,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Invited {
-    pub from: AccountId,
-    pub origin: NodeId,
-    pub sent_at: Stamp,
-    pub(crate) is_answered: bool,
-    /// As it was signed, since an [`Invitation`] may grow.
-    bytes: Bytes,
-}
-
 #[derive(Serialize, Deserialize)]
 struct Export {
     network: NetworkId,
@@ -175,6 +161,7 @@ impl Account {
         let mut copy = self.clone();
         copy.versions.entry(Subject::Name).or_default();
         copy.forget_copies();
+        copy.inbox.retain(|_, it| it.is_whole());
         let is_level = |subject: &Subject, _: &mut _| matches!(subject, Subject::Level(_));
         let level_versions = copy.versions.extract_if(.., is_level).collect();
         to_text(
@@ -218,86 +205,6 @@ impl Account {
             Some(_) => Err("that account belongs to another network"),
             None => Err("that is not a whole exported account; copy it again"),
         }
-    }
-
-    /// The invitations that await an answer, whether or not they are shown.
-    pub fn unanswered(&self) -> impl Iterator<Item = RecordId> {
-        self.inbox.iter().filter(|(_, it)| !it.is_answered).map(|(id, _)| *id)
-    }
-
-    /// Those that await an answer, from people who are not ignored, on nodes that are not revoked.
-    pub(crate) fn invitations(
-        &self,
-        network: &Network,
-    ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
-        let open =
-            self.inbox.values().filter(|it| !it.is_answered && !self.ignored.contains(&it.from));
-        open.filter_map(|it| Some((Signed::trust(it.bytes.clone(), &(self.id(), it.origin))?, it)))
-            .filter(|(it, _): &(Signed<Invitation>, _)| {
-                !network.directory.is_revoked(&it.body.credential)
-            })
-    }
-
-    /// Takes in a message of its inbox. Returns whether that was a new invitation.
-    pub(crate) fn receive(&mut self, network: &Network, message: &base::Message) -> bool {
-        let (origin, sent_at) = (message.origin, message.key.sent_at);
-        let is_sound = |it: &Signed<Invitation>| {
-            let Invitation { address, credential, .. } = &it.body;
-            !self.inbox.contains_key(&it.id)
-                && network.is_genuine(&origin, credential)
-                && !network.directory.is_revoked(credential)
-                && (address.kind != Kind::Direct
-                    || Address::direct(&self.key, it.author) == Some(*address))
-        };
-        let opened = crypto::open_as(&self.key, Invitation::PURPOSE, &message.payload);
-        let signed = opened.and_then(|it| Signed::verify(it.into(), &(self.id(), origin)));
-        let Some(Signed { id, author: from, bytes, .. }) = signed.filter(is_sound) else {
-            return false;
-        };
-        self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
-        if self.inbox.len() > MAX_INVITATIONS {
-            self.shed_invitation(sent_at - 2 * network.retention);
-        }
-        true
-    }
-
-    /// Drops one that is `stale`, ignored or answered, if there is one. Of those that are alike in that, it is the
-    /// oldest of the person who has sent most, on the node that has.
-    fn shed_invitation(&mut self, stale: Stamp) {
-        let mut sent = BTreeMap::<_, usize>::new();
-        let senders = |it: &Invited| [(it.origin, None), (it.origin, Some(it.from))];
-        self.inbox.values().flat_map(senders).for_each(|it| *sent.entry(it).or_default() += 1);
-        let worst = self.inbox.iter().max_by_key(|(_, it)| {
-            let is_spent = (it.sent_at <= stale, self.ignored.contains(&it.from), it.is_answered);
-            (is_spent, senders(it).map(|sender| sent[&sender]), !it.sent_at.0)
-        });
-        worst.map(|(id, _)| *id).into_iter().for_each(|id| _ = self.inbox.remove(&id));
-    }
-
-    /// The room of an invitation, though that may have been answered.
-    pub(crate) fn invited_to(&self, invitation: RecordId) -> Option<Address> {
-        let Invited { bytes, origin, .. } = self.inbox.get(&invitation)?;
-        Some(Signed::<Invitation>::trust(bytes.clone(), &(self.id(), *origin))?.body.address)
-    }
-}
-
-impl AccountId {
-    /// Anybody who knows the id can write here, and only the account can open what they wrote.
-    pub fn inbox(&self, network: &Network) -> Topic {
-        network.topic(&("inbox", self))
-    }
-}
-
-impl Invitation {
-    /// The payload for the inbox of `to`, which `node` must publish.
-    pub(crate) fn seal(
-        self,
-        from: &Identity,
-        to: AccountId,
-        node: NodeId,
-        rng: &mut Rng,
-    ) -> Option<Bytes> {
-        crypto::seal_to(to, Self::PURPOSE, &Signed::sign(from, &(to, node), self).bytes, rng)
     }
 }
 

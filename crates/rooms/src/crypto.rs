@@ -83,7 +83,7 @@ impl std::fmt::Debug for Secret {
 }
 
 /// `None` if `to` is not a usable key.
-pub(crate) fn seal_to(to: AccountId, purpose: &str, plain: &[u8], rng: &mut Rng) -> Option<Bytes> {
+pub fn seal_to(to: AccountId, purpose: &str, plain: &[u8], rng: &mut Rng) -> Option<Bytes> {
     let key = Deserializable::from_bytes(&to.0.exchange_key()?).ok()?;
     let (mode, info) = (&OpModeS::Base, purpose.as_bytes());
     let sealed =

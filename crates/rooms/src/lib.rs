@@ -13,7 +13,7 @@
 //! | `room` | one room's records, and what they show |
 //! | [`text`] | the words of a message, whom it mentions, and emoji |
 //! | [`file`](mod@file) | a file's pieces, and where they lie |
-//! | `account` | an account's rooms and invitations, and its export |
+//! | `account`, `inbox` | an account's rooms and invitations, and its export |
 //! | `backup` | the copy of those that the network keeps |
 //! | `driver` | tells a node what to publish, read, follow and save |
 
@@ -25,6 +25,7 @@ mod driver;
 mod error;
 pub mod file;
 mod ids;
+mod inbox;
 mod keyring;
 mod network;
 pub mod packet;
@@ -33,7 +34,7 @@ mod room;
 mod roster;
 pub mod text;
 
-pub use account::{Account, Invited, Joined, Level, MAX_POSITION, Mark};
+pub use account::{Account, Joined, Level, MAX_POSITION, Mark};
 pub use address::{Address, Kind, Link};
 pub use driver::{
     Action, Blocked, Done, Driver, Entered, Extent, FRESH, Output, Page, Request, Saved, Standing,
@@ -41,6 +42,7 @@ pub use driver::{
 };
 pub use error::Error;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};
+pub use inbox::Invited;
 pub use network::Network;
 pub use room::{Member, Message, Room, Scope};
 

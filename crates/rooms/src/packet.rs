@@ -75,9 +75,12 @@ impl Signed<Change> {
 
     /// Whether it goes unsealed. A sender must see every removal whatever keys it lacks, and be able
     /// to check it, or the removed member could have seen to it that they lack one.
+    /// One who is banned has no key, and must see when that is lifted.
     pub(crate) fn is_plain(&self) -> bool {
         match &self.body.act {
-            Act::Remove(_) | Act::List(_) | Act::Key(_) | Act::Closing { .. } => true,
+            Act::Remove(_) | Act::Unban(_) | Act::List(_) | Act::Key(_) | Act::Closing { .. } => {
+                true
+            }
             Act::Grant { role, .. } => *role >= Role::Moderator,
             _ => false,
         }

@@ -129,6 +129,9 @@ pub enum Act {
         link: AccountId,
         salt: [u8; 16],
     },
+    /// Its author has left while these grants of theirs did not hold. It changes no verdict, since all
+    /// releases must agree on those. An `undo` heeds it.
+    Waiver(Ids),
     #[serde(other)]
     Unknown,
 }
@@ -319,6 +322,7 @@ impl Body for Post {
 /// What comes to an inbox. One to a direct room is a request for direct messages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invitation {
+    /// For a private room it begins with the tag of the grant, by which a [`Withdrawal`] names it.
     pub salt: [u8; 8],
     pub address: Address,
     pub room_name: String,
@@ -334,6 +338,24 @@ impl Body for Invitation {
 
     fn is_within_limits(&self) -> bool {
         is_name(&self.room_name) && is_name(&self.from_name)
+    }
+}
+
+/// Tells an inbox that the invitations with these grants admit nobody now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub address: Address,
+    pub grants: Ids,
+    /// The signed grants that made its author a moderator.
+    pub chain: Vec<Bytes>,
+}
+
+impl Body for Withdrawal {
+    const PURPOSE: &str = "ledgerpost 3 room withdrawal";
+    type Context = (AccountId, NodeId);
+
+    fn is_within_limits(&self) -> bool {
+        self.chain.len() <= usize::from(crate::roster::MAX_DEPTH) + 1
     }
 }
 

@@ -19,7 +19,7 @@ use crate::record::{About, Act, Byline, Change, Ids, Removal, Role, Sanction, Si
 use crate::{AccountId, Address, Kind, RecordId, crypto};
 
 /// The most owners between the founder and another. A change travels with the grants above it.
-const MAX_DEPTH: u8 = 32;
+pub(crate) const MAX_DEPTH: u8 = 32;
 /// A message names so many beaten removals. A modified moderator can make any number.
 const MAX_BEATEN: usize = 8;
 
@@ -133,6 +133,11 @@ impl Person {
         self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
+    /// The grants that removals have ended.
+    pub fn ended(&self) -> impl Iterator<Item = RecordId> {
+        self.grants.iter().filter(|it| !it.ends.is_empty()).filter_map(|it| it.id)
+    }
+
     /// Those of all their grants, held or ended.
     pub fn ranks(&self) -> impl Iterator<Item = (Option<RecordId>, Rank)> {
         self.grants.iter().map(|it| (it.id, it.rank))
@@ -231,6 +236,8 @@ pub(crate) struct Roster {
     sparing: Ids,
     /// Those whom anybody else has tried to remove, whether or not that counts.
     pub accused: BTreeSet<AccountId>,
+    /// The grants that each person has [waived](Act::Waiver).
+    pub waived: BTreeMap<AccountId, Ids>,
     /// The hash of the removals that count. While it stays the same, nobody ceases to be a member.
     pub epoch: MessageId,
 }
@@ -244,10 +251,17 @@ impl Roster {
                 Act::Remove(removal) if removal.who == record.author => {
                     judge.resignations.entry(record.author).or_default().push((record.id, removal));
                 }
+                Act::Waiver(grants) => {
+                    let waiver = (grants.len(), record.id, grants);
+                    let longest = judge.waivers.entry(record.author).or_insert(waiver);
+                    *longest = waiver.max(*longest);
+                }
                 Act::Presence(_) | Act::Key(_) | Act::OldKeys { .. } => {}
                 act => {
-                    if let Act::Remove(removal) = act {
-                        judge.accused.insert(removal.who);
+                    match act {
+                        Act::Remove(removal) => _ = judge.accused.insert(removal.who),
+                        Act::Grant { to, .. } => judge.granters.push((*to, record.author)),
+                        _ => {}
                     }
                     judge.under.entry((record.author, record.body.under)).or_default().push(record)
                 }
@@ -291,6 +305,10 @@ impl Roster {
 struct Judge<'a> {
     lists: BTreeMap<RecordId, &'a Ids>,
     resignations: BTreeMap<AccountId, Vec<(RecordId, &'a Removal)>>,
+    /// Each repeats its author's earlier ones, so the longest holds.
+    waivers: BTreeMap<AccountId, (usize, RecordId, &'a Ids)>,
+    /// The holder and the author of each grant, void or not.
+    granters: Vec<(AccountId, AccountId)>,
     under: BTreeMap<(AccountId, Option<RecordId>), Vec<&'a Record>>,
     /// The valid grants that have yet to be judged, each with its holder and the removals that it names.
     grants: BinaryHeap<(Rank, Option<RecordId>, AccountId, &'a Ids)>,
@@ -322,11 +340,18 @@ impl<'a> Judge<'a> {
         for person in self.people.values_mut() {
             person.bans.retain(|ban| !self.lifted.contains(ban));
         }
+        let mut waived = BTreeMap::new();
+        for (who, _) in self.granters.iter().filter(|(_, by)| self.people.contains_key(by)) {
+            if let Some((_, id, grants)) = self.waivers.remove(who) {
+                waived.insert(*who, grants.clone());
+                self.lasting.extend(self.people.contains_key(who).then_some(id));
+            }
+        }
         let about =
             self.descriptions.pop_last().map(|((version, _, id), it)| (version, id, it.clone()));
         let epoch = crypto::hash("ledgerpost 3 room epoch", &self.departures);
         let Self { people, deleted, valid, lasting, sparing, accused, .. } = self;
-        Roster { people, about, deleted, valid, lasting, sparing, accused, epoch }
+        Roster { people, about, deleted, valid, lasting, sparing, accused, waived, epoch }
     }
 
     /// The removals that end a grant: those from above, and its holder's own that all of those name.

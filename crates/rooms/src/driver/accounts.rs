@@ -12,7 +12,7 @@ use super::plan::Outcome;
 use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
-use crate::record::{Invitation, Role, Signed, is_name};
+use crate::record::{Invitation, Signed, is_name};
 use crate::{
     Account, AccountId, Address, Error, Invited, Kind, Level, MAX_ROOMS, Mark, Network, RecordId,
     Room, RoomId,
@@ -29,10 +29,9 @@ impl Account {
     /// `None` if the room is not on its list.
     pub(super) fn standing(&self, room: &Room) -> Option<Standing> {
         let (joined, person) = (self.rooms.get(&room.id)?, room.roster.person(self.id()));
-        let is_back =
-            |role: &Role| *role >= Role::Moderator || person.expulsions().is_subset(&joined.after);
+        let is_back = person.expulsions().is_subset(&joined.after);
         let out = if person.is_banned() { Standing::Banned } else { Standing::Removed };
-        Some(room.role(self.id()).filter(is_back).map_or(out, Standing::In))
+        Some(room.role(self.id()).filter(|_| is_back).map_or(out, Standing::In))
     }
 
     pub(super) fn is_in(&self, room: &Room) -> bool {
@@ -127,7 +126,7 @@ impl<E: Clone> Driver<E> {
             true if ignored.len() >= MAX_ROOMS && !ignored.contains(&whom) => {
                 return Err(Error::TooMany);
             }
-            _ => self.change(id, Fact::Ignores(whom, is_on)),
+            _ => self.tidy_inbox(id, |it| it.change(id, Fact::Ignores(whom, is_on))),
         }
         Ok(())
     }
@@ -186,16 +185,22 @@ impl<E: Clone> Driver<E> {
         all.into_iter().filter(move |(invitation, it)| {
             let room = invitation.body.address.id();
             self.room(id, room).is_err()
-                && !self.is_surely_banned(id, invitation.body.address)
+                && !self.is_surely_closed(id, &invitation.body)
                 && !self.blocked.accounts.contains(&it.from)
                 && !self.blocked.nodes.contains(&it.origin)
                 && listed.insert((room, it.from))
         })
     }
 
-    /// One who is out of a private room may lack the key under which their ban was lifted.
-    fn is_surely_banned(&self, id: AccountId, room: Address) -> bool {
-        room.kind != Kind::Private && self.standing(id, room.id()) == Some(Standing::Banned)
+    /// One who is out of a private room may lack the key under which release 0.3.0 has lifted their ban.
+    fn is_surely_closed(&self, id: AccountId, invitation: &Invitation) -> bool {
+        let room = invitation.address.id();
+        if invitation.address.kind != Kind::Private {
+            return self.standing(id, room) == Some(Standing::Banned);
+        }
+        let person = self.spaces.get(&room).map(|it| it.room.roster.person(id));
+        person
+            .is_some_and(|it| it.role().is_none() && it.ended().any(|id| invitation.comes_with(id)))
     }
 
     /// Those that are listed, and those whose answer may be repeated.
@@ -224,12 +229,25 @@ impl<E: Clone> Driver<E> {
         account.inbox.get(&invitation).filter(|_| !is_accepted).ok_or(Error::NoInvitation)?;
         let open = account.invitations(&self.cx.network).find(|(it, _)| it.id == invitation);
         if let Some((Signed { author, body, .. }, _)) = open {
-            account.answer(&self.cx.network, |it| {
-                it.author == author && it.body.address == body.address
-            });
+            self.answer(id, |it| it.author == author && it.body.address == body.address);
         }
         self.announce_change(id);
         Ok(())
+    }
+
+    fn answer(&mut self, id: AccountId, is_meant: impl Fn(&Signed<Invitation>) -> bool) {
+        self.tidy_inbox(id, |Self { accounts, cx, .. }| {
+            accounts.entry(id).and_modify(|it| it.answer(&cx.network, is_meant));
+        });
+    }
+
+    /// Once `change` has made room in an inbox that was full, that is read again for what did not fit.
+    fn tidy_inbox(&mut self, id: AccountId, change: impl FnOnce(&mut Self)) {
+        let before = self.accounts[&id].crowding();
+        change(self);
+        if self.accounts[&id].crowding() < before {
+            self.inboxes.entry(id).and_modify(|inbox| inbox.reset(&mut self.cx));
+        }
     }
 
     /// `None` if the room is not on the account's list.
@@ -286,11 +304,11 @@ impl<E: Clone> Driver<E> {
         id: AccountId,
         outcome: Outcome,
     ) -> Result<Done, Error<E>> {
-        let account = self.accounts.get_mut(&id).ok_or(Error::NoAccount)?;
+        self.account(id).ok_or(Error::NoAccount)?;
         let (entry, done) = match outcome {
             Outcome::Done(done) => return Ok(done),
             Outcome::Joined(entry) => {
-                account.answer(&self.cx.network, |it| it.body.address.id() == room);
+                self.answer(id, |it| it.body.address.id() == room);
                 (entry, Done::Joined(room))
             }
             Outcome::Left(entry) => (entry, Done::Ok),

@@ -236,8 +236,9 @@ impl<'a, E> Draft<'a, E> {
         let room = self.room;
         let after = self.roster_after();
         // The farewell of one who is out already is not worth a key, and a topic, of its own.
-        let is_farewell =
-            |it: &Signed<Change>| it.is_plain() || matches!(it.body.act, Act::Presence(_));
+        let is_farewell = |it: &Signed<Change>| {
+            it.is_plain() || matches!(it.body.act, Act::Presence(_) | Act::Waiver(_))
+        };
         if !room.roster.has_member(self.account.id())
             && self.records.iter().all(is_farewell)
             && let Some((last, _)) = room.keyring.in_use.iter().find_map(|it| room.secrets.get(it))

@@ -58,7 +58,8 @@ pub(super) struct Job<E> {
 
 enum Stage<E> {
     Waiting,
-    Listing(Ticket, Listed),
+    /// With the number of lists that have yet to end.
+    Listing(Ticket, usize, Listed),
     Listed(Listed),
     /// The publishes that remain, the next one last.
     Publishing(Option<Ticket>, Vec<Publish>, Next),
@@ -160,11 +161,18 @@ impl<E> Job<E> {
     }
 
     /// The kept messages that it must know of.
-    fn scope(&self, room: &Room) -> Option<Scope> {
+    fn scopes(&self, room: &Room) -> impl Iterator<Item = Scope> {
+        let is_undo = matches!(self.task, Task::Act(Action::Remove { undo: true, .. }));
+        let may_act = room.roster.person(self.account).role() >= Some(Role::Moderator);
+        let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
+        self.scope(room, may_act).into_iter().chain(leavers.map(|(who, _)| Scope::Author(who)))
+    }
+
+    /// Those of its target.
+    fn scope(&self, room: &Room, may_act: bool) -> Option<Scope> {
         match self.task {
             Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
             Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
-                let may_act = room.roster.person(self.account).role() >= Some(Role::Moderator);
                 may_act.then_some(Scope::Author(who))
             }
             Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
@@ -209,9 +217,12 @@ impl<E: Clone> Space<E> {
         posts: impl Iterator<Item = Byline>,
         is_last: bool,
     ) {
-        let awaits = |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it, _) if it == ticket);
+        let awaits =
+            |job: &&mut Job<E>| matches!(job.stage, Stage::Listing(it, ..) if it == ticket);
         let Some(job) = self.jobs.iter_mut().find(awaits) else { return };
-        let Stage::Listing(_, listed) = &mut job.stage else { unreachable!("it awaits this") };
+        let Stage::Listing(_, left, listed) = &mut job.stage else {
+            unreachable!("it awaits this")
+        };
         let is_send = matches!(job.task, Task::Act(Action::Send { .. }));
         // A deletion that failed may count here, yet lie on too few stores. Its retry is published.
         let takes_all = matches!(job.task, Task::Act(Action::Delete(_) | Action::Purge(_)));
@@ -222,7 +233,8 @@ impl<E: Clone> Space<E> {
                 listed.insert(post.id, post.author);
             }
         }
-        if is_last {
+        *left -= usize::from(is_last);
+        if *left == 0 {
             job.stage = if is_send { Stage::Waiting } else { Stage::Listed(mem::take(listed)) };
         }
     }
@@ -330,16 +342,16 @@ impl<E: Clone> Space<E> {
                         turn.is_wanted |= !job.is_join();
                         return Ok(());
                     }
-                    match job.scope(&self.room) {
-                        Some(scope) => {
-                            let ticket = cx.ticket(log);
-                            cx.push(Output::List(ticket, self.room.id, scope));
-                            if job.is_waiting_send() {
-                                self.room.list_own(job.account);
-                            }
-                            Stage::Listing(ticket, Listed::new())
+                    let (ticket, room) = (cx.ticket(log), self.room.id);
+                    let scopes = Vec::from_iter(job.scopes(&self.room));
+                    cx.outputs.extend(scopes.iter().map(|it| Output::List(ticket, room, *it)));
+                    if scopes.is_empty() {
+                        Stage::Listed(Listed::new())
+                    } else {
+                        if job.is_waiting_send() {
+                            self.room.list_own(job.account);
                         }
-                        None => Stage::Listed(Listed::new()),
+                        Stage::Listing(ticket, scopes.len(), Listed::new())
                     }
                 }
                 Stage::Listed(listed) => {
@@ -423,7 +435,7 @@ impl<E: Clone> Space<E> {
         // One who is past their quota may leave, and so stop paying.
         let caller =
             job.call.filter(|_| !matches!(job.task, Task::Act(Action::Leave))).map(|_| job.account);
-        let if_listing = |need| job.scope(&self.room).map(|_| need);
+        let if_listing = |need| job.scopes(&self.room).next().map(|_| need);
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.

@@ -1,6 +1,7 @@
 //! What each request publishes, and when it is refused. Readers believe none of these checks, and make
 //! their own in the roster.
 
+mod invitations;
 mod links;
 mod undo;
 
@@ -15,7 +16,7 @@ use crate::backup::{Entry, Fact};
 use crate::crypto::{self, Secret};
 use crate::packet::A_LIST;
 use crate::record::{
-    About, Act, Content, Ids, Invitation, Post, Removal, Role, Sanction, Signed, is_name,
+    About, Act, Change, Content, Ids, Post, Removal, Role, Sanction, Signed, is_name,
 };
 use crate::roster::{Person, Rank};
 use crate::{
@@ -93,7 +94,7 @@ impl<'a, E> Draft<'a, E> {
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
             Task::Verify(it) => Outcome::Done(Done::Sent(it.post.id)),
             Task::Act(Action::Leave) if !is_in => {
-                // Their removal may yet be undone.
+                self.waive_grants();
                 self.presence(false, &Ids::new(), true);
                 Outcome::Left(self.back_up(None))
             }
@@ -162,8 +163,10 @@ impl<'a, E> Draft<'a, E> {
                 self.remove(who, if ban { Sanction::Ban } else { Sanction::Remove }, listed, undo);
                 self.keep_links_closed();
                 if undo {
+                    self.keep_leavers_out(listed);
                     self.restore_settings()?;
                 }
+                self.update_inboxes(who);
             }
             Action::Purge(who) if who == me => _ = self.lists(listed.keys().copied(), Act::Delete),
             Action::Purge(who) => {
@@ -326,70 +329,6 @@ impl<'a, E> Draft<'a, E> {
         Ok(())
     }
 
-    fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
-        // A member gets a grant too, since the one that they hold may yet be voided.
-        let is_new = self.room.role(who).is_none();
-        match self.room.address.kind {
-            _ if self.person(who).is_banned() => return Err(Error::Banned),
-            Kind::Direct => return Err(Error::Role),
-            Kind::Private if is_new || self.rank(Role::Moderator).is_ok() => {
-                self.rank(Role::Moderator)?;
-                if is_new {
-                    self.check_room()?;
-                }
-                self.appoint(who, Role::Member);
-                self.check_effect(who, Role::Member)?;
-            }
-            _ => self.prepare(),
-        }
-        let salt = self.cx.rng.bytes();
-        let invitation = self.invitation(who, salt)?;
-        self.last.push(invitation);
-        Ok(())
-    }
-
-    /// Asks the other person into a direct room that they are not in. Unless it `insists`, it does so once
-    /// after they have left, and again before that request expires.
-    fn request_talk(&mut self, other: AccountId, insists: bool) -> Result<(), Error<E>> {
-        let room = self.room;
-        if room.member(other).is_some_and(|it| it.name.is_some()) {
-            return Ok(());
-        }
-        let farewell = room.presences(other).next().map(|it| it.0.id);
-        let absence = RecordId(crypto::hash("ledgerpost 3 absence", &(other, farewell)));
-        if !insists && room.is_stored_since(absence, self.due) {
-            return Ok(());
-        }
-        // A restart forgets that one was sent, and its repeat must stay declined.
-        let era = u128::from(self.cx.now.wall.0)
-            .checked_div(room.retention(&self.cx.network).as_micros());
-        let usual =
-            crypto::hash("ledgerpost 3 request salt", &(absence, era)).prefix().to_be_bytes();
-        let salt = if insists { self.cx.rng.bytes() } else { usual };
-        let mut request = self.invitation(other, salt)?;
-        request.completes.own.insert(absence);
-        self.last.push(request);
-        Ok(())
-    }
-
-    fn invitation(&mut self, to: AccountId, salt: [u8; 8]) -> Result<Publish, Error<E>> {
-        let (network, from) = (&self.cx.network, self.account);
-        let invitation = Invitation {
-            salt,
-            address: self.room.address,
-            room_name: self.room.about().map_or(&from.name, |it| &it.name).clone(),
-            from_name: from.name.clone(),
-            credential: network
-                .credential
-                .clone()
-                .filter(|_| network.is_invited())
-                .ok_or(Error::Uninvited)?,
-        };
-        let sealed = invitation.seal(&from.key, to, network.node, &mut self.cx.rng);
-        let payload = sealed.filter(|_| to != from.id()).ok_or(Error::Target)?;
-        Ok(Publish::new(Source::Inbox(to), to.inbox(network), payload))
-    }
-
     fn set_role(&mut self, who: AccountId, role: Role, listed: &Listed) -> Result<(), Error<E>> {
         let held = self.room.member(who).ok_or(Error::NoMember)?.role;
         let rank = self.rank(Role::Moderator).ok().filter(|_| role != Role::Link);
@@ -440,7 +379,8 @@ impl<'a, E> Draft<'a, E> {
         let lifting = (!beaten.is_empty() && self.rank(Role::Moderator).is_ok())
             .then(|| self.change(Act::Unban(beaten.iter().take(MAX_VOID).copied().collect())));
         let changes = self.lists(changes.chain(beaten.iter().copied()).chain(lifting), Act::List);
-        let messages = self.lists(messages.keys().copied(), Act::List);
+        let theirs = messages.iter().filter(|(_, author)| **author == who).map(|(id, _)| *id);
+        let messages = self.lists(theirs, Act::List);
         let salt = self.removal_salt(who);
         self.change(Act::Remove(Removal { who, sanction, changes, messages, salt }));
     }
@@ -464,6 +404,16 @@ impl<'a, E> Draft<'a, E> {
         let room = self.room;
         let valid = room.roster.valid.iter().filter_map(|id| room.record(*id));
         valid.filter(move |it| it.author == who).map(|it| it.id)
+    }
+
+    /// Held, ended or void.
+    fn grants_to(&self, who: AccountId) -> impl Iterator<Item = RecordId> + use<'a, E> {
+        let room = self.room;
+        let is_theirs = move |it: &&Signed<Change>| {
+            matches!(it.body.act, Act::Grant { to, .. } if to == who)
+                && room.roster.person(it.author).has_had_grant()
+        };
+        room.records().filter(is_theirs).map(|it| it.id)
     }
 
     /// One record of theirs for each key that counts. Others' messages lie under those.

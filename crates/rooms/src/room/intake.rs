@@ -192,6 +192,8 @@ impl Room {
                     Item::Change(bytes) => Signed::<Change>::trust(bytes.clone(), &room)
                         .is_some_and(|it| match it.body.act {
                             Act::OldKeys { under, .. } => under == key,
+                            // Release 0.3.0 seals these.
+                            Act::Unban(_) => true,
                             _ => !it.is_plain(),
                         }),
                     Item::Credential(..) => true,

@@ -54,7 +54,9 @@ impl Room {
     }
 
     pub(super) fn find_unconfirmed_moves(&self) -> Ids {
-        let moves = |it: &&Signed<Change>| it.is_plain() && !matches!(it.body.act, Act::Key(_));
+        let moves = |it: &&Signed<Change>| {
+            it.is_plain() && !matches!(it.body.act, Act::Key(_) | Act::Unban(_))
+        };
         self.only_read(&self.unconfirmed).filter(moves).map(|it| it.id).collect()
     }
 

@@ -97,9 +97,7 @@ impl Room {
     pub fn member(&self, account: AccountId) -> Option<Member> {
         let person = self.roster.person(account);
         let presence = self.presences(account).map(|it| it.1).find(|it| self.hears(&it.node));
-        let is_back = |it: &Presence| {
-            person.role() >= Some(Role::Moderator) || person.expulsions().is_subset(&it.after)
-        };
+        let is_back = |it: &Presence| person.expulsions().is_subset(&it.after);
         let name = presence.filter(|it| it.is_in && is_back(it)).map(|it| it.name.clone());
         let role = self.role(account).filter(|_| name.is_some() || person.role().is_some())?;
         Some(Member { account, role, name })

@@ -3,6 +3,7 @@
 mod accounts;
 mod bounds;
 mod copies;
+mod inbox;
 mod joining;
 mod keys;
 mod model;

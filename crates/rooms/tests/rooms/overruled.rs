@@ -133,15 +133,65 @@ fn a_failed_ban_that_is_stored_late_undoes_nothing_that_followed_its_retry() {
 }
 
 #[test]
-fn one_who_has_left_a_private_room_after_his_removal_is_only_invited_when_that_is_undone() {
-    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+fn one_who_has_left_a_private_room_after_his_removal_stays_out_when_that_is_undone() {
+    for wait in [SECOND, 3 * RETENTION] {
+        let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+        let room = world.room(Kind::Private, &all);
+        world.act(ada, room, appoint(mal, Role::Moderator));
+        world.say(bob, room, "his");
+        world.act(mal, room, Action::Remove { who: bob.id, ban: true, purge: true, undo: false });
+        let mut former = Modified::of(&world, bob, room);
+        world.act(bob, room, Action::Leave);
+        world.run(wait);
+        world.lose_rooms(ada.node);
+        world.act(ada, room, undo(mal));
+        assert_eq!(world.members(ada, room).len(), 1);
+        assert!(wait > RETENTION || world.texts(ada, room) == ["his"]);
+        let secret = world.say(ada, room, "secret");
+        assert!(!former.can_read(&world).contains(&secret));
+        assert_eq!(world.invitations(bob), []);
+        world.admit(ada, room, bob);
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    }
+}
+
+#[test]
+fn an_undo_brings_back_one_who_had_left_after_an_earlier_removal_and_returned() {
+    for kind in [Kind::Private, Kind::Public] {
+        let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+        let room = world.room(kind, &all);
+        world.at_once(room, [mal, bob].map(|it| (ada, appoint(it, Role::Moderator))));
+        world.act(ada, room, remove(bob));
+        world.act(bob, room, Action::Leave);
+        world.admit(ada, room, bob);
+        world.act(mal, room, remove(bob));
+        world.act(ada, room, undo(mal));
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+    }
+}
+
+#[test]
+fn a_role_does_not_join_one_who_was_removed_and_is_only_invited_again() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Private, &all);
-    world.act(ada, room, appoint(mal, Role::Moderator));
-    world.act(mal, room, remove(bob));
-    world.act(bob, room, Action::Leave);
-    world.act(ada, room, undo(mal));
-    assert_eq!(world.names(ada, room), ["Ada"]);
-    assert_eq!(world.members(ada, room).len(), 2);
+    for action in [remove(bob), Action::Invite(bob.id), appoint(bob, Role::Owner)] {
+        world.act(ada, room, action);
+    }
+    world.run(60 * SECOND);
+    assert_eq!(world.standing(bob, room), Some(Standing::Removed));
+    assert_eq!(world.try_to(ada, room, Action::Leave), Err(Error::LastOwner));
+    world.accept(bob).unwrap();
+    assert_eq!(world.role(bob, room), Some(Role::Owner));
+}
+
+#[test]
+fn one_who_is_banned_from_a_private_room_learns_when_that_is_lifted() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, ban(bob));
+    world.act(ada, room, Action::Unban(bob.id));
+    world.run(SECOND);
+    assert_eq!(world.standing(bob, room), Some(Standing::Removed));
 }
 
 #[test]

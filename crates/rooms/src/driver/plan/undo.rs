@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use super::{Listed, MAX_VOID};
 use crate::driver::draft::Draft;
-use crate::record::{About, Act, Role};
-use crate::{AccountId, Error};
+use crate::record::{About, Act, Ids, Role, Sanction};
+use crate::{AccountId, Error, Room};
 
 impl<E> Draft<'_, E> {
     /// A removal voids only what was done under a lower rank. So it is refused for one who has moderated,
@@ -17,6 +18,39 @@ impl<E> Draft<'_, E> {
                 || !self.person(who).was_above(Role::Link)
                 || changes.all(|it| matches!(&it.body.act, Act::Remove(it) if it.who == who));
         can_void.then_some(()).ok_or(Error::Role)
+    }
+
+    /// The leave of one who is out already. A resignation would be void, and would then end the next grant
+    /// from a node that does not name void ones.
+    pub fn waive_grants(&mut self) {
+        let me = self.account.id();
+        // An invitation stays open.
+        let is_held = |id| self.person(me).held().any(|it| it.id == Some(id));
+        let earlier = self.room.roster.waived.get(&me).into_iter().flatten().copied();
+        let grants: Ids = self.grants_to(me).filter(|id| !is_held(*id)).chain(earlier).collect();
+        if !grants.is_empty() {
+            self.note(Act::Waiver(grants.into_iter().take(MAX_VOID).collect()));
+        }
+    }
+
+    /// Removes those to whom the last record would give back only grants that they have waived. All that
+    /// they did stands. That goes before it.
+    pub fn keep_leavers_out(&mut self, messages: &Listed) {
+        let (room, after) = (self.room, self.roster_after());
+        let own = self.person(self.account.id()).grant().map(|it| it.rank);
+        let last = self.records.pop();
+        for (who, waived) in room.leavers() {
+            let person = after.person(who);
+            if person.grant().is_some_and(|it| Some(it.rank) < own)
+                && person.held().all(|it| it.id.is_some_and(|id| waived.contains(&id)))
+            {
+                let valid = after.valid.iter().filter_map(|id| room.record(*id));
+                let changes = valid.filter(|it| it.author == who).map(|it| it.id);
+                let changes = Vec::from_iter(changes.chain(self.keys_of(who)));
+                self.sanction(who, Sanction::Remove, changes.into_iter(), messages);
+            }
+        }
+        self.records.extend(last);
     }
 
     /// Each description repeats the fields that it leaves alone, even those of one that the last record
@@ -49,6 +83,14 @@ impl<E> Draft<'_, E> {
             self.records.extend(removal);
         }
         Ok(())
+    }
+}
+
+impl Room {
+    /// Those who have left after their removal and are not back, with the grants that they have waived.
+    pub(crate) fn leavers(&self) -> impl Iterator<Item = (AccountId, &Ids)> {
+        let all = self.roster.waived.iter().map(|(who, grants)| (*who, grants));
+        all.filter(|(who, _)| self.member(*who).is_none())
     }
 }
 

@@ -1,0 +1,167 @@
+//! The invitations that an account has had.
+
+use std::collections::BTreeMap;
+
+use base::{NodeId, Stamp, Topic};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{self, Rng};
+use crate::record::{Body, Change, Invitation, Role, Signed, Withdrawal};
+use crate::roster::Roster;
+use crate::{Account, AccountId, Address, Kind, Mark, Network, RecordId};
+
+/// Past this many, the [least needed](Account::shed_invitation) goes.
+pub(crate) const MAX_INVITATIONS: usize = 200;
+/// So many more answered ones are known by their ids, which keeps them answered if the inbox is read again.
+const MAX_ANSWERED: usize = 1000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invited {
+    pub from: AccountId,
+    pub origin: NodeId,
+    pub sent_at: Stamp,
+    pub(crate) is_answered: bool,
+    /// As it was signed, since an [`Invitation`] may grow. Empty once it is answered and shed.
+    bytes: Bytes,
+}
+
+impl Invited {
+    pub(crate) fn is_whole(&self) -> bool {
+        !self.bytes.is_empty()
+    }
+}
+
+impl Account {
+    /// The invitations that await an answer, whether or not they are shown.
+    pub fn unanswered(&self) -> impl Iterator<Item = RecordId> {
+        self.inbox.iter().filter(|(_, it)| !it.is_answered).map(|(id, _)| *id)
+    }
+
+    /// Those that await an answer, from people who are not ignored, on nodes that are not revoked.
+    pub(crate) fn invitations(
+        &self,
+        network: &Network,
+    ) -> impl Iterator<Item = (Signed<Invitation>, &Invited)> {
+        let open =
+            self.inbox.values().filter(|it| !it.is_answered && !self.ignored.contains(&it.from));
+        open.filter_map(|it| Some((Signed::trust(it.bytes.clone(), &(self.id(), it.origin))?, it)))
+            .filter(|(it, _): &(Signed<Invitation>, _)| {
+                !network.directory.is_revoked(&it.body.credential)
+            })
+    }
+
+    /// Takes in a message of its inbox. Returns whether that has changed anything.
+    pub(crate) fn receive(&mut self, network: &Network, message: &base::Message) -> bool {
+        let (origin, sent_at) = (message.origin, message.key.sent_at);
+        let is_sound = |it: &Signed<Invitation>| {
+            let Invitation { address, credential, .. } = &it.body;
+            !self.inbox.contains_key(&it.id)
+                && network.is_genuine(&origin, credential)
+                && !network.directory.is_revoked(credential)
+                && (address.kind != Kind::Direct
+                    || Address::direct(&self.key, it.author) == Some(*address))
+        };
+        let Some(Signed { id, author: from, bytes, .. }) = self.open(message).filter(is_sound)
+        else {
+            return self.open(message).is_some_and(|it| self.withdraw(it));
+        };
+        self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
+        if self.inbox.values().filter(|it| it.is_whole()).count() > MAX_INVITATIONS {
+            self.shed_invitation(sent_at - 2 * network.retention, id);
+        }
+        self.inbox.contains_key(&id)
+    }
+
+    fn open<T: Body<Context = (AccountId, NodeId)>>(
+        &self,
+        it: &base::Message,
+    ) -> Option<Signed<T>> {
+        let opened = crypto::open_as(&self.key, T::PURPOSE, &it.payload)?;
+        Signed::verify(opened.into(), &(self.id(), it.origin))
+    }
+
+    /// Returns whether it has closed any.
+    fn withdraw(&mut self, Signed { author, body, .. }: Signed<Withdrawal>) -> bool {
+        let Withdrawal { address, grants, chain } = body;
+        let is_meant =
+            |it: Invitation| it.address == address && grants.iter().any(|id| it.comes_with(*id));
+        let has_moderated = || {
+            let chain =
+                chain.into_iter().filter_map(|it| Signed::<Change>::verify(it, &address.id()));
+            Roster::of(&address, Vec::from_iter(chain).iter()).person(author).was_above(Role::Link)
+        };
+        let meant = self.unanswered().filter(|id| self.invitation(*id).is_some_and(is_meant));
+        let meant = Vec::from_iter(meant);
+        if meant.is_empty() || !has_moderated() {
+            return false;
+        }
+        meant
+            .into_iter()
+            .for_each(|id| _ = self.inbox.entry(id).and_modify(|it| it.is_answered = true));
+        true
+    }
+
+    /// Drops one that is `stale`, ignored or answered, if there is one. Of those that are alike in that, it is the
+    /// oldest of the person who has sent most, on the node that has. Somebody's only one makes way for nobody
+    /// else's, which waits in the network until there is room.
+    fn shed_invitation(&mut self, stale: Stamp, new: RecordId) {
+        let whole = self.inbox.iter().filter(|(_, it)| it.is_whole());
+        let mut sent = BTreeMap::<_, usize>::new();
+        let senders = |it: &Invited| [(it.origin, None), (it.origin, Some(it.from))];
+        whole.clone().flat_map(|it| senders(it.1)).for_each(|it| *sent.entry(it).or_default() += 1);
+        let worst = whole.max_by_key(|(id, it)| {
+            let is_spent = (it.sent_at <= stale, self.ignored.contains(&it.from), it.is_answered);
+            let counts @ [_, own] = senders(it).map(|sender| sent[&sender]);
+            (is_spent, counts, own == 1 && **id == new, !it.sent_at.0)
+        });
+        let id = *worst.expect("it is full").0;
+        let answered = self.inbox.remove(&id).filter(|it| it.is_answered);
+        self.inbox.extend(answered.map(|it| (id, Invited { bytes: Bytes::new(), ..it })));
+        if self.inbox.len() > MAX_INVITATIONS + MAX_ANSWERED {
+            let shed = self.inbox.iter().filter(|(_, it)| !it.is_whole());
+            let oldest = *shed.min_by_key(|(_, it)| it.sent_at).expect("most are shed").0;
+            self.inbox.remove(&oldest);
+        }
+    }
+
+    /// The room of an invitation, though that may have been answered.
+    pub(crate) fn invited_to(&self, invitation: RecordId) -> Option<Address> {
+        self.invitation(invitation).map(|it| it.address)
+    }
+
+    fn invitation(&self, id: RecordId) -> Option<Invitation> {
+        let Invited { bytes, origin, .. } = self.inbox.get(&id)?;
+        Some(Signed::trust(bytes.clone(), &(self.id(), *origin))?.body)
+    }
+
+    /// How many halves of the inbox await an answer, rounded up. Zero if it has never been full.
+    pub(crate) fn crowding(&self) -> usize {
+        let open =
+            self.inbox.values().filter(|it| !it.is_answered && !self.ignored.contains(&it.from));
+        if self.inbox.len() < MAX_INVITATIONS {
+            0
+        } else {
+            open.count().div_ceil(MAX_INVITATIONS / 2)
+        }
+    }
+}
+
+impl AccountId {
+    /// Anybody who knows the id can write here, and only the account can open what they wrote.
+    pub fn inbox(&self, network: &Network) -> Topic {
+        network.topic(&("inbox", self))
+    }
+}
+
+impl Invitation {
+    pub(crate) fn salt(grant: Option<RecordId>, rng: &mut Rng) -> [u8; 8] {
+        let mut salt = rng.bytes();
+        grant.into_iter().for_each(|id| salt[..4].copy_from_slice(&Mark::tag(id)));
+        salt
+    }
+
+    pub(crate) fn comes_with(&self, grant: RecordId) -> bool {
+        self.salt.starts_with(&Mark::tag(grant))
+    }
+}

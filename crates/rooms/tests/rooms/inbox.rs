@@ -1,0 +1,73 @@
+//! An inbox lists the invitations that admit, and loses none.
+
+use rooms::crypto::{self, Rng};
+use rooms::record::{Act, Body, Role, Signed, Withdrawal};
+use rooms::*;
+
+use crate::modified::Modified;
+use crate::world::*;
+
+#[test]
+fn a_withdrawn_invitation_is_not_listed_until_that_is_undone() {
+    let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(ada, room, Action::Invite(bob.id));
+    world.act(mal, room, remove(bob));
+    world.run(SECOND);
+    assert_eq!(world.invitations(bob), []);
+    world.act(ada, room, undo(mal));
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn a_ban_brings_up_no_invitation_that_came_while_one_was_in_the_room() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    [ada, cy].into_iter().for_each(|who| _ = world.act(who, room, Action::Invite(bob.id)));
+    world.act(ada, room, ban(bob));
+    world.run(SECOND);
+    assert_eq!(world.invitations(bob), []);
+}
+
+#[test]
+fn a_plain_member_withdraws_no_invitation() {
+    let (mut world, [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    world.act(ada, room, Action::Invite(bob.id));
+    let Modified { keys, address, records, .. } = Modified::of(&world, mal, room);
+    let grants = records.into_iter().filter(|it| matches!(it.body.act, Act::Grant { .. }));
+    let (grants, chain) = grants.map(|it| (it.id, it.bytes)).unzip();
+    let context = (bob.id, world.nodes[mal.node].driver.network().node);
+    let signed = Signed::sign(&keys[0], &context, Withdrawal { address, grants, chain });
+    let payload =
+        crypto::seal_to(bob.id, Withdrawal::PURPOSE, &signed.bytes, &mut Rng::new([1; 32]));
+    world.inject(mal.node, &bob.id.inbox(world.network()), payload.unwrap(), SECOND);
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn many_accounts_of_one_node_cost_none_of_its_other_invitations() {
+    let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+    let crowd = Vec::from_iter((0..250).map(|_| world.add_account(ada.node, "Eve")));
+    let mut senders = Vec::from_iter([ada].iter().chain(&crowd).map(|who| {
+        world.enter(*who, Request::Direct(bob.id));
+        who.id
+    }));
+    world.run(SECOND);
+    let first = |world: &World| {
+        world.nodes[bob.node].driver.invitations(bob.id).next().map(|(it, _)| (it.id, it.author))
+    };
+    assert_eq!((world.invitations(bob).len(), first(&world).unwrap().1), (200, ada.id));
+    let mut declined = Vec::new();
+    while let Some((id, from)) = first(&world) {
+        declined.push(from);
+        world.nodes[bob.node].driver.decline(bob.id, id).unwrap();
+        if declined.len() % 50 == 0 {
+            world.run(3 * SECOND);
+        }
+    }
+    [&mut senders, &mut declined].into_iter().for_each(|it| it.sort());
+    assert_eq!(declined, senders, "each is listed once");
+    world.import(bob);
+}
