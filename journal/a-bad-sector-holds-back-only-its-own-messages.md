@@ -17,7 +17,7 @@
 
 **Cost.** Up to 1,024 failed fetches in a merge, after which a source is dropped as before.
 
-**What is left.** The emptied stores still wait for the unreadable message, so the group refuses until the sector reads or its operators run `give-up`. The case `bad_sector_stops_refill` stays open for that.
+**What is left.** The emptied stores still wait for the unreadable message, so the group refuses until the sector reads or its operators run `give-up`. [A later fix](a-loss-is-inherited-and-ends-with-one-copy.md) narrows that to the reads of one topic.
 
 **A wrong guess.** That case passed at first, but so it did without the fix: small fetches read the page cache by a raw system call, which goes round the preloaded fault. On tmpfs they cannot.
 

@@ -19,7 +19,7 @@ That ends when its files are whole again, when what it lost would have expired, 
 
 **Cost.** Such a store refuses partial pages and streams too, in all its spans, even if the three lost different messages. An answer that counts only for partial pages needs a new field, which 0.3.0 would ignore.
 
-**What is left.** Three keepers on empty or old disks have no damage to count, and still serve what they have. Stores that replace bereft ones inherit no doubt (`stores_that_are_refilled_from_such_a_keeper…`, expected to fail).
+**What is left.** Three keepers on empty or old disks have no damage to count, and still serve what they have. Stores that replaced bereft ones inherited no doubt, until [a later fix](a-loss-is-inherited-and-ends-with-one-copy.md).
 
 **Slow machines,** with this and the other fixes for disks, on a host whose cores had other work. A first run saturated them, at 99% busy, and acknowledged 94.2% with 131 packets a publish.
 Back to back, 0.3.0 then had 100% with 114, and this 100% with 105.

@@ -5,7 +5,7 @@ mod room;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Set, Span, Stamp};
+use base::{GROUP, Instant, Map, NodeId, Set, Span};
 use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
@@ -16,9 +16,10 @@ use crate::away::{MATTERS_FOR, Whose};
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::heirs;
+use crate::losers::{Losers, Unread};
 use crate::memory::{Disk, MAX_HISTORY, Memory};
 use crate::merge::{Memo, Merge, Source};
-use crate::note::{Integrity, MAX_LIVES, Question, Reply, Role, Standing, Status, Stay};
+use crate::note::{MAX_LIVES, Question, Reply, Role, Standing, Status, Stay};
 use crate::quorum::{Quorum, has_lost_data};
 
 /// How long a merge waits for keepers that it could do without. With three fellows that agree, a
@@ -166,12 +167,28 @@ impl CatchUp {
         all.into_iter().filter(|id| !is_merged(id) && !cx.directory.has_handed_over(id)).collect()
     }
 
-    /// How many sources have lost messages. An empty disk that was never seen in use has lost none.
-    pub fn losers(&self, cx: &Context) -> usize {
-        let was_used =
-            |id: &NodeId| cx.fellows.seen.get(id).is_some_and(|it| it.earlier > Some(Stamp(0)));
-        let lossy = self.standings().filter(|it| it.1.integrity == Integrity::Lossy);
-        lossy.filter(|(id, it)| it.settled > Generation::default() || was_used(id)).count()
+    /// Those that are left after a merge from all that we have a standing of.
+    fn losers(&self, cx: &Context, memory: &Memory, unread: &[Unread]) -> Losers {
+        let sources: Vec<_> = self.standings().collect();
+        Losers::after_merge(cx, memory, has_lost_data(cx, memory), &sources, unread)
+    }
+
+    /// Forgets the sources that were not `merged`, and returns the losers. A keeper that gave all but
+    /// some `unread` records stays, if we are going to refuse their topics anyway.
+    fn keep_merged(
+        &mut self,
+        cx: &Context,
+        memory: &Memory,
+        merged: &[NodeId],
+        mut unread: Vec<Unread>,
+    ) -> Losers {
+        unread.retain(|it| memory.keepers.contains(&it.0));
+        self.probes.retain(|id, _| merged.contains(id) || unread.iter().any(|it| it.0 == *id));
+        let losers = self.losers(cx, memory, &unread);
+        match unread.iter().all(|it| losers.affect(it.1)) {
+            true => losers,
+            false => self.keep_merged(cx, memory, merged, Vec::new()),
+        }
     }
 
     /// Takes them from the sources that we know ourselves to keep the span, or to have kept it.
@@ -301,7 +318,7 @@ impl CatchUp {
     }
 
     /// Returns whether we are now ready.
-    pub fn advance(&mut self, cx: &mut Context, memory: &Memory) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory) -> bool {
         let slow = self.laggard(cx, memory).map_or_else(|| self.overdue(cx, memory), |it| vec![it]);
         let needless: Vec<_> = self.needless(cx, memory).chain(slow).collect();
         if let Some((merge, _)) = &mut self.merge {
@@ -504,14 +521,17 @@ impl CatchUp {
     }
 
     /// Ends the merge, and returns whether it has made us ready.
-    fn conclude(&mut self, cx: &mut Context, memory: &Memory) -> bool {
+    fn conclude(&mut self, cx: &mut Context, memory: &mut Memory) -> bool {
         let Some((merge, started)) = self.merge.take() else { return false };
         let now = cx.now.instant;
         let in_time = started >= cx.hold_until;
         self.next_merge = if in_time { now + RETRY } else { cx.hold_until };
         let aim = std::mem::replace(&mut self.aim, Aim::All);
+        let unread = merge.unread();
         let result = merge.finish(cx, &mut self.memos[aim as usize]);
-        result.iter().for_each(|merged| self.probes.retain(|id, _| merged.contains(id)));
+        let result = result.map(|merged| self.keep_merged(cx, memory, &merged, unread));
+        // Even a merge that does not make us ready may let us answer reads.
+        result.iter().for_each(|losers| memory.losers.extend(losers));
         match result {
             Ok(_) if aim == Aim::Acknowledged && !self.is_unharmed(cx, memory) => false,
             Ok(_) if aim == Aim::WholeReads => {
@@ -520,7 +540,7 @@ impl CatchUp {
                 }
                 false
             }
-            Ok(_) => {
+            Ok(losers) => {
                 (self.progress_at, self.trouble) = (now, None);
                 if self.room == Room::Lacking {
                     self.room = Room::Untried;
@@ -530,6 +550,9 @@ impl CatchUp {
                     .map(|access| in_time && quorum.awaited(access).is_none());
                 if readable && !ready && !std::mem::replace(&mut self.readable, true) {
                     cx.port.actions.push_back(Action::Changed);
+                }
+                if ready {
+                    memory.losers = losers;
                 }
                 ready
             }

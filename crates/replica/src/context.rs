@@ -58,8 +58,6 @@ pub(crate) struct Context {
     pub caught_up: bool,
     /// Our log has lost messages, and no catch-up has made that good.
     pub is_unmended: bool,
-    /// One has ended all the same, beside two fellows that had lost some too. So they may be gone.
-    pub is_bereft: bool,
     /// See [`store::Condition::unreadable`].
     pub has_unreadable: bool,
     /// We have the clock that the keepers share.
@@ -195,6 +193,7 @@ impl Context {
     /// lacks none. It makes a disk whole only in a span where we can have taken no writes.
     pub fn integrity(&self, memory: &Memory) -> Integrity {
         match memory.disk {
+            _ if memory.losers.has(&self.me) => Integrity::Lossy,
             Disk::Sound => Integrity::Whole,
             Disk::Damaged => Integrity::Lossy,
             Disk::Unused(mark) if self.is_attested(memory, mark) => Integrity::Whole,

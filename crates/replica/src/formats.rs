@@ -6,8 +6,11 @@ use serde::Deserialize;
 
 use crate::arrivals::Watermark;
 use crate::generation::Generation;
+use crate::losers::Losers;
 use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage, forget_oldest_heirs};
 
+/// Only a store that is bereft writes this one, in which the [`Losers`] of each memory come first.
+const WITH_LOSERS: u8 = 6;
 const FORMAT: u8 = 5;
 /// The same layout, but a store that came from the third has not noted that it may lack heirs.
 const FOURTH_FORMAT: u8 = 4;
@@ -60,6 +63,7 @@ impl Unnumbered {
             forebears: <_>::default(),
             whole: <_>::default(),
             resuming: false,
+            losers: <_>::default(),
         }
     }
 }
@@ -79,7 +83,12 @@ impl Memory {
 
 impl Saved {
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(FORMAT, self, &self.roll.absent.here))
+        let body = (self, &self.roll.absent.here);
+        let losers: Vec<_> = self.memories.iter().map(|it| &it.losers).collect();
+        match losers.iter().all(|it| it.is_empty()) {
+            true => codec::encode(&(FORMAT, body)),
+            false => codec::encode(&(WITH_LOSERS, losers, body)),
+        }
     }
 
     /// `directory` is the one that was saved beside it. `None` for bytes of an unknown format: the
@@ -87,6 +96,7 @@ impl Saved {
     pub fn decode(bytes: &[u8], directory: &Directory) -> Option<Self> {
         let (&format, body) = bytes.split_first()?;
         let roll = match format {
+            WITH_LOSERS => return Self::decode_with_losers(body),
             FORMAT => return Self::decode_fourth(body),
             FOURTH_FORMAT => return Self::decode_fourth(body).map(Self::doubt_heirs),
             THIRD_FORMAT => return Self::decode_third(body).map(Self::doubt_heirs),
@@ -117,6 +127,13 @@ impl Saved {
         self.heirs.insert(0, Heirs::forgotten(self.generation.into()));
         forget_oldest_heirs(&mut self.heirs);
         self
+    }
+
+    fn decode_with_losers(body: &[u8]) -> Option<Self> {
+        let (losers, rest) = codec::decode_prefix::<Vec<Losers>>(body).ok()?;
+        let mut saved = Self::decode_fourth(rest)?;
+        saved.memories.iter_mut().zip(losers).for_each(|(memory, losers)| memory.losers = losers);
+        Some(saved)
     }
 
     fn decode_fourth(body: &[u8]) -> Option<Self> {

@@ -27,6 +27,8 @@ mod generation;
 mod heart;
 mod heirs;
 mod lives;
+mod losers;
+mod losses;
 mod memory;
 mod merge;
 mod note;

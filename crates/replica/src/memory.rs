@@ -12,6 +12,7 @@ use crate::clock::Anchor;
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Life, Unsealed};
+use crate::losers::Losers;
 use crate::whole::Whole;
 
 /// Groups that a span may pass through while a store is never ready in it.
@@ -122,6 +123,9 @@ pub(crate) struct Memory {
     /// The disk was sound when our last life ended, and is as that life left it.
     #[serde(skip)]
     pub resuming: bool,
+    /// Empty unless we are [bereft](crate::losses) here. It is saved apart from the rest.
+    #[serde(skip)]
+    pub losers: Losers,
 }
 
 /// What a store brings to the groups of a new directory.
@@ -199,7 +203,9 @@ impl Memory {
             whole: same.map(|same| same.whole).or(whole).unwrap_or_default(),
             resuming: old().any(|old| old.resuming)
                 && old().all(|old| old.resuming || old.disk == Disk::Sound),
+            losers: Losers::default(),
         };
+        old().for_each(|old| memory.losers.extend(&old.losers));
         history.into_iter().filter(|it| it.span.overlaps(&span)).for_each(|it| memory.recall(it));
         memory
     }

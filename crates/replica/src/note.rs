@@ -18,6 +18,7 @@ use crate::clock::{Basis, Reading};
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Floors, Known};
+use crate::losers::Losers;
 use crate::memory::{Epoch, Past};
 
 /// These limits keep a note under 300 KB.
@@ -341,6 +342,9 @@ pub(crate) struct Standing {
     pub cleared: Vec<(Span, Absence)>,
     #[serde(default)]
     pub away: away::Told,
+    /// `None` from release 0.3.0, and from a store that has forgotten the span.
+    #[serde(default)]
+    pub losers: Option<Losers>,
 }
 
 impl Standing {

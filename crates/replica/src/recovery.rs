@@ -13,6 +13,8 @@ pub(crate) struct Recovery {
     pub can_vouch: bool,
     pub mended: Damage,
     pub fork: Fork,
+    /// A query has met damage, which the log's condition may not show yet.
+    pub is_damage_fresh: bool,
 }
 
 impl Recovery {
@@ -33,6 +35,7 @@ impl Recovery {
             can_vouch: saved.is_some_and(|saved| saved.can_vouch),
             mended,
             fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
+            is_damage_fresh: false,
         }
     }
 
@@ -61,13 +64,14 @@ impl Recovery {
 
     /// See [`Context::is_unmended`].
     pub fn is_unmended(&self, condition: &Condition) -> bool {
-        condition.last_lost > Stamp(0) && Damage::of(condition) != self.mended
+        self.is_damage_fresh
+            || (condition.last_lost > Stamp(0) && Damage::of(condition) != self.mended)
     }
 
-    /// Every span that we keep is ready.
-    pub fn complete(&mut self, cx: &Context, condition: &Condition) {
+    /// Every span that we keep is ready. While one `awaits_files`, the damage is not made good.
+    pub fn complete(&mut self, condition: &Condition, awaits_files: bool) {
         (self.outset.lossy, self.can_vouch, self.fork.open) = (false, true, false);
-        if !cx.is_bereft {
+        if !awaits_files {
             self.mended = Damage::of(condition);
         }
     }

@@ -28,12 +28,9 @@ pub(crate) fn of(cx: &Context, shares: &[Share]) -> Report {
         Some(store) if store.live && cx.directory.len() < COPIES => {
             Some(format!("the network has fewer than {COPIES} stores"))
         }
-        Some(_) if cx.is_bereft => Some(format!(
-            "refusing reads, since this store's log is damaged and two fellows have lost messages too. \
-             Put its files back, or accept that history may have holes with `ledgerpost give-up {}`",
-            cx.me
-        )),
-        Some(_) => catching_up.or_else(|| kept().find_map(|share| unrecorded(cx, share))),
+        Some(_) => catching_up
+            .or_else(|| kept().find_map(|share| bereft(cx, share)))
+            .or_else(|| kept().find_map(|share| unrecorded(cx, share))),
     };
     let excused = |id: &NodeId| {
         let spans =
@@ -84,6 +81,18 @@ pub(crate) fn undrained(cx: &Context, shares: &[Share]) -> Option<String> {
                 unfit.concat()
             )
         })
+    })
+}
+
+/// Why we refuse reads, if messages may be [gone](crate::losses).
+fn bereft(cx: &Context, share: &Share) -> Option<String> {
+    let stores = share.memory.losers.stores();
+    (!stores.is_empty()).then(|| {
+        format!(
+            "refusing reads, since the stores {stores:?} have all lost messages or cannot read them. \
+             Put their files back, or accept that history may have holes with `ledgerpost give-up {}`",
+            cx.me
+        )
     })
 }
 

@@ -11,9 +11,11 @@ use crate::errand::Errands;
 use crate::excuse::{self, Fences};
 use crate::generation::Generation;
 use crate::heirs;
+use crate::losers::Losers;
+use crate::losses::Recheck;
 use crate::memory::{Disk, Epoch, Heritage, Memory};
 use crate::merge::{Memo, Merge};
-use crate::note::{Health, Integrity, MAX_LIVES, Role, Standing, Status, Stay};
+use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
 use crate::repair::{Repair, must_stay};
 
@@ -24,6 +26,7 @@ pub(crate) struct Share {
     /// Idle unless we are ready.
     pub relief: Relief,
     errands: Errands,
+    pub recheck: Recheck,
     pub fences: Fences,
 }
 
@@ -102,8 +105,8 @@ pub(crate) fn role_in(
 
 impl Share {
     pub fn new(memory: Memory, state: State) -> Self {
-        let (relief, errands, fences) = Default::default();
-        Self { memory, state, relief, errands, fences }
+        let (relief, errands, recheck, fences) = Default::default();
+        Self { memory, state, relief, errands, recheck, fences }
     }
 
     pub fn is_in(&self, epoch: &Epoch) -> bool {
@@ -124,7 +127,7 @@ impl Share {
             State::Ready(repair) => repair.merge(),
             State::Dormant | State::Former => None,
         };
-        own.into_iter().chain(self.relief.merge()).chain(self.errands.merge())
+        [own, self.relief.merge(), self.errands.merge(), self.recheck.merge()].into_iter().flatten()
     }
 
     /// See [`News::relieved`](crate::note::News::relieved).
@@ -182,7 +185,7 @@ impl Share {
             own: cx.lives.own(),
             lives: members.into_iter().map(|id| (id, cx.lives.of(&id))).take(MAX_LIVES).collect(),
             cleared: cleared.filter(|it| it.0.overlaps(&self.memory.epoch.span)).copied().collect(),
-            integrity: if cx.is_bereft { Integrity::Lossy } else { cx.integrity(&self.memory) },
+            integrity: cx.integrity(&self.memory),
             entered: self.memory.entered,
             generation: self.memory.generation,
             settled: self.memory.settled,
@@ -191,6 +194,7 @@ impl Share {
             forebears: self.memory.forebears.clone(),
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
             away: away.into_iter().take(MAX_TOLD).collect(),
+            losers: Some(Losers::known(cx, &self.memory)),
         }
     }
 
@@ -250,6 +254,7 @@ impl Share {
 
     pub fn link_down(&mut self, now: Instant, peer: &NodeId) {
         self.merges().for_each(|merge| merge.lose(peer));
+        self.recheck.link_down(peer);
         match &mut self.state {
             State::CatchingUp(catch_up) => catch_up.link_down(peer),
             State::Ready(repair) if self.memory.keepers.contains(peer) => repair.compare_soon(now),
@@ -259,13 +264,13 @@ impl Share {
 
     pub fn damaged(&mut self, cx: &Context) {
         (self.memory.disk, self.relief) = (Disk::Damaged, Relief::default());
-        (self.errands, self.fences) = Default::default();
+        (self.errands, self.recheck, self.fences) = Default::default();
         if self.is_kept() {
             self.state = State::CatchingUp(CatchUp::new(cx.now.instant, &self.memory));
         }
     }
 
-    /// Returns whether the share has become ready.
+    /// Returns whether the share has become ready, or knows of fewer losers.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         let was_ready = self.is_ready();
         if let State::CatchingUp(catch_up) = &self.state
@@ -278,10 +283,9 @@ impl Share {
             self.carry_on(cx.now.instant);
         }
         if let State::CatchingUp(catch_up) = &mut self.state {
-            if !catch_up.advance(cx, &self.memory) {
+            if !catch_up.advance(cx, &mut self.memory) {
                 return false;
             }
-            cx.is_bereft |= cx.is_unmended && catch_up.losers(cx) + 1 >= COPIES;
             catch_up.note_disks_away(cx, &self.memory);
             catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
@@ -308,7 +312,7 @@ impl Share {
             self.memory.brings = false;
             cx.saves.request();
         }
-        !was_ready
+        self.recheck.advance(cx, &mut self.memory) || !was_ready
     }
 
     /// Whether each fellow that is ready has merged from us. The others will as they catch up.

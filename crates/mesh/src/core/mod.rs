@@ -199,7 +199,7 @@ impl Core {
             out: Vec::new(),
         };
         core.overlay(Overlay::on_directory);
-        core.twin.handle_directory(now.instant, core.gossip.directory());
+        core.twin.handle_start(now.instant, core.gossip.directory());
         core
     }
 

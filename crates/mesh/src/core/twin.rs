@@ -9,8 +9,8 @@ impl Core {
         match action {
             Action::Output(output) => self.out.push(*output),
             Action::DialFailed(address) => self.overlay.on_dial_failed(self.now.instant, address),
+            Action::StandBy => self.overlay(|overlay, cx| overlay.stand_by(cx)),
             Action::Yield => {
-                self.overlay(|overlay, cx| overlay.stand_by(cx));
                 self.keeper.iter_mut().for_each(|keeper| keeper.replica_mut().displaced(self.now));
             }
         }

@@ -31,7 +31,9 @@ pub enum Action {
     Output(Box<Output>),
     /// Another part's dial will bring no link.
     DialFailed(SocketAddr),
-    /// The other has been serving in our place, or will. Drop every link.
+    /// Drop every link.
+    StandBy,
+    /// The other has been serving in our place, or will.
     Yield,
 }
 
@@ -152,12 +154,27 @@ impl Twin {
         self.listed_at.inspect(|address| self.suspect(now, *address));
     }
 
+    /// Takes the directory that the process starts with. Another address in it is no news to our disk,
+    /// and most likely our own from before a move. So we only check that nobody answers there.
+    pub fn handle_start(&mut self, now: Instant, directory: &Directory) {
+        self.follow_listing(now, directory);
+    }
+
     pub fn handle_directory(&mut self, now: Instant, directory: &Directory) {
+        if self.follow_listing(now, directory) {
+            self.actions.push_back(Action::Yield);
+        }
+    }
+
+    /// Returns whether we now stand by for an address that it lists.
+    fn follow_listing(&mut self, now: Instant, directory: &Directory) -> bool {
         let listed = directory.live_store(&self.id).filter(|_| self.stores);
         let before = std::mem::replace(&mut self.listed_at, listed.map(|it| it.address));
         let moved = self.address.is_some()
             && ![before, self.address, self.former].contains(&self.listed_at);
-        let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else { return };
+        let Some(address) = self.listed_at.filter(|_| moved && !self.stands_by()) else {
+            return false;
+        };
         // The first time, the store may just have moved. So it may until it has listed itself, since
         // an old disk learns of its later moves one by one.
         let taken = self.displaced.checked_sub(1).filter(|_| before == self.address);
@@ -167,8 +184,9 @@ impl Twin {
         }
         self.displaced += u32::from(self.displaced == 0 || taken.is_some());
         self.rival = Some((address, wait.map(|it| now + it)));
-        self.actions.push_back(Action::Yield);
+        self.actions.push_back(Action::StandBy);
         self.suspect(now, address);
+        true
     }
 
     pub fn poll(&mut self) -> Option<Action> {
@@ -246,6 +264,9 @@ impl Twin {
             tracing::error!(%address, "another process is running with this store's key; {who}");
         }
         if yields && !self.stands_by() {
+            self.actions.push_back(Action::StandBy);
+        }
+        if yields && !self.has_met_rival() {
             self.actions.push_back(Action::Yield);
         }
         self.rival = yields.then_some((address, Some(now + REMEMBERED)));

@@ -28,6 +28,7 @@ use store::{Answer, Bucket, Entry, Query, StoreError};
 use crate::api::Occasion;
 use crate::arrivals::Shown;
 use crate::context::Context;
+use crate::losers::Unread;
 use crate::memory::Epoch;
 use crate::note::{Aged, MAX_BUCKETS, MAX_ENTRIES, MAX_FETCH, MAX_RANGES, Question, Reply};
 use crate::port::{Need, weigh};
@@ -71,8 +72,10 @@ pub(crate) struct Merge {
     active_at: Vec<Instant>,
     /// The sources that have been too busy for every fetch since some time.
     busy: Map<usize, Instant>,
-    /// The source of each failed fetch of last copies. It is dropped once it has given all that it can.
-    failed: Vec<usize>,
+    /// The fetches of last copies that have failed.
+    failed: usize,
+    /// The sources that have failed to read a last copy, each with its topic's position.
+    unread: BTreeSet<(usize, u64)>,
     delays: Delays,
     alive: Sources,
     claims: Claims,
@@ -161,7 +164,8 @@ impl Merge {
             active_at: vec![cx.now.instant; sources.len()],
             sources,
             busy: Map::default(),
-            failed: Vec::new(),
+            failed: 0,
+            unread: BTreeSet::new(),
             delays: Delays::default(),
             alive,
             claims: Claims::default(),
@@ -199,9 +203,20 @@ impl Merge {
         Self { checks_dates: true, ..self }
     }
 
+    /// Has it drop the source `id` unless that still shows this count of `losses`.
+    pub fn with_losses(mut self, id: &NodeId, losses: u64) -> Self {
+        self.sources.iter_mut().filter(|it| it.id == *id).for_each(|it| it.losses = Some(losses));
+        self
+    }
+
+    /// What keeps sources that have given all the rest from counting as merged.
+    pub fn unread(&self) -> Vec<Unread> {
+        let left = self.unread.iter().filter(|it| self.alive.contains(it.0));
+        left.map(|&(at, position)| (self.sources[at].id, position)).collect()
+    }
+
     pub fn is_over(&self) -> bool {
-        self.error.is_some()
-            || (self.is_idle() && self.failed.is_empty() && self.last_step.is_none())
+        self.error.is_some() || (self.is_idle() && self.last_step.is_none())
     }
 
     fn is_idle(&self) -> bool {
@@ -217,7 +232,8 @@ impl Merge {
         if let Some(error) = self.error {
             return Err(error);
         }
-        let merged = self.alive.but(self.claims.unpaid.or(self.claims.bystanders));
+        let unread: Sources = self.unread.iter().map(|it| it.0).collect();
+        let merged = self.alive.but(unread).but(self.claims.unpaid.or(self.claims.bystanders));
         let merged: Vec<_> = merged.iter().map(|at| self.sources[at].id).collect();
         if self.left.is_empty() {
             memo.absorb(std::mem::take(&mut self.learned), &merged);
@@ -265,8 +281,8 @@ impl Merge {
         let is_unread = reply == Reply::Failed
             && !self.claims.by.contains(at)
             && matches!(running.step, Step::Fetch { from, .. } if from.and(self.alive).len() == 1);
-        if same_disk && is_unread && self.failed.len() < MAX_FAILED {
-            self.failed.push(at);
+        if same_disk && is_unread && self.failed < MAX_FAILED {
+            self.failed += 1;
         } else if !same_disk || !is_fitting(&running.step, &self.epoch, &reply) {
             return self.drop_source(at);
         }
@@ -327,10 +343,6 @@ impl Merge {
                 } else {
                     self.start(cx, memo, step, holder);
                 }
-            } else if self.is_idle()
-                && let Some(at) = self.failed.pop()
-            {
-                self.drop_source(at);
             } else if self.is_idle()
                 && let Some(step) = self.last_step.take()
             {
@@ -471,6 +483,9 @@ impl Merge {
             }
             // One record that cannot be read fails all that were asked for with it.
             Step::Fetch { entries, from } if matches!(replies[..], [(_, Reply::Failed)]) => {
+                if let [(entry, _)] = entries[..] {
+                    self.unread.insert((replies[0].0, entry.topic.prefix()));
+                }
                 let halves = entries.chunks(entries.len().div_ceil(2));
                 let halves = halves.filter(|it| it.len() < entries.len());
                 halves.map(|it| Step::Fetch { entries: it.to_vec(), from }).collect()

@@ -25,7 +25,7 @@ impl Replica {
     pub fn admits(&self, access: Access, position: u64, view: View) -> Result<(), Refusal> {
         let share = self.share_at(position).filter(|it| it.memory.epoch.view == view);
         let share = share.ok_or(Refusal::StaleView)?;
-        if self.cx.is_bereft && access != Access::Write {
+        if access != Access::Write && share.is_kept() && share.memory.losers.affect(position) {
             return Err(Refusal::Stranded);
         }
         let readiness = match &share.state {

@@ -54,6 +54,9 @@ impl Replica {
                 memory.disk = memory.disk.min(recovery.disk(false));
             }
             memory.resuming = was_sound && memory.disk != Disk::Sound;
+            if !recovery.is_unmended(&condition) {
+                memory.losers.on_other_log(identity.id());
+            }
             Share::new(memory, State::Dormant)
         });
         let mut clock = Clock::new(now, condition.last_arrival, anchor);
@@ -99,7 +102,6 @@ impl Replica {
                 earlier: None,
                 caught_up: same_life && roll.caught_up,
                 is_unmended: false,
-                is_bereft: false,
                 has_unreadable: false,
                 clock_in_use: false,
                 left_off,

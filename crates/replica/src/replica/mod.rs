@@ -118,6 +118,7 @@ impl Replica {
         if condition.fault.is_some() && self.condition.fault.is_none() {
             self.cx.saves.request();
         }
+        self.recovery.is_damage_fresh = false;
         if std::mem::replace(&mut self.condition, condition).damage < condition.damage {
             self.doubt();
         }
@@ -131,7 +132,7 @@ impl Replica {
 
     /// The log has lost a record. Everything is refused until we have caught up again.
     pub fn damaged(&mut self, now: Now) {
-        self.cx.now = now;
+        (self.cx.now, self.recovery.is_damage_fresh) = (now, true);
         self.doubt();
         self.advance();
     }
@@ -139,7 +140,9 @@ impl Replica {
     /// Another process serves with our key, and may acknowledge what we lack.
     pub fn displaced(&mut self, now: Now) {
         if self.cx.clock_in_use {
-            self.damaged(now);
+            self.cx.now = now;
+            self.doubt();
+            self.advance();
         }
     }
 
@@ -156,8 +159,11 @@ impl Replica {
     pub fn give_up(&mut self, now: Now, store: NodeId) -> bool {
         let cx = &mut self.cx;
         cx.now = now;
-        if store == cx.me && cx.is_bereft {
+        if store == cx.me && self.shares.iter().any(|it| !it.memory.losers.is_empty()) {
             self.recovery.mended = Damage::of(&self.condition);
+            self.shares.iter_mut().for_each(|share| share.memory.losers = <_>::default());
+            cx.saves.request();
+            cx.port.actions.push_back(Action::Changed);
             self.advance();
             return true;
         }
@@ -220,6 +226,7 @@ impl Replica {
     pub fn answered(&mut self, now: Now, ticket: u64, result: Result<Answer, StoreError>) {
         self.cx.now = now;
         if result == Err(StoreError::Damaged) {
+            self.recovery.is_damage_fresh = true;
             self.doubt();
         }
         if self.server.awaits(ticket) {
@@ -363,7 +370,7 @@ impl Replica {
         let clock = self.clock.read(cx.now.instant).time;
         cx.ceiling = Generation::ceiling(clock);
         self.settling.advance(cx, &mut self.shares);
-        let mut changed = !cx.is_unmended && std::mem::take(&mut cx.is_bereft);
+        let mut changed = false;
         self.shares.retain_mut(|share| {
             let over = share.is_handed_over(cx);
             if over {
@@ -381,7 +388,9 @@ impl Replica {
             let mut kept = self.shares.iter().filter(|share| share.is_kept()).peekable();
             if kept.peek().is_some() && kept.all(Share::is_ready) {
                 cx.caught_up = true;
-                self.recovery.complete(cx, &self.condition);
+                let mut losers = self.shares.iter().map(|share| &share.memory.losers);
+                let awaits_files = losers.any(|it| it.awaits_files_of(&cx.me));
+                self.recovery.complete(&self.condition, awaits_files);
             }
         }
         self.plans.advance(cx, &self.shares);

@@ -188,6 +188,7 @@ impl Replica {
                 lives: keepers.iter().map(|id| (*id, cx.lives.of(id))).collect(),
                 cleared: Vec::new(),
                 away: Vec::new(),
+                losers: None,
             };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);
@@ -243,6 +244,9 @@ impl Replica {
             }
             if share.relief.awaits(&peer, id) {
                 return share.relief.on_standing(cx, peer, reply);
+            }
+            if share.recheck.awaits(&peer, id) {
+                return share.recheck.on_standing(cx, &share.memory, losses, reply);
             }
             if let Some(merge) = share.merges().find(|merge| merge.awaits(id)) {
                 return merge.on_reply(cx, &peer, id, losses, reply);

@@ -6,7 +6,7 @@ mod check;
 /// Each module may name only those of earlier rows.
 const LAYERS: &[&[&str]] = &[
     // What is saved and sent.
-    &["arrivals", "clock", "delays", "forebears", "generation", "lives", "retries"],
+    &["arrivals", "clock", "delays", "forebears", "generation", "lives", "losers", "retries"],
     &["absent", "away", "whole"],
     &["memory"],
     &["formats", "note"],
@@ -18,6 +18,7 @@ const LAYERS: &[&[&str]] = &[
     // The work in one span.
     &["excuse", "merge"],
     &["quorum", "relief", "repair"],
+    &["losses"],
     &["catch_up", "errand"],
     &["share"],
     &["rehearsal"],

@@ -1,6 +1,7 @@
 //! Keepers whose logs lose the same messages.
 
-use sim::{Node, Settings, World};
+use mesh::Command;
+use sim::{Node, Role, Settings, World};
 use store::{Disk, FileName, MemoryDisk};
 
 use crate::{SECOND, keepers, serves, topic};
@@ -62,29 +63,89 @@ fn no_page_is_whole_over_what_three_have_lost_until_their_operators_give_it_up()
     }
 }
 
+fn put_back(world: &World, (home, old): &(Node, MemoryDisk)) {
+    for (name, len) in segments(old) {
+        let (log, mut bytes) = (&world.disk(*home).log, vec![0; len as usize]);
+        old.read(name, 0, &mut bytes).unwrap();
+        log.create(name).and_then(|()| log.write(name, 0, &bytes)).unwrap();
+    }
+}
+
+fn empty(world: &mut World, store: Node) {
+    world.kill(store);
+    world.swap_disk(store, sim::Disk::default());
+    world.start(store);
+}
+
 #[test]
 fn pages_are_whole_again_once_the_files_are_back() {
     let (mut world, logs) = after_losses(3, 3);
-    for (home, old) in logs {
-        for (name, len) in segments(&old) {
-            let (log, mut bytes) = (&world.disk(home).log, vec![0; len as usize]);
-            old.read(name, 0, &mut bytes).unwrap();
-            log.create(name).and_then(|()| log.write(name, 0, &bytes)).unwrap();
-        }
-    }
+    logs.iter().for_each(|it| put_back(&world, it));
     world.run_for(30 * SECOND);
     assert_eq!(page_length(&mut world), Some(1));
 }
 
 #[test]
-#[should_panic(expected = "a whole page has a hole")]
-fn stores_that_are_refilled_from_such_a_keeper_inherit_its_doubt() {
-    let (mut world, logs) = after_losses(3, 3);
-    for &(home, _) in &logs[..2] {
-        world.kill(home);
-        world.swap_disk(home, sim::Disk::default());
-        world.start(home);
+fn the_files_of_one_store_do_for_all_three() {
+    for (stores, emptied) in (3..=5).flat_map(|stores| [(stores, 0), (stores, 2)]) {
+        let (mut world, logs) = after_losses(stores, 3);
+        logs[..emptied].iter().for_each(|it| empty(&mut world, it.0));
+        world.run_for(30 * SECOND);
+        put_back(&world, &logs[2]);
+        world.settle(40 * SECOND).unwrap();
+        assert_eq!(page_length(&mut world), Some(1));
+        logs.iter().for_each(|it| world.power_cut(it.0));
+        logs.iter().for_each(|it| world.start(it.0));
+        world.settle(30 * SECOND).unwrap();
     }
-    world.run_for(30 * SECOND);
-    assert_ne!(page_length(&mut world), Some(0), "a whole page has a hole");
+}
+
+#[test]
+fn stores_that_are_refilled_from_such_a_keeper_inherit_its_doubt() {
+    for stores in 3..=5 {
+        let (mut world, logs) = after_losses(stores, 3);
+        logs[..2].iter().for_each(|it| empty(&mut world, it.0));
+        world.run_for(30 * SECOND);
+        assert_ne!(page_length(&mut world), Some(0), "a whole page has a hole");
+
+        // The doubt outlasts restarts, and the last store that had counted damage.
+        empty(&mut world, logs[2].0);
+        for end in [World::kill, World::shut_down, World::power_cut] {
+            world.run_for(15 * SECOND);
+            logs.iter().for_each(|it| end(&mut world, it.0));
+            logs.iter().for_each(|it| world.start(it.0));
+            world.run_for(15 * SECOND);
+            assert_eq!(page_length(&mut world), None);
+        }
+        assert!(serves(&mut world, logs[0].0) && world.give_up(logs[0].0, logs[0].0));
+        world.settle(10 * SECOND).unwrap();
+    }
+}
+
+#[test]
+fn stores_that_take_the_place_of_such_keepers_inherit_their_doubt() {
+    let (mut world, logs) = after_losses(5, 3);
+    for &(home, _) in &logs {
+        let successor = world.add(Role::Store);
+        world.setup_mut(successor).bootstrap = vec![home.address()];
+        world.start(successor);
+        world.run_for(30 * SECOND);
+        world.command(home, Command::Leave);
+        world.run_for(60 * SECOND);
+        assert!(world.status(home).store.unwrap().replica.handed_over);
+        assert_eq!(page_length(&mut world), None);
+    }
+}
+
+#[test]
+fn a_damaged_log_that_is_moved_away_has_not_been_put_back() {
+    let (mut world, logs) = after_losses(3, 3);
+    for &(home, _) in &logs {
+        world.stop(home);
+        let log = &world.disk(home).log;
+        log.list().unwrap().into_iter().for_each(|(name, _)| log.remove(name).unwrap());
+        world.start(home);
+        world.run_for(15 * SECOND);
+        assert_eq!(page_length(&mut world), None);
+    }
 }
