@@ -10,13 +10,13 @@ use ledger::Lane;
 use membership::View;
 use replica::PROOF_LIFE;
 
-use self::bulk::{Bulk, LARGE, Share};
+use self::bulk::Bulk;
 use super::Context;
 use super::bars::Bars;
 use super::errand::{Errand, FOURTH_PATIENCE, Next, Task};
 use super::gate::{Gate, PATIENCE, TARGET, Turn};
 use super::quorum::Whom;
-use crate::api::DEADLINE;
+use crate::api::{Call, DEADLINE};
 use crate::timers::Timers;
 use crate::transfer::{Kind, Outcome, Over, Ticket};
 use crate::wire::frame::Work;
@@ -46,6 +46,11 @@ pub struct Errands<P> {
     unsure: VecDeque<u64>,
 }
 
+pub trait Publishers {
+    /// One call for each record, if the errand is users' publishes.
+    fn calls(&self) -> Option<&[Call]>;
+}
+
 /// A group, and whether it is asked for a read, and for one that is sure.
 type Need = (View, bool, bool);
 
@@ -55,7 +60,6 @@ struct Entry<P> {
     purpose: P,
     errand: Errand,
     stage: Stage,
-    share: Option<Share>,
     /// When its wait in line began to count.
     since: Instant,
     wake: Instant,
@@ -80,11 +84,11 @@ impl Stage {
     }
 }
 
-impl<P> Errands<P> {
+impl<P: Publishers> Errands<P> {
     pub fn new(life: u32) -> Self {
         let nonce = u64::from(life) << 32;
         let (table, numbers, timers, outages, bars, ended, unsure) = Default::default();
-        let (gates, bulk) = (std::array::from_fn(|_| Gate::new()), Bulk::new());
+        let (gates, bulk) = (std::array::from_fn(|_| Gate::new()), Bulk::default());
         Self {
             table,
             numbers,
@@ -103,21 +107,24 @@ impl<P> Errands<P> {
     pub fn start(&mut self, cx: &mut Context, purpose: P, task: Task) {
         self.numbers += 1;
         let (now, number) = (cx.net.now, self.numbers);
-        let bytes = if let Work::Store(bundle) = &task.work { bundle.bytes() } else { 0 };
         let (kind, gated, is_full) = (task.kind(), task.gated, self.table.len() >= MAX_ERRANDS);
         let stage = if gated { Stage::InLine } else { Stage::Free };
-        let (errand, share, wake) = (Errand::new(task), None, Instant::MAX);
-        let entry = Entry { purpose, errand, stage, share, since: now, wake, is_spent: false };
+        let (errand, wake) = (Errand::new(task), Instant::MAX);
+        let entry = Entry { purpose, errand, stage, since: now, wake, is_spent: false };
         self.table.insert(number, Box::new(entry));
         if is_full {
             return self.go(cx, number, Next::End(Err(kind.backlogged())));
         } else if !gated {
             return self.attempt(cx, number);
-        } else if bytes >= LARGE && self.spares_line {
-            match self.bulk.enter(number, bytes, kind.lane) {
-                None => return self.go(cx, number, Next::Retry(now + PATIENCE)),
-                share => self.table[&number].share = share,
-            }
+        }
+        let Entry { purpose, errand, .. } = &*self.table[&number];
+        let group = || cx.net.directory.group(errand.task.work.topic().prefix()).view;
+        if let (Some(calls), Work::Store(bundle)) = (purpose.calls(), &errand.task.work)
+            && self.spares_line
+            && self.bulk.enter(number, (calls, bundle), kind.lane, group)
+        {
+            self.go(cx, number, Next::Retry(now + PATIENCE));
+            return self.bulk.next(now).into_iter().for_each(|it| self.enter_gate(cx, it));
         }
         self.enter_gate(cx, number);
     }
@@ -168,9 +175,9 @@ impl<P> Errands<P> {
                 let next = errand.on_over(cx, over, strained);
                 let is_off_line =
                     over.stalled || over.late == 0 && !errand.quorum.may_be_completed();
-                if let Some(share) = entry.share.take_if(|_| is_off_line) {
+                if is_off_line {
                     let took = cx.net.now - errand.started;
-                    self.bulk.leave(share, (took > PROOF_LIFE).then_some(took));
+                    self.bulk.leave(ticket.errand, (took > PROOF_LIFE).then_some(took));
                 }
                 self.unsure.extend(errand.awaits_fourth().then_some(ticket.errand));
                 // A known outage gets a try and a detour, and its users then hear of it at once.
@@ -204,7 +211,7 @@ impl<P> Errands<P> {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.timers.next_wake()
+        self.timers.next_wake().min(self.bulk.next_wake())
     }
 
     pub fn wake(&mut self, cx: &mut Context) {
@@ -243,7 +250,7 @@ impl<P> Errands<P> {
 
     /// Call twice a second.
     pub fn tick(&mut self, now: Instant, hidden: Duration, trip: Duration) {
-        self.bulk.trip = trip;
+        self.bulk.window.trip = trip;
         self.gates.iter_mut().for_each(|gate| gate.tick(now, hidden));
         self.outages.retain(|_, refused| now - *refused < OUTAGE);
         self.table.shrink_to(2 * self.table.len() + 8);
@@ -254,8 +261,7 @@ impl<P> Errands<P> {
     /// Starts an errand that waits at a gate with room. Returns whether there was one.
     pub fn start_waiting(&mut self, cx: &mut Context) -> bool {
         let in_line = |number| self.table.get(&number).is_some_and(|it| it.stage == Stage::InLine);
-        if let Some((number, share)) = self.bulk.next(in_line) {
-            self.table[&number].share = Some(share);
+        if let Some(number) = self.bulk.next(cx.net.now) {
             self.enter_gate(cx, number);
             return true;
         }
@@ -318,12 +324,10 @@ impl<P> Errands<P> {
     }
 
     fn end(&mut self, cx: &Context, number: u64, mut result: Result<(), Refusal>) {
-        let mut entry = self.table.swap_remove(&number).expect("it is under way");
+        let entry = self.table.swap_remove(&number).expect("it is under way");
         let (now, errand) = (cx.net.now, &entry.errand);
-        if let Some(share) = entry.share.take() {
-            let is_timed = result.is_ok() || errand.is_unanswered();
-            self.bulk.leave(share, is_timed.then(|| now - errand.started));
-        }
+        let is_timed = result.is_ok() || errand.is_unanswered();
+        self.bulk.leave(number, is_timed.then(|| now - errand.started));
         // Under overload such a node is served last, so even its refusals may not come in time.
         let unheard = result.is_err_and(|it| it.is_for_load() || errand.is_unanswered());
         if let Some(debt) = cx.transfer.debt(&cx.net).filter(|_| unheard) {

@@ -23,7 +23,7 @@ use base::{MAX_RECORD, Topic, TopicId};
 use ledger::Lane;
 
 use self::errand::{Errand, Task};
-use self::errands::Errands;
+use self::errands::{Errands, Publishers};
 pub use self::history::{Answer, Cut, Memory, Outset, Reader, Recall};
 use self::history::{History, Outlook, Paging};
 use self::publish::{Bundler, Publish};
@@ -127,6 +127,16 @@ enum Purpose {
     Inquiry(u64),
     Consultation(Call),
     Probe,
+}
+
+impl Publishers for Purpose {
+    fn calls(&self) -> Option<&[Call]> {
+        match self {
+            Self::Publish(calls) => Some(calls),
+            Self::Retry(call, _) => Some(std::slice::from_ref(call)),
+            _ => None,
+        }
+    }
 }
 
 pub struct Client {

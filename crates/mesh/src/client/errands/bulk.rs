@@ -1,95 +1,129 @@
-//! How many bytes of large publishes may be under way: what the line has been seen to carry in a moment.
+//! Large publishes take turns on the node's line.
 //!
 //! Those that share a slow line all end together, and then too late for their proofs to count. A gate
-//! does not prevent that, since it counts errands.
+//! does not prevent that, since it counts errands. So each also takes a *share* of a window of bytes.
+//!
+//! A publish may be slow for its keepers instead. Its share *lapses* once the line has had time to
+//! carry it, going by another group's publish. From then on it holds up only its own group.
 
-use std::collections::VecDeque;
+mod line;
+mod window;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use base::{Instant, Map};
 use ledger::Lane;
+use membership::View;
 
-/// A smaller publish is left to its gate alone, so chat never waits behind files.
-pub const LARGE: usize = 4 << 10;
-const FIRST_WINDOW: usize = 16 << 10;
-/// What a lone publish is taken to take, until one has been timed.
-const LONG_PATH: Duration = Duration::from_secs(1);
-/// The time that a burst after a lone publish may take, should the line prove to be all its delay.
-const RISKED: Duration = Duration::from_millis(2500);
-/// How much longer than one alone a publish may take for sharing the line.
-const QUEUEING: Duration = Duration::from_millis(400);
+use self::line::{Line, Load};
+use self::window::Window;
+use crate::api::Call;
+use crate::wire::bundle::Bundle;
 
+/// A smaller publish takes no share. It waits only for earlier ones of its session and topic.
+const LARGE: usize = 4 << 10;
+
+#[derive(Default)]
 pub struct Bulk {
-    under_way: usize,
-    window: usize,
-    /// What the last took that had the line to itself, or any quicker one since.
-    alone: Duration,
-    /// So much of that is known to be the path's, and not the line's.
-    pub trip: Duration,
-    /// Some have been seen to slow each other.
-    has_queued: bool,
-    /// Errands with their bytes: the ordinary, and the hot.
-    lines: [VecDeque<(u64, usize)>; 2],
+    pub window: Window,
+    line: Line,
+    /// Nothing has changed since the line last could not move.
+    is_stuck: bool,
+    shares: Map<u64, Share>,
+    /// The errands whose shares have yet to lapse, and their bytes.
+    lapses: BTreeSet<(Instant, u64)>,
+    on_line: usize,
+    /// The bytes of the others.
+    lapsed: Map<View, usize>,
 }
 
-/// One errand's part of the window.
-pub struct Share {
-    bytes: usize,
+struct Share {
+    load: Load,
     /// What was under way before it.
     ahead: usize,
+    lapses: Instant,
 }
 
 impl Bulk {
-    pub fn new() -> Self {
-        let (under_way, trip, has_queued, lines) = Default::default();
-        Self { under_way, window: FIRST_WINDOW, alone: LONG_PATH, trip, has_queued, lines }
-    }
-
-    /// Without a share, the errand has joined the line.
-    pub fn enter(&mut self, errand: u64, bytes: usize, lane: Lane) -> Option<Share> {
-        let at = usize::from(lane == Lane::Hot);
-        let is_first = self.lines[..=at].iter().all(VecDeque::is_empty);
-        let share = is_first.then(|| self.admit(bytes)).flatten();
-        self.lines[at].extend(share.is_none().then_some((errand, bytes)));
-        share
-    }
-
-    /// Lets the first errand that is still `in_line` through, if there is room.
-    pub fn next(&mut self, in_line: impl Fn(u64) -> bool) -> Option<(u64, Share)> {
-        for line in &mut self.lines {
-            while line.pop_front_if(|it| !in_line(it.0)).is_some() {}
+    /// Returns whether the errand has joined the line. `calls` has one for each record.
+    pub fn enter(
+        &mut self,
+        errand: u64,
+        (calls, bundle): (&[Call], &Bundle),
+        lane: Lane,
+        group: impl FnOnce() -> View,
+    ) -> bool {
+        let bytes = Some(bundle.bytes()).filter(|it| *it >= LARGE).unwrap_or(0);
+        if bytes == 0 && self.line.is_empty() {
+            return false;
         }
-        let at = self.lines.iter().position(|line| !line.is_empty())?;
-        let share = self.admit(self.lines[at][0].1)?;
-        Some((self.lines[at].pop_front()?.0, share))
+        let has_joined =
+            self.line.join(errand, Load { group: group(), bytes }, lane, calls, bundle);
+        self.is_stuck &= !has_joined;
+        has_joined
     }
 
-    /// It `took` so long, unless that says nothing of the line.
-    pub fn leave(&mut self, Share { bytes, ahead }: Share, took: Option<Duration>) {
-        let together = self.under_way.max(ahead + bytes);
-        self.under_way -= bytes;
-        let Some(took) = took else { return };
-        let (is_alone, is_usual) = (together == bytes, took.abs_diff(self.alone) < QUEUEING / 8);
-        self.alone = if is_alone { took } else { self.alone.min(took) };
-        let on_line = |time: Duration| time - self.trip.min(self.alone * 63 / 64);
-        let carried =
-            |time| (together as f64 * on_line(time).div_duration_f64(on_line(took))) as usize;
-        let (queued, fits) = (took - self.alone, carried(self.alone + QUEUEING));
-        self.has_queued |= queued > QUEUEING;
-        let trial = if self.has_queued { bytes / 64 } else { 2 * bytes };
-        self.window = fits.max(match () {
-            _ if queued > QUEUEING => 0,
-            // Its time may have been the path's and not the line's, which only a second beside it can show.
-            _ if is_alone => self.window.saturating_add(trial).min(carried(RISKED.max(took))),
-            _ if is_usual => self.window.max(3 * (ahead + bytes)),
-            _ => self.window,
-        });
+    /// Lets an errand through, if there is room.
+    pub fn next(&mut self, now: Instant) -> Option<u64> {
+        while let Some(&(_, errand)) = self.lapses.first().filter(|it| it.0 <= now) {
+            let Load { group, bytes } = self.shares[&errand].load;
+            self.lapses.pop_first();
+            self.on_line -= bytes;
+            *self.lapsed.entry(group).or_default() += bytes;
+            self.is_stuck = false;
+        }
+        let first = if self.is_stuck { None } else { self.first_with_room() };
+        self.is_stuck = first.is_none();
+        let (errand, load) = first?;
+        self.line.remove(errand);
+        if load.bytes > 0 {
+            let (ahead, lapses) = (self.ahead_of(load), now + self.window.time_for(load));
+            self.shares.insert(errand, Share { load, ahead, lapses });
+            self.lapses.insert((lapses, errand));
+            self.on_line += load.bytes;
+        }
+        Some(errand)
     }
 
-    fn admit(&mut self, bytes: usize) -> Option<Share> {
-        let ahead = self.under_way;
-        (ahead == 0 || ahead + bytes <= self.window).then(|| {
-            self.under_way += bytes;
-            Share { bytes, ahead }
-        })
+    pub fn next_wake(&self) -> Instant {
+        self.lapses.first().filter(|_| !self.line.is_empty()).map_or(Instant::MAX, |it| it.0)
+    }
+
+    /// Gives up the errand's share or place in line. It `took` so long, unless that says nothing of the line.
+    pub fn leave(&mut self, errand: u64, took: Option<Duration>) {
+        self.is_stuck &= !self.line.remove(errand);
+        let Some(Share { load, ahead, lapses }) = self.shares.swap_remove(&errand) else { return };
+        self.is_stuck = false;
+        if let Some(took) = took {
+            self.window.learn(load, ahead, self.ahead_of(load).max(ahead + load.bytes), took);
+        }
+        if self.lapses.remove(&(lapses, errand)) {
+            self.on_line -= load.bytes;
+        } else if self.lapsed[&load.group] > load.bytes {
+            self.lapsed[&load.group] -= load.bytes;
+        } else {
+            self.lapsed.swap_remove(&load.group);
+        }
+    }
+
+    /// Only a group that waits for its own keepers is passed over, and then as a whole.
+    fn first_with_room(&self) -> Option<(u64, Load)> {
+        let mut passed = Vec::new();
+        for (errand, load) in self.line.iter() {
+            if passed.contains(&load.group) {
+                continue;
+            } else if load.bytes == 0 || self.window.has_room(self.ahead_of(load), load.bytes) {
+                return Some((errand, load));
+            } else if !self.lapsed.contains_key(&load.group) {
+                break;
+            }
+            passed.push(load.group);
+        }
+        None
+    }
+
+    fn ahead_of(&self, load: Load) -> usize {
+        self.on_line + self.lapsed.get(&load.group).unwrap_or(&0)
     }
 }
