@@ -51,6 +51,11 @@ pub enum Input {
         link: LinkId,
         delay: std::time::Duration,
     },
+    /// How much of that is waits for the CPU, as the two ends measure them. Jitter adds none. It fades too.
+    Backlog {
+        link: LinkId,
+        delay: std::time::Duration,
+    },
     /// An [`Output::Dial`] brought no link.
     DialFailed {
         address: SocketAddr,

@@ -119,6 +119,7 @@ fn station(
                 }
                 Event::Overdue { .. }
                 | Event::Slow { .. }
+                | Event::Backlog { .. }
                 | Event::Leaving { .. }
                 | Event::KnockAnswered { .. }
                 | Event::DialGap(_)

@@ -36,7 +36,7 @@ impl Cpu {
             let delay = (turn.now - came).saturating_sub(self.frame_time);
             let report = |lane| Input::Delay { link: Some(link), lane, delay };
             inputs.extend([Lane::Ordinary, Lane::Hot].map(report));
-            inputs.push(Input::Slow { link, delay });
+            inputs.extend([Input::Slow { link, delay }, Input::Backlog { link, delay }]);
         }
         inputs.push(input);
         if !self.queue.is_empty() {

@@ -254,6 +254,7 @@ impl Core {
             Input::Sent { bytes } => self.ledger.allowances_mut().on_sent(now, bytes),
             Input::Leaving { link, fare } => self.on_leaving(link, fare),
             Input::Slow { link, delay } => self.on_slow(link, delay),
+            Input::Backlog { link, delay } => self.on_backlog(link, delay),
             Input::Lateness { delay } => self.transfer.handle_lateness(delay),
             Input::Delay { link, lane, delay } => self.on_delay(link, lane, delay),
         }

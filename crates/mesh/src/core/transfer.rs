@@ -80,6 +80,11 @@ impl Core {
         transfer.handle_slow(&net, link, delay);
     }
 
+    pub(super) fn on_backlog(&mut self, link: LinkId, delay: Duration) {
+        let (transfer, net) = self.transfer();
+        transfer.handle_backlog(&net, link, delay);
+    }
+
     pub(super) fn on_overdue(&mut self, link: LinkId, overdue: bool) {
         let (transfer, mut net) = self.transfer();
         transfer.handle_overdue(&mut net, link, overdue);

@@ -36,7 +36,8 @@ const URGENT: Pace = Pace::new(1.0, f64::INFINITY, 32.0);
 const QUIET: Pace = Pace::new(1.0 / 16.0, 4.0, 2.0);
 /// The same for sweeps.
 const SWEEPS: Pace = Pace::new(1.0 / 16.0, 32.0, 2.0);
-/// The usual slowness from which those go slower, and from which the node counts as strained.
+/// The usual backlog from which those go slower, and from which the node counts as strained. Slowness
+/// would not do, since no pace lessens a path's jitter.
 const CROWDED: Duration = Duration::from_millis(150);
 const BEHIND: Duration = Duration::from_millis(300);
 
@@ -88,12 +89,17 @@ impl Cx<'_> {
     /// Call twice a second, with the starts that have since succeeded, and failed for load.
     pub fn set_paces(&mut self, started: usize, shed: usize) {
         let is_shed = shed > started;
-        let slowness = self.host.usual_slowness();
-        self.budgets.is_behind = slowness > BEHIND;
-        self.budgets.sweeps.tick(is_shed || slowness > CROWDED, true);
+        let backlog = self.host.usual_backlog();
+        self.budgets.is_behind = backlog > BEHIND;
+        self.budgets.sweeps.tick(is_shed || backlog > CROWDED, true);
         // Failures take seconds to show, so their absence is no reason to go faster.
         self.budgets.urgent.tick(is_shed, started > 0);
-        self.budgets.quiet.tick(is_shed || slowness > CROWDED, true);
+        self.budgets.quiet.tick(is_shed || backlog > CROWDED, true);
+    }
+
+    /// Whether a source that is late on `link` may be so for load, and not for want of a way.
+    pub fn is_loaded(&self, link: LinkId) -> bool {
+        self.host.backlog(link) > SLOW
     }
 
     fn is_calm(&self, link: LinkId) -> bool {

@@ -37,8 +37,10 @@ pub trait Host {
     fn family(&self, link: LinkId) -> Family;
     /// How much longer than at best a round trip on the link may now take.
     fn slowness(&self, link: LinkId) -> Duration;
+    /// The part of that which is waits for a CPU.
+    fn backlog(&self, link: LinkId) -> Duration;
     /// The middle one among the members that were heard last.
-    fn usual_slowness(&self) -> Duration;
+    fn usual_backlog(&self) -> Duration;
     /// The link over which `peer` may be asked for work.
     fn link_to(&self, peer: &NodeId) -> Option<LinkId>;
     /// That link, or else a shortcut, which carries only streams.

@@ -78,14 +78,18 @@ impl Host for Surroundings<'_> {
         self.transfer.slowness(self.now.instant, link)
     }
 
-    fn usual_slowness(&self) -> Duration {
+    fn backlog(&self, link: LinkId) -> Duration {
+        self.transfer.backlog(self.now.instant, link)
+    }
+
+    fn usual_backlog(&self) -> Duration {
         let mut links: Vec<_> = self.net.links.iter().filter(|it| it.1.member).collect();
         links.sort_unstable_by_key(|(id, it)| Reverse((it.last_heard, *id)));
         // A peer can seem as slow as it likes, so a family among others has one voice.
         let is_alone = links.iter().all(|it| it.1.family() == links[0].1.family());
         let mut families = Set::default();
         let voices = links.iter().filter(|it| is_alone || families.insert(it.1.family()));
-        let mut all: Vec<_> = voices.take(VOICES).map(|it| self.slowness(it.0)).collect();
+        let mut all: Vec<_> = voices.take(VOICES).map(|it| self.backlog(it.0)).collect();
         all.sort_unstable();
         all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }

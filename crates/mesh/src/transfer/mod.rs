@@ -221,6 +221,17 @@ impl Transfer {
         self.peers.get(&link).map_or(Duration::ZERO, |peer| peer.slowness.at(now))
     }
 
+    pub fn handle_backlog(&mut self, net: &Net, link: LinkId, delay: Duration) {
+        if net.links.get(link).is_some() {
+            self.peer(link).backlog = Fading::new(net.now, delay);
+        }
+    }
+
+    /// How long a round trip on the link may now wait for the CPUs at its ends.
+    pub fn backlog(&self, now: Instant, link: LinkId) -> Duration {
+        self.peers.get(&link).map_or(Duration::ZERO, |peer| peer.backlog.at(now))
+    }
+
     /// A member has shown this valid credential in its greeting.
     pub fn handle_member_up(&mut self, peer: NodeId, credential: Credential) {
         self.repute.on_greeted(&peer);

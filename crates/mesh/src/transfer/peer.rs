@@ -31,6 +31,7 @@ pub struct Peer {
     /// When it is then taken for dead.
     pub dead_at: Instant,
     pub slowness: Fading,
+    pub backlog: Fading,
     /// The standing queue at our end of its link, for ordinary and for hot work.
     delays: [Duration; 2],
     /// It steers routing, and never affects standing.

@@ -48,6 +48,11 @@ pub enum Event {
         link: LinkId,
         delay: std::time::Duration,
     },
+    /// See [`mesh::Input::Backlog`].
+    Backlog {
+        link: LinkId,
+        delay: std::time::Duration,
+    },
     DialFailed {
         address: SocketAddr,
     },
@@ -83,6 +88,7 @@ impl Event {
             Self::Overdue { link, overdue } => Input::Overdue { link, overdue },
             Self::Leaving { link, fare } => Input::Leaving { link, fare },
             Self::Slow { link, delay } => Input::Slow { link, delay },
+            Self::Backlog { link, delay } => Input::Backlog { link, delay },
             Self::DialFailed { address } => Input::DialFailed { address },
             Self::KnockAnswered { address } => Input::KnockAnswered { address },
             Self::DialGap(gap) => Input::DialGap(gap),

@@ -62,6 +62,7 @@ pub struct Link {
     /// As the core was last told.
     pub overdue: bool,
     slowness: Fading,
+    backlog: Fading,
     /// Where the peer's packets come to.
     pub local_ip: Option<IpAddr>,
     keys: Keys,
@@ -94,6 +95,7 @@ impl Link {
             usage: Usage::default(),
             overdue: false,
             slowness: Fading::default(),
+            backlog: Fading::default(),
             local_ip: None,
             keys,
             size,
@@ -143,10 +145,19 @@ impl Link {
 
     /// Its slowness, if that is far from what the core believes.
     pub fn news_of_slowness(&mut self, now: Instant, node: &Lateness) -> Option<Duration> {
-        let (slowness, told) = (self.channel.slowness(now, node), self.slowness.at(now));
-        (slowness.abs_diff(told) > told / 4 + SLOWNESS_STEP).then(|| {
-            self.slowness = Fading::new(now, slowness);
-            slowness
+        Self::news(now, &mut self.slowness, self.channel.slowness(now, node))
+    }
+
+    /// The same of its waits for a CPU.
+    pub fn news_of_backlog(&mut self, now: Instant, node: &Lateness) -> Option<Duration> {
+        Self::news(now, &mut self.backlog, self.channel.cpu_waits(now, node))
+    }
+
+    fn news(now: Instant, believed: &mut Fading, delay: Duration) -> Option<Duration> {
+        let told = believed.at(now);
+        (delay.abs_diff(told) > told / 4 + SLOWNESS_STEP).then(|| {
+            *believed = Fading::new(now, delay);
+            delay
         })
     }
 

@@ -413,6 +413,8 @@ impl Transport {
         }
         let news = link.news_of_slowness(now, &self.lateness);
         self.events.extend(news.map(|delay| Event::Slow { link: id, delay }));
+        let news = link.news_of_backlog(now, &self.lateness);
+        self.events.extend(news.map(|delay| Event::Backlog { link: id, delay }));
         let overdue = link.channel.is_overdue();
         if std::mem::replace(&mut link.overdue, overdue) != overdue {
             self.events.push_back(Event::Overdue { link: id, overdue });

@@ -46,6 +46,11 @@ impl Pace {
         (self.left, self.taken) = (self.left - 1.0, self.taken + 1.0);
     }
 
+    /// Work was done without a wait, so whatever queue there is lies elsewhere. That earns two turns.
+    pub fn on_ease(&mut self) {
+        self.left = (self.left + 2.0).min(self.rate.max(self.kept));
+    }
+
     /// Whether it has lately met a queue.
     pub fn is_wary(&self) -> bool {
         self.wary > 0

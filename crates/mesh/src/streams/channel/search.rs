@@ -88,9 +88,11 @@ impl Agenda {
 
     /// A source has refused a channel for load, or kept it waiting. In calm times that is one
     /// source's trouble, unless it happens `again`.
-    fn on_shed(&mut self, cx: &mut Cx, again: bool) {
+    fn on_shed(&mut self, cx: &mut Cx, outage: &Outage, again: bool) {
         self.shed += usize::from(again || cx.budgets.urgent.is_wary());
-        cx.budgets.urgent.on_failure(1.0 / f64::from(QUICK_TRIES));
+        if outage.is_prompt() {
+            cx.budgets.urgent.on_failure(1.0 / f64::from(QUICK_TRIES));
+        }
         cx.budgets.quiet.on_failure(1.0 / COMPANY as f64);
     }
 
@@ -154,6 +156,8 @@ struct Outage {
     lacks_room: bool,
     /// A user, a neighbour or a message waits for its end.
     is_urgent: bool,
+    /// When it last took a turn of the urgent ones.
+    took_turn: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -235,6 +239,7 @@ impl Outage {
             over_quota: None,
             lacks_room: false,
             is_urgent: false,
+            took_turn: None,
         })
     }
 
@@ -310,11 +315,12 @@ impl Channel {
     }
 
     pub(super) fn take_turn(&mut self, cx: &mut Cx, agenda: &mut Agenda) {
-        let Some(outage) = self.search.outage.as_ref().filter(|it| it.phase == Phase::Queued)
+        let Some(outage) = self.search.outage.as_mut().filter(|it| it.phase == Phase::Queued)
         else {
             return;
         };
         let (is_prompt, asked) = (outage.is_prompt(), agenda.streams);
+        outage.took_turn = is_prompt.then_some(cx.now);
         self.ask_sources(cx, agenda, true);
         match agenda.streams > asked {
             true if is_prompt => cx.budgets.urgent.take_turn(),
@@ -427,6 +433,12 @@ impl Channel {
         if let Some(outage) = &self.search.outage {
             agenda.has_recovery |= outage.tries >= QUICK_TRIES && !outage.lacks_room;
             agenda.started += 1;
+            if outage.took_turn.is_some_and(|at| cx.now - at < START_PATIENCE)
+                && outage.tries == 0
+                && !self.sources.iter().any(|it| cx.is_loaded(it.link))
+            {
+                cx.budgets.urgent.on_ease();
+            }
             cx.budgets.moves.earn(cx.now, (outage.tries < QUICK_TRIES).into());
         }
         self.search.end(agenda);
@@ -452,7 +464,9 @@ impl Channel {
             }
             Phase::Asking { deadline, .. } if deadline == at => {
                 self.sources.iter().filter(|it| !it.started).for_each(|it| outage.shun(it.link));
-                agenda.on_shed(cx, outage.tries > outage.regroupings);
+                if self.sources.iter().any(|it| !it.started && cx.is_loaded(it.link)) {
+                    agenda.on_shed(cx, outage, outage.tries > outage.regroupings);
+                }
                 let is_own = self.source(LOCAL).is_some_and(|source| !source.started);
                 self.drop_sources(cx, agenda, |_| is_own);
                 self.try_again(cx, agenda, Refusal::Unreachable);
@@ -494,7 +508,7 @@ impl Channel {
             outage.began = now - SINK_PATIENCE;
         }
         if !was_live && reason == Refusal::Overloaded {
-            agenda.on_shed(cx, outage.lacks_room);
+            agenda.on_shed(cx, outage, outage.lacks_room);
         }
         outage.lacks_room |= !was_live && reason.is_for_load();
         if matches!(reason, Refusal::CatchingUp | Refusal::StaleView) {

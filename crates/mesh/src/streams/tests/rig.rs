@@ -252,7 +252,11 @@ impl Host for Node {
         Duration::ZERO
     }
 
-    fn usual_slowness(&self) -> Duration {
+    fn backlog(&self, _: LinkId) -> Duration {
+        Duration::ZERO
+    }
+
+    fn usual_backlog(&self) -> Duration {
         Duration::ZERO
     }
 

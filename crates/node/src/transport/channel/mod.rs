@@ -505,6 +505,11 @@ impl Channel {
         self.trip.timeouts(now, node).slowness
     }
 
+    /// The part of that which the two ends have seen packets wait to be read.
+    pub fn cpu_waits(&self, now: Instant, node: &Lateness) -> Duration {
+        (self.trip.backlog(now) + node.backlog(now)).min(self.slowness(now, node))
+    }
+
     /// Whether the peer has been silent for longer than its slowness or a scattered loss explains.
     pub fn is_overdue(&self) -> bool {
         self.overdue
