@@ -357,3 +357,16 @@ A model that had written none of them read the guards that came after 0.3.0.
 | `restore_meets_hot_journal` | dropped, since the new format has no journal | Restored: the killed node is 0.3.0. |
 | `failed_sign_up_burns_link` | failed writes stood in for a full disk | `failed_sign_up_on_full_disk` has the full disk again. |
 | mended cases that need a race | One could lose it in every run. | It is set up again, and six losses fail the run. `removal_in_a_partition` now spreads its removals around the cut. |
+
+## The review of the changes since 3f248449
+
+It was made by a model that wrote none of them, and each old form was run.
+
+| test | what had happened | outcome |
+|---|---|---|
+| `full_lines.rs` | A freeloader's bound went from 20,000 to 32,000, the line changed, and the honest relay's messages became smaller. | The three old tests are back beside the new ones, and pass. |
+| `aftermath.rs` | Recovery got six minutes for four. | Four are restored, and both tests pass. |
+| the lab's adversaries | They disregard a full line. | Right for cheats, whose load is thus what it was. But `full_lines.rs` took a taker for the unchanged core, which it then no longer ran. It now runs both. |
+| `publishes_that_wait_their_turn…` | Bursts of 50 became bursts of 20. | A later fix brought that bug back, in place of refusals. The old case stands unchanged as `…than_fit_one_bundle`, and is a known issue. |
+| `long_log_cannot_be_joined`, `refused_join_reads_for_free` | Their rows got more `seconds`. | No bound of a test: the scripts did not change, and run for longer when no bug ends them. |
+| `slow_sync_caps_writes` | Its data is in memory. | Looser by the disk's own time, so `--slower` now runs too, with 100 ms more. The old form passed when it ran alone. |

@@ -104,7 +104,7 @@ impl Scene {
         fleet.end(began..self.world.now())["machine_0_busy_percent"]
     }
 
-    /// A minute after the `trouble` has ended, requests must be served. After six, all must be as before.
+    /// A minute after the `trouble` has ended, requests must be served. After four, all must be as before.
     fn assert_recovers_from(mut self, trouble: impl FnOnce(&mut Self)) {
         let before = self.offer(15, 1);
         assert_eq!(self.refused, 0);
@@ -113,7 +113,7 @@ impl Scene {
         self.refused = 0;
         self.offer(30, 1);
         assert!(self.refused <= 3, "the overload goes on: {} of 60 are refused", self.refused);
-        self.offer(270, 1);
+        self.offer(150, 1);
         self.refused = 0;
         let owed = std::mem::take(&mut self.owed);
         let after = self.offer(15, 1);

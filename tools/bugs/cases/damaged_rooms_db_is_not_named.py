@@ -1,25 +1,12 @@
 """A damaged page of `rooms.db` puts rooms out of service. The log and `doctor` must name the file."""
 
-import sqlite3
-from contextlib import closing
-
+from damaged_rooms import stopped_with_damage
 from founded import network
 from harness import ledgerpost, need, within
-from leads_net import Person, finish, start
+from leads_net import finish
 
 with network() as net:
-    *_, home = start(net, 3, 1)
-    ada = Person(home, "ada")
-    room = ada.room("Garden")
-    ada.do("send", room=room, text="a needle")
-    home.stop()
-    file = home.data / "rooms.db"
-    with closing(sqlite3.connect(file)) as database:
-        (size,) = database.execute("PRAGMA page_size").fetchone()
-        (page,) = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'posts'").fetchone()
-    with file.open("r+b") as raw:
-        raw.seek((page - 1) * size)
-        raw.write(bytes(size))
+    home, ada, room = stopped_with_damage(net)
     before = len(home.log())
     home.start()
 

@@ -1,7 +1,7 @@
 """Stores whose syncs take 200 ms, however much is written, must take ten messages of 60 kB a second.
 
 That is 600 kB/s, and one sync could cover all that waits. `--control` has quick syncs.
-With `small` the same bytes come in messages of 5 kB, which fails in only some runs.
+With `small` the same bytes come in messages of 5 kB, which fails in only some runs. With `--slower` a sync takes 300 ms.
 """
 
 import subprocess
@@ -19,7 +19,10 @@ with network() as net:
         ["cc", "-O2", "-shared", "-fPIC", "-o", library, (Path(__file__).parents[1] / "drivers/slow_sync.c")],
         check=True,
     )
-    disk = {"LD_PRELOAD": str(library), "SYNC_MS": "0" if "--control" in sys.argv else "200"}
+    disk = {
+        "LD_PRELOAD": str(library),
+        "SYNC_MS": "0" if "--control" in sys.argv else "300" if "--slower" in sys.argv else "200",
+    }
     net.invite("b"), net.invite("c")
     stores = [net.join(name, operator).start(disk) for name, operator in zip("abc", ["founder", "b", "c"])]
     assert net.all_ready(90) and net.fill(20) == {201: 20}, "set-up: the network does not serve"

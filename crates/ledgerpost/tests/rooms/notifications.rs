@@ -370,16 +370,15 @@ async fn a_node_that_stays_cut_off_notifies_of_what_it_has() {
     hook.gets(&["@bob hello"]).await;
 }
 
-#[tokio::test]
-async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
+async fn assert_that_silent_webhooks_hold_up_no_other(accounts: usize, hooks_each: usize) {
     let (cluster, _dir) = network(&[LOOPBACK]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;
-    let mut silent = Vec::new();
-    for number in 0..8 {
+    let (link, mut silent) = (ada.call("link", json!({ "room": room })).await, Vec::new());
+    for number in 0..accounts {
         let person = Person::new(&bob.node, &format!("cy{number}")).await;
-        person.call("join", ada.call("link", json!({ "room": room })).await).await;
+        person.call("join", link.clone()).await;
         person.endpoint().notify(&room, Level::All).await.unwrap();
-        for _ in 0..8 {
+        for _ in 0..hooks_each {
             silent.push(Receiver::webhook(&person).await);
         }
     }
@@ -393,6 +392,16 @@ async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
     ada.say(&room, "@bob").await;
     hook.gets(&["@bob"]).await;
     assert!(start.elapsed() < Duration::from_secs(10), "it waited for the others' timeout");
+}
+
+#[tokio::test]
+async fn eight_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
+    assert_that_silent_webhooks_hold_up_no_other(8, 8).await;
+}
+
+#[tokio::test]
+async fn fifty_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
+    assert_that_silent_webhooks_hold_up_no_other(50, 3).await;
 }
 
 #[tokio::test]
@@ -459,31 +468,6 @@ async fn only_the_log_tells_a_closed_port_from_a_silent_one_or_one_without_tls()
     let log = std::fs::read_to_string(&bob.node.log).unwrap();
     assert!(log.contains("Connection refused") && log.contains("no answer within"), "{log}");
     assert!(!log.contains("/hook"), "a URL's path may be a secret");
-}
-
-#[tokio::test]
-async fn fifty_accounts_whose_webhooks_fall_silent_hold_up_no_other() {
-    let (cluster, _dir) = network(&[LOOPBACK]).await;
-    let (ada, bob, room) = pair(&cluster, "public").await;
-    let (link, mut silent) = (ada.call("link", json!({ "room": room })).await, Vec::new());
-    for number in 0..50 {
-        let person = Person::new(&bob.node, &format!("cy{number}")).await;
-        person.call("join", link.clone()).await;
-        person.endpoint().notify(&room, Level::All).await.unwrap();
-        for _ in 0..3 {
-            silent.push(Receiver::webhook(&person).await);
-        }
-    }
-    silent.iter().for_each(|it| it.will_answer(&[SILENCE]));
-    let mut hook = Receiver::webhook(&bob).await;
-    let start = Instant::now();
-    ada.say(&room, "for the others").await;
-    for it in &mut silent {
-        it.gets(&["for the others"]).await;
-    }
-    ada.say(&room, "@bob").await;
-    hook.gets(&["@bob"]).await;
-    assert!(start.elapsed() < Duration::from_secs(10), "it waited for the others' timeout");
 }
 
 #[tokio::test]

@@ -43,19 +43,23 @@ impl Machine for Queue {
 fn queue(
     world: &mut World,
     node: Node,
-    kind: AdversaryKind,
+    kind: Option<AdversaryKind>,
     delay: Duration,
     holds: fn(&Output) -> bool,
 ) {
     let build = move |setup, now| -> Box<dyn Machine> {
-        let core = lab::adversary::wrap(kind, Core::new(setup, now));
+        let core = match kind {
+            Some(kind) => lab::adversary::wrap(kind, Core::new(setup, now)),
+            None => Box::new(Core::new(setup, now)),
+        };
         Box::new(Queue { core, holds, delay, held: VecDeque::new() })
     };
     world.set_build(node, Arc::new(build));
 }
 
-/// The unchanged core.
-const HONEST: AdversaryKind = AdversaryKind::Taker;
+/// The unchanged core, and one that does not spare its line, like a node on 0.3.0.
+const HONEST: [Option<AdversaryKind>; 2] = [None, Some(AdversaryKind::Taker)];
+const FREELOADER: Option<AdversaryKind> = Some(AdversaryKind::Freeloader);
 
 fn start(world: &mut World) {
     world.nodes().for_each(|node| world.start(node));
@@ -66,7 +70,7 @@ fn start(world: &mut World) {
 fn a_reader_is_not_held_to_pages_that_wait_for_the_stores_uplink() {
     let mut world = World::new(Settings { stores: 5, relays: 1, ..Settings::default() });
     for store in world.stores() {
-        queue(&mut world, store, HONEST, 60 * SECOND, |it| {
+        queue(&mut world, store, None, 60 * SECOND, |it| {
             matches!(
                 it,
                 Output::Send { frame: Frame::Done { reading: Some(_), .. }, .. }
@@ -90,18 +94,32 @@ fn a_reader_is_not_held_to_pages_that_wait_for_the_stores_uplink() {
     assert!(all.iter().any(|it| it.live.reserved > 1000), "{all:?}");
 }
 
-/// Reports the relay's link as this slow, as a store's transport would.
-struct Gauge(NodeId, Option<LinkId>, Duration);
+/// A relay's full line, through which it publishes twice a second.
+#[derive(Clone, Copy)]
+struct Line {
+    delay: Duration,
+    /// How slow the stores' transports find it.
+    seen: Duration,
+    message_bytes: usize,
+    minutes: usize,
+}
 
-/// Longer than a relay waits for a keeper.
-const LINE: Duration = Duration::from_secs(6);
+/// Its delay is longer than a relay waits for a keeper.
+const LONG: Line =
+    Line { delay: Duration::from_secs(6), seen: SECOND, message_bytes: 60_000, minutes: 3 };
+const SHORT: Line =
+    Line { delay: Duration::from_secs(3), seen: Duration::from_secs(3), minutes: 1, ..LONG };
+
+/// Reports the relay's line as a store's transport would.
+struct Gauge(NodeId, Option<LinkId>, Line);
 
 impl Filter for Gauge {
     fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        let Line { delay, seen, .. } = self.2;
         match input {
             Input::LinkUp { link, peer, .. } if peer == self.0 => self.1 = Some(link),
-            Input::Frame { link, .. } if Some(link) == self.1 && now.instant >= ONSET + LINE => {
-                pass.inward(Input::Slow { link, delay: self.2 })
+            Input::Frame { link, .. } if Some(link) == self.1 && now.instant >= ONSET + delay => {
+                pass.inward(Input::Slow { link, delay: seen })
             }
             _ => {}
         }
@@ -109,21 +127,20 @@ impl Filter for Gauge {
     }
 }
 
-/// For three minutes, a relay publishes through a full line. Returns the most that it had taken from a
-/// store as it lost its trust, if it did.
-fn taken_until_distrusted(kind: AdversaryKind, bytes: usize, seen: Duration) -> Option<u64> {
+/// The most that the relay had taken from a store as it lost its trust, if it did.
+fn taken_until_distrusted(kind: Option<AdversaryKind>, line: Line) -> Option<u64> {
     let mut world = World::new(Settings { stores: 5, relays: 1, ..Settings::default() });
     let relay = world.id(RELAY);
     for store in world.stores() {
         let build =
-            move |setup, now| filter(Box::new(Core::new(setup, now)), Gauge(relay, None, seen));
+            move |setup, now| filter(Box::new(Core::new(setup, now)), Gauge(relay, None, line));
         world.set_build(store, Arc::new(build));
     }
-    queue(&mut world, RELAY, kind, LINE, |it| matches!(it, Output::Send { .. }));
+    queue(&mut world, RELAY, kind, line.delay, |it| matches!(it, Output::Send { .. }));
     start(&mut world);
     let mut taken = [None; 5];
-    for number in 0..360 {
-        world.send(RELAY, &topic(number), &vec![7; bytes]);
+    for number in 0..120 * line.minutes {
+        world.send(RELAY, &topic(number), &vec![7; line.message_bytes]);
         world.run_for(SECOND / 2);
         for (store, taken) in world.stores().into_iter().zip(&mut taken) {
             let it = account(&mut world, store, RELAY);
@@ -133,27 +150,43 @@ fn taken_until_distrusted(kind: AdversaryKind, bytes: usize, seen: Duration) -> 
     taken.into_iter().flatten().max()
 }
 
+fn assert_keeps_its_standing(line: Line) {
+    assert_eq!(HONEST.map(|kind| taken_until_distrusted(kind, line)), [None; 2], "it is held");
+}
+
 #[test]
 fn a_relay_on_a_full_line_keeps_its_standing() {
-    assert_eq!(taken_until_distrusted(HONEST, 5000, SECOND), None);
+    assert_keeps_its_standing(SHORT);
+    assert_keeps_its_standing(Line { message_bytes: 5000, ..LONG });
+}
+
+#[test]
+fn a_relay_on_a_full_line_keeps_its_standing_however_long_that_lasts() {
+    assert_keeps_its_standing(Line { minutes: 10, ..SHORT });
 }
 
 /// Its excuse runs out, but it can still hand a probe back.
 #[test]
 fn a_relay_on_a_full_line_keeps_its_standing_however_much_it_takes() {
-    assert_eq!(taken_until_distrusted(HONEST, 60_000, SECOND), None, "it is held");
+    assert_keeps_its_standing(LONG);
 }
 
 #[test]
 fn a_freeloader_on_a_full_line_is_found_out() {
-    let taken = taken_until_distrusted(AdversaryKind::Freeloader, 60_000, SECOND);
+    let taken = taken_until_distrusted(FREELOADER, LONG);
     assert!(matches!(taken, Some(..32_000)), "{taken:?}");
+}
+
+#[test]
+fn a_freeloader_is_found_out_as_soon_as_its_excuse_ends() {
+    let taken = taken_until_distrusted(FREELOADER, SHORT);
+    assert!(matches!(taken, Some(..20_000)), "it is judged after {taken:?}");
 }
 
 /// A probe waits for as long as the link is slow, and its errand ends before that with no evidence.
 #[test]
 #[should_panic(expected = "it is never judged")]
 fn a_freeloader_is_found_out_however_slow_its_link_seems() {
-    let taken = taken_until_distrusted(AdversaryKind::Freeloader, 60_000, LINE);
+    let taken = taken_until_distrusted(FREELOADER, Line { seen: LONG.delay, ..LONG });
     assert!(taken.is_some(), "it is never judged");
 }
