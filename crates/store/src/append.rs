@@ -12,7 +12,8 @@ use crate::reader::Reader;
 use crate::row::Row;
 use crate::segment::{Fault, INDEX_BYTES_PER_ROW, Segment};
 use crate::{
-    Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced, frame,
+    Added, Append, Disk, DiskFault, Entry, FileName, REARRIVAL, Store, StoreError, Synced,
+    follows_copy, frame,
 };
 
 /// Bounds the memory of a segment of tiny records.
@@ -120,7 +121,9 @@ impl Store {
                 }
                 // The old frame goes with its segment, so a later date needs the record again.
                 Some((_, date)) if !copy && stored_at - date > expiry.renewal() => whole,
-                Some((last, date)) if !copy && arrived - last > REARRIVAL => {
+                Some((last, date))
+                    if !copy && (arrived - last > REARRIVAL || follows_copy(last, arrived)) =>
+                {
                     (Added::Arrival, date, frame::REARRIVAL_FRAME)
                 }
                 _ => continue,

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Outline;
 
-/// A published message that is already held gains a new arrival if its last is older than this.
+/// A published message that is already held gains a new arrival if its last is older than this,
+/// or if it [follows a copy](follows_copy).
 pub const REARRIVAL: Duration = Duration::from_secs(5);
 
 /// How a message came, which the last three bits of its arrival say.
@@ -33,6 +34,12 @@ impl Came {
             _ => Self::Published,
         }
     }
+}
+
+/// Whether `arrived` is a publish's, and later than a copy's at `last`. That is a retry however soon it
+/// comes: its sender waits [`REARRIVAL`] after a failure, but cannot know when repair has copied that try.
+pub fn follows_copy(last: Stamp, arrived: Stamp) -> bool {
+    Came::of(last) == Came::Copied && Came::of(arrived) == Came::Published && arrived > last
 }
 
 /// Where an arrival clock goes on that had been used up, with 146,000 years to run.

@@ -79,6 +79,16 @@ impl Recent {
         self.arrivals.get_mut(&print).into_iter().for_each(|it| it.0 = it.0.max(arrived));
     }
 
+    /// The same if that is a publish of what went by as a copy, and then returns true. It is for a root,
+    /// whose times are true arrivals: those of other nodes do not say how a message came.
+    pub fn renew_copy(&mut self, print: Print, arrived: Stamp) -> bool {
+        let is_retry = self.first(print).is_some_and(|first| store::follows_copy(first, arrived));
+        if is_retry {
+            self.renew(print, arrived);
+        }
+        is_retry
+    }
+
     /// `keeper` lists it too.
     pub fn confirm(&mut self, print: Print, keeper: Name) {
         let first = self.arrivals.get_mut(&print).and_then(|it| it.1.take_if(|it| *it != keeper));

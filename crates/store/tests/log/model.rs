@@ -56,11 +56,17 @@ impl Model {
         let Append { record, arrived, stored_at, copy } = append.clone();
         let whole = Frame { arrived, stored_at, has_record: true };
         let renewal = Expiry { now, retention: self.retention }.renewal();
+        let pause = |last| match (Came::of(last), Came::of(arrived)) {
+            (Came::Copied, Came::Published) => Duration::ZERO,
+            _ => REARRIVAL,
+        };
         match self.messages.get_mut(&entry(append)) {
             Some(held) if !copy && stored_at - held.stored().stored_at > renewal => {
                 held.frames.push(whole);
             }
-            Some(held) if !copy && arrived - held.stored().arrived > REARRIVAL => {
+            Some(held)
+                if !copy && arrived - held.stored().arrived > pause(held.stored().arrived) =>
+            {
                 held.frames.push(Frame {
                     arrived,
                     stored_at: held.stored().stored_at,

@@ -217,7 +217,7 @@ impl Channel {
         let others = self.sources.iter().filter(|it| it.started && it.link != link).count();
         root.has_gap |= root.begun && report.from > since && others < GROUP - 1;
         for (arrived, print) in report.after(since) {
-            let is_news = recent.is_news((arrived, print));
+            let is_news = recent.is_news((arrived, print)) || recent.renew_copy(print, arrived);
             let first = recent.add(print, arrived, Some(report.keeper));
             let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
             let record =

@@ -45,7 +45,10 @@ fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
 
 /// The first relay's publish fails, since all keepers but the `takers` refuse it for its time.
 fn after_a_failed_publish(takers: [usize; 2]) -> (World, Record) {
-    let mut world = World::running(lossy(1, 5, 2));
+    fail_a_publish(World::running(lossy(1, 5, 2)), takers)
+}
+
+fn fail_a_publish(mut world: World, takers: [usize; 2]) -> (World, Record) {
     let (writer, keepers) = (world.relays()[0], keepers(&world));
     let others = (0..5).filter(|rank| !takers.contains(rank));
     others.for_each(|rank| world.set_clock(keepers[rank], -3_600_000));
@@ -120,10 +123,13 @@ fn one_of_four_prompt_retries_has_all_its_time() {
 }
 
 /// Repair gives the failed try new arrivals, which the retry may follow closely.
-#[test]
-fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_the_first_try() {
+fn assert_that_a_stream_gets_a_retry_after_repair(takers: [usize; 2], has_listener: bool) {
     let misses = |seconds: &u32| {
-        let (mut world, record) = after_a_failed_publish([0, 1]);
+        let mut world = World::running(lossy(1, 5, 2));
+        if has_listener {
+            world.subscribe(world.relays()[0], &topic(0), None).unwrap();
+        }
+        let (mut world, record) = fail_a_publish(world, takers);
         world.run_for(*seconds * SECOND);
         let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
         let retry = world.command(world.relays()[0], Command::Publish(record));
@@ -133,6 +139,18 @@ fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_t
     };
     let missed: Vec<_> = (0..40).step_by(2).filter(misses).collect();
     assert!(missed.is_empty(), "the stream misses the retry after {missed:?} s");
+}
+
+#[test]
+fn a_stream_that_begins_just_before_a_retry_gets_it_whenever_repair_has_copied_the_first_try() {
+    assert_that_a_stream_gets_a_retry_after_repair([0, 1], false);
+}
+
+#[test]
+fn a_stream_that_begins_just_before_a_retry_gets_it_though_all_homes_have_just_copied_it() {
+    for (takers, has_listener) in [([2, 3], false), ([3, 4], false), ([3, 4], true)] {
+        assert_that_a_stream_gets_a_retry_after_repair(takers, has_listener);
+    }
 }
 
 #[test]
