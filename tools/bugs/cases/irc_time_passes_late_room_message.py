@@ -3,6 +3,7 @@
 Ada's send fails while her node is cut off. Bob sees Cy's spam in IRC, and logs off. Ada's retry is acknowledged seconds later, and is
 placed a microsecond after the spam. The spam is deleted. Bob returns and asks for what came after the time of his last line: nothing.
 With --mark nothing is deleted, and he sends `MARKREAD` with that time: Ada's message, which he was never shown, counts as read.
+With --fast the spam comes from a clock that is a minute ahead.
 With --control Ada's first try is the one after the partition.
 """
 
@@ -12,11 +13,17 @@ import time
 
 from clients_net import Irc, chat, shared_room
 from harness import cluster, need, within
+from suspects_drivers import Clock, restart
 from talk import add_user
 
-with cluster("--nodes 5 --stores 3 --set ledger.allowances=false") as net:
-    a, b = net.relays
-    ada, cy, bob = add_user(a, "ada"), add_user(b, "cy"), add_user(b, "bob")
+is_fast = "--fast" in sys.argv and "--control" not in sys.argv
+with cluster(f"--nodes {5 + is_fast} --stores 3 --set ledger.allowances=false") as net:
+    a, b, *_ = net.relays
+    if is_fast:
+        clock = Clock(net.folder)
+        clock.set(60)
+        restart(net.relays[-1], clock.env)
+    ada, cy, bob = add_user(a, "ada"), add_user(net.relays[-1], "cy"), add_user(b, "bob")
     room, irc = shared_room(ada, cy, bob), Irc(b.irc, bob.token)
     posts, message = (
         lambda lines: [it for it in lines if it.verb == "PRIVMSG"],

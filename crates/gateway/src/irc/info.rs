@@ -90,6 +90,7 @@ pub fn answer(verb: &str, params: &[&str], client: &Client, out: &mut Output) {
         }
         ("HELP" | "HELPOP", _) => help(params.first().copied(), out),
         ("INVITE", []) => {
+            refuse_without_rooms(verb, client, out);
             client.rooms.invitations().for_each(|it| out.reply(numeric::INVITE_LIST, &[&it]));
             out.reply(numeric::END_OF_INVITE_LIST, &["End of INVITE list"]);
         }
@@ -124,9 +125,17 @@ fn help(wanted: Option<&str>, out: &mut Output) {
     out.reply(numeric::END_OF_HELP, &[subject, "For all else: /msg RoomServ help"]);
 }
 
+/// Returns whether it did. The list's end must still follow, since clients wait for that.
+fn refuse_without_rooms(verb: &str, client: &Client, out: &mut Output) -> bool {
+    let refusal = client.rooms.unknown();
+    refusal.inspect(|it| out.reply(numeric::TRY_AGAIN, &[verb, &it.to_string()])).is_some()
+}
+
 fn list(wanted: Option<&str>, client: &Client, out: &mut Output) {
+    let needs_rooms = wanted.is_none_or(|it| it.contains(rooms::PREFIX));
+    let is_refused = needs_rooms && refuse_without_rooms("LIST", client, out);
     let channels = client.channels.joined().map(|channel| (channel.name(), 1, ""));
-    for (name, count, topic) in channels.chain(client.rooms.list()) {
+    for (name, count, topic) in channels.chain(client.rooms.list()).filter(|_| !is_refused) {
         if wanted.is_none_or(|list| list.split(',').any(|it| it.eq_ignore_ascii_case(name))) {
             out.reply(numeric::LIST, &[name, &count.to_string(), topic]);
         }

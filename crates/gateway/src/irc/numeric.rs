@@ -6,6 +6,7 @@ pub const CREATED: &str = "003";
 pub const MY_INFO: &str = "004";
 pub const I_SUPPORT: &str = "005";
 pub const USER_MODE_IS: &str = "221";
+pub const TRY_AGAIN: &str = "263";
 pub const UNAWAY: &str = "305";
 pub const NOW_AWAY: &str = "306";
 pub const WHOIS_USER: &str = "311";

@@ -125,6 +125,8 @@ pub struct Timeline {
     digests: HashMap<RoomId, marks::Digests>,
     arrivals: arrivals::Arrivals,
     imports: arrivals::Imports,
+    /// The millisecond in which a message was last placed, and the rooms that got one in it.
+    just_placed: (u64, BTreeSet<RoomId>),
     /// The numbers that the last reviews gave out, the latest first.
     reviews: VecDeque<RangeInclusive<u64>>,
     /// The last number that was given out, the last that was written, and the last that was synced.
@@ -265,6 +267,7 @@ impl Timeline {
             digests: HashMap::new(),
             arrivals: arrivals::Arrivals::default(),
             imports: arrivals::Imports::default(),
+            just_placed: Default::default(),
             number: 0,
             saved: 0,
             synced: 0,

@@ -149,10 +149,18 @@ impl Timeline {
         self.append(id, &rows)
     }
 
+    /// IRC names a place by its millisecond, so one that may have been shown takes no more. An end that
+    /// is ahead of the clock moves on at the clock's pace at most, or a busy room's would run away.
+    fn floor(&mut self, id: RoomId) -> u64 {
+        let (next, now) = ((self.room(id).end + 1).next_multiple_of(1000), clock::wall_clock().0);
+        if self.just_placed.0 != now / 1000 {
+            self.just_placed = (now / 1000, Default::default());
+        }
+        if self.just_placed.1.insert(id) || next <= now { next } else { 0 }
+    }
+
     fn append(&mut self, id: RoomId, rows: &[i64]) -> Result<Stamp> {
-        // IRC names a place by its millisecond, so one that is past and has been shown takes no more.
-        let next = (self.room(id).end + 1).next_multiple_of(1000);
-        let floor = if next <= clock::wall_clock().0 { next } else { 0 };
+        let floor = if rows.is_empty() { 0 } else { self.floor(id) };
         let mut earliest = Stamp::MAX;
         for &row in rows {
             let (room, mut kept) = (self.room(id), self.row(id, row)?);
