@@ -360,7 +360,7 @@ A model that had written none of them read the guards that came after 0.3.0.
 
 ## The review of the changes since 3f248449
 
-It was made by a model that wrote none of them, and each old form was run.
+It was made by a model that wrote none of them, and ran the old forms unless a row says otherwise.
 
 | test | what had happened | outcome |
 |---|---|---|
@@ -370,3 +370,12 @@ It was made by a model that wrote none of them, and each old form was run.
 | `publishes_that_wait_their_turn…` | Bursts of 50 became bursts of 20. | A later fix brought that bug back, in place of refusals. The old case stands unchanged as `…than_fit_one_bundle`, and is a known issue. |
 | `long_log_cannot_be_joined`, `refused_join_reads_for_free` | Their rows got more `seconds`. | No bound of a test: the scripts did not change, and run for longer when no bug ends them. |
 | `slow_sync_caps_writes` | Its data is in memory. | Looser by the disk's own time, so `--slower` now runs too, with 100 ms more. The old form passed when it ran alone. |
+| `latest_looks_for_late_messages_anew…` | No test failed if the gateway went on with a lap. | Restored: the fake core has laps, and the test fails without `afresh`. |
+| `old_node_goes_on_notifying` | It took a documented request for a wrong notification, even in its control. | As strict: it wants exactly one such request, and nothing else. Read only. |
+| `a_damaged_timeline_stops_only_rooms…` | It demanded the bug. | As strict: its assertions hold for a later release's file, and its fault must now be mended unaided. Read only. |
+| `a_revocation_is_confirmed_only_once…`, two of `new_stores_wait_for_revoked_ones…` | They relied on a cut-off node taking a revocation. | As strict: the same states are reached another way, with the same assertions. Read only. |
+| `one_who_has_left_a_private_room_after_his_removal…` | It demanded the bug. | Stricter. Read only. |
+
+**Not restored.** `one_core_sends_a_long_train…` sends 23 kB in its first turn, where its first bound was 19: a link's last share may pass the quantum.
+The first answer of `what_keepers_have_copied…` may still repeat 20 s, and the trials keep their excuses. Three tests are too long to run whole each time.
+The tests of clocks now fail if libfaketime is missing.

@@ -5,7 +5,8 @@ import { test } from "node:test";
 import type { Endpoint } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { composer, join, joined, linkFor, oldMark, openChat, reaches } from "./chat-page.ts";
-import { startCluster } from "./cluster.ts";
+import { eventually, startCluster } from "./cluster.ts";
+import { openBug } from "./open-bug.ts";
 
 const cluster = await startCluster();
 const { relay } = cluster;
@@ -78,4 +79,15 @@ test("an old tab's draft is kept, and its unsent message is sent", async (t) => 
   assert.equal(await composer(page).inputValue(), "half");
   const reader = await openChat(t, "two", user);
   await reader.getByText("owed", { exact: true }).waitFor();
+});
+
+openBug("a channel that was left stays left when an old tab joins another", async (t) => {
+  const user = await cluster.addUser(relay, { name: "ed" });
+  const page = await openChat(t, "one", user);
+  await join(page, "lobby");
+  await page.getByRole("button", { name: "Leave" }).click();
+  await eventually(async () => assert.deepEqual(await joined(page), ["one"]));
+  await write(page, { [oldKey(user, "channels")]: LIST });
+  await load(page, user);
+  return async () => assert.deepEqual(await joined(page), ["one", "two"]);
 });

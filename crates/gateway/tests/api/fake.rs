@@ -40,6 +40,8 @@ pub struct Core {
     pub renews_cursors: bool,
     /// Too few keepers answer for a whole page.
     pub is_thin: bool,
+    /// If set, forward pages end in the midst of a lap. It counts the reads that go on with one.
+    pub laps_continued: Option<usize>,
     /// Live messages wait, until the first publish after this is cleared.
     pub streams_lag: bool,
     pub allowance: Option<ledger::Allowance>,
@@ -93,6 +95,22 @@ impl Core {
         log
     }
 
+    fn page(&mut self, topic: &Topic, start: Start, limit: usize) -> Page {
+        let (Some(count), Start::After(cursor)) = (&mut self.laps_continued, &start) else {
+            return self.log(topic.id()).page(topic, start, limit);
+        };
+        let afresh = cursor.clone().afresh();
+        *count += usize::from(afresh != *cursor);
+        let log = self.log(topic.id());
+        let mut page = log.page(topic, Start::After(afresh), limit);
+        for cursor in page.cursors.iter_mut().chain([&mut page.newer]) {
+            let place = log.cursors.iter().rposition(|it| it == cursor).unwrap();
+            let through = log.records[..place].last().map_or(Key::MIN, Record::key);
+            *cursor = cursor_in_lap(topic.id(), through, place);
+        }
+        page
+    }
+
     fn handle(&mut self, call: Call, command: Command) {
         let verdict = self.refusal.map_or(Ok(()), Err);
         let is_dropped = |topic| !self.keeps_revocations && topic == *REVOCATIONS;
@@ -135,7 +153,7 @@ impl Core {
                     }
                 }
                 let complete = !self.is_thin;
-                let page = Page { complete, ..self.log(topic.id()).page(&topic, start, limit) };
+                let page = Page { complete, ..self.page(&topic, start, limit) };
                 self.messages_read += page.messages.len();
                 let verdict = if complete || partial { verdict } else { Err(Refusal::Unreachable) };
                 Reply::Page(verdict.map(|()| page.into()))
@@ -321,10 +339,21 @@ impl Log {
     }
 }
 
-/// Only the real core can make a cursor, so this writes the text of one.
+fn marks(place: usize) -> Vec<([u8; 4], Stamp)> {
+    vec![([0; 4], Stamp((1 << 50) + place as u64)); base::COPIES]
+}
+
 fn cursor(topic: TopicId, through: Key, place: usize) -> Cursor {
-    let marks = [([0_u8; 4], Stamp((1 << 50) + place as u64)); base::COPIES];
-    let mut bytes = codec::encode(&(1_u8, through, &marks[..]));
+    decoded(topic, codec::encode(&(1_u8, through, marks(place))))
+}
+
+fn cursor_in_lap(topic: TopicId, through: Key, place: usize) -> Cursor {
+    let (marks, runs) = ((marks(place), None::<u64>), Vec::<u8>::new());
+    decoded(topic, codec::encode(&(2_u8, through, &marks, Some((Key::MIN, &marks)), runs)))
+}
+
+/// Only the real core can make a cursor, so this writes the text of one.
+fn decoded(topic: TopicId, mut bytes: Vec<u8>) -> Cursor {
     let check = blake3::Hasher::new().update(&topic.0).update(&bytes).finalize();
     bytes.extend(&check.as_bytes()[..6]);
     Cursor::decode(&BASE64_URL_SAFE_NO_PAD.encode(bytes), topic).unwrap()

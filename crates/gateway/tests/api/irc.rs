@@ -107,10 +107,12 @@ async fn a_client_that_goes_on_from_a_short_answer_gets_a_late_message() {
 
 #[tokio::test]
 async fn latest_looks_for_late_messages_anew_though_the_client_was_paging() {
-    let (_node, mut irc, named) = overtaking(5).await;
+    let (node, mut irc, named) = overtaking(5).await;
+    node.core().laps_continued = Some(0);
     let said = irc.ask(&format!("CHATHISTORY AFTER #a {named} 1")).await;
     let said = irc.ask(&format!("CHATHISTORY LATEST #a {} 9", msgid(&said[2]))).await;
     assert_eq!(texts(&said), ["4"]);
+    assert_eq!(node.core().laps_continued, Some(0), "a lap may put late messages off");
 }
 
 #[tokio::test]

@@ -179,3 +179,25 @@ async fn a_page_is_cut_to_fit_a_websocket_message_and_its_cursors_lead_on() {
     let page = node.client().await.history("a", client::Start::Latest, 50).await.unwrap();
     assert!(page.more && (10..=17).contains(&page.messages.len()));
 }
+
+#[tokio::test]
+#[should_panic(expected = "streams are ended")]
+async fn resumed_streams_of_many_users_do_not_end_each_other() {
+    let node = Node::with(|config, _| config.max_buffers = ByteSize::kib(1600));
+    let (topics, mut cursors) = (Vec::from_iter((0..48).map(|it| format!("t{it}"))), Vec::new());
+    for topic in &topics {
+        cursors.push(newer(&node, topic).await);
+    }
+    node.core().is_thin = true;
+    for (topic, cursor) in topics.iter().zip(&cursors) {
+        let token = node.user(topic, 100_000).await;
+        tokio::spawn(subscribed(&node, &token, &[&**topic; 2], Some(cursor)).await.0.count());
+    }
+    for topic in topics.iter().cycle().take(6 * topics.len()) {
+        for _ in 0..16 {
+            publish(&node, topic, "hi".into()).await;
+        }
+        let open = node.core().subscriptions();
+        assert_eq!(open, 2 * topics.len(), "streams are ended far within their users' shares");
+    }
+}

@@ -688,6 +688,11 @@ async fn rooms_that_cannot_be_loaded_are_not_denied_and_what_came_meanwhile_is_t
         let answer = irc.all(&command).await.pop().unwrap_or_default();
         assert!(answer.contains("cannot serve rooms now"), "{command}: {answer}");
     }
+    for command in ["LIST", "INVITE"] {
+        let answer = irc.all(command).await.concat();
+        assert!(answer.contains(&format!(" 263 ada {command} ")), "{answer}");
+    }
+    assert!(!irc.all("LIST #lobby").await.concat().contains(" 263 "));
     std::fs::rename(&aside, &file).unwrap();
     let advice = irc.after("them: /quote CHATHISTORY ").await;
     assert!(advice.contains(&channel));
@@ -806,6 +811,23 @@ async fn what_a_users_connections_keep_of_rooms_is_limited() {
     };
     open.clear();
     last.after(" JOIN ").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "they count in no pool")]
+async fn what_all_users_connections_keep_of_rooms_counts_in_the_nodes_buffers() {
+    let (cluster, _dir) = network(&["api.max_buffers=16KiB"]).await;
+    let mut open = Vec::new();
+    for number in 0..40 {
+        let person = Person::new(&cluster.nodes()[0], &format!("cy{number}")).await;
+        person.call("create", json!({ "name": "Shed", "description": "x".repeat(500) })).await;
+        let mut irc = Irc::log_in(&person, "sasl").await;
+        if !irc.all("LIST").await.concat().contains(" 322 ") {
+            return;
+        }
+        open.push(irc);
+    }
+    panic!("they count in no pool");
 }
 
 #[tokio::test]

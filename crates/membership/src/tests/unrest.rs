@@ -122,3 +122,20 @@ fn a_store_that_votes_against_many_fellows_is_never_ahead_of_the_others() {
         assert!(network.settle(4) < 5 * SECOND, "at store {n}");
     }
 }
+
+#[test]
+#[should_panic(expected = "rebuilds its directory")]
+fn a_barred_store_makes_nobody_rebuild_the_directory() {
+    let mut network = stores(12);
+    let slot = network.directory(1).ever_listed(&network.world.id(0)).unwrap().slot;
+    let [early, late] = [2..60, 60..360].map(|turns| {
+        for turn in turns {
+            let listing = network.world.listing(0, slot, turn, true);
+            network.act(0, |gossip, now| gossip.originate(now, listing));
+            network.run(SECOND);
+        }
+        assert_eq!(network.directory(1).len(), 11, "it is not barred");
+        network.nodes[1].changes
+    });
+    assert_eq!(late - early, 0, "a node rebuilds its directory so often in five minutes");
+}

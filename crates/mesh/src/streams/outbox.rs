@@ -312,6 +312,21 @@ mod tests {
         }
     }
 
+    /// A stream is promised to leave a dead source within a minute, and a link ends 2 s after its beat.
+    #[test]
+    #[should_panic(expected = "of 45 sources are tried in time")]
+    fn a_node_with_many_sources_tries_each_in_time_to_leave_it() {
+        for links in [30, 45] {
+            let (mut out, mut now) = (Outbox::default(), Instant(0));
+            (1..=links).for_each(|link| out.add_source(now, LinkId(link), false));
+            run(&mut out, &mut now, 600);
+            for _ in 0..60 {
+                let beats = run(&mut out, &mut now, 58).len() as u64;
+                assert!(beats >= links, "{beats} of {links} sources are tried in time");
+            }
+        }
+    }
+
     #[test]
     fn a_node_with_many_shortcuts_tries_each_within_five_minutes_and_not_all_at_once() {
         let (mut out, mut now) = (Outbox::default(), Instant(0));

@@ -218,8 +218,7 @@ fn a_room_that_has_overrun_its_node_is_read_by_pages_and_then_followed_again() {
     world.all_see(&all, room, &["missed", "live"]);
 }
 
-#[test]
-fn a_members_false_keys_are_not_read_and_pages_are_refused_until_he_is_purged() {
+fn with_false_keys() -> (World, [Who; 3], RoomId) {
     let (mut world, [ada, mal, di]) = World::of(["Ada", "Mal", "Di"]);
     let room = world.room(Kind::Private, &[ada, mal]);
     world.say(ada, room, "early");
@@ -230,6 +229,19 @@ fn a_members_false_keys_are_not_read_and_pages_are_refused_until_he_is_purged() 
         modified.publish(&mut world, record::Act::OldKeys { under, keys });
     }
     world.run(30 * SECOND);
+    (world, [ada, mal, di], room)
+}
+
+#[test]
+#[should_panic(expected = "pages are refused")]
+fn a_members_false_keys_get_no_page_refused() {
+    let (mut world, [ada, ..], room) = with_false_keys();
+    assert!(world.try_to(ada, room, Action::CatchUp).is_ok(), "pages are refused");
+}
+
+#[test]
+fn a_members_false_keys_are_not_read_and_pages_are_refused_until_he_is_purged() {
+    let (mut world, [ada, mal, di], room) = with_false_keys();
     world.say(ada, room, "meanwhile");
     assert!(world.nodes[ada.node].reads < 100, "{} reads", world.nodes[ada.node].reads);
     assert_eq!(world.try_to(ada, room, Action::CatchUp), Err(Error::Flooded(mal.id)));

@@ -201,8 +201,7 @@ fn nodes_agree_on_a_members_failed_deletion_that_is_never_retried() {
     assert_eq!(world.texts(ada, room), world.texts(cy, room), "nodes differ");
 }
 
-#[test]
-fn one_whom_a_failed_undo_brings_back_gets_the_keys_though_nobody_sends() {
+fn after_a_failed_undo() -> (World, crate::world::Who, rooms::RoomId) {
     let (mut world, all @ [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
     let room = world.room(Kind::Private, &all);
     world.act(ada, room, appoint(mal, Role::Moderator));
@@ -212,9 +211,27 @@ fn one_whom_a_failed_undo_brings_back_gets_the_keys_though_nobody_sends() {
     let undoing = world.start(ada, Request::In(room, undo(mal)));
     world.act(cy, room, Action::Leave);
     assert!(world.finish(undoing).is_err());
+    (world, bob, room)
+}
+
+#[test]
+fn one_whom_a_failed_undo_brings_back_gets_the_keys_though_nobody_sends() {
+    let (mut world, bob, room) = after_a_failed_undo();
     world.run(90 * SECOND);
     assert_eq!(world.role(bob, room), Some(Role::Member));
     world.all_see(&[bob], room, &["meanwhile"]);
+}
+
+#[test]
+fn one_whom_a_failed_undo_brings_back_gets_no_page_without_the_history() {
+    let (mut world, bob, room) = after_a_failed_undo();
+    let is_back = (0..900).any(|_| {
+        world.run(SECOND / 10);
+        world.role(bob, room).is_some()
+    });
+    assert!(is_back);
+    world.act(bob, room, Action::CatchUp);
+    assert_eq!(world.texts(bob, room), ["meanwhile"]);
 }
 
 #[test]

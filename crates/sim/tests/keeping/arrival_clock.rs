@@ -281,6 +281,43 @@ fn in_an_old_network_with_new_disks_a_cursor_from_before_a_step_expires_after_a_
     }
 }
 
+#[test]
+fn a_cursor_lasts_a_whole_retention_however_often_a_keeper_steps_the_clock() {
+    let retention = 3200 * SECOND;
+    let mut world = World::running(Settings { relays: 1, retention, ..Settings::default() });
+    world.run_for(retention);
+    let mut cursors = Vec::new();
+    for step in 1..60 {
+        world.publish(Node(5), &topic(0), b"read").unwrap();
+        cursors
+            .push((world.now(), world.page(Node(5), &topic(0), Start::Latest, 1).unwrap().newer));
+        world.stop(Node(0));
+        world.set_build(Node(0), filtered(move || Postdater(EPOCH + step * DAY)));
+        world.start(Node(0));
+        world.run_for(10 * SECOND);
+    }
+    for (taken, cursor) in cursors {
+        world.run_until(taken + retention - 30 * SECOND);
+        let page = world.page(Node(5), &topic(0), Start::After(cursor), 1).unwrap();
+        assert!(!page.expired, "it expires early");
+    }
+}
+
+#[test]
+fn a_cursor_from_before_a_step_lasts_a_whole_retention() {
+    let retention = 1600 * SECOND;
+    for phase in [20, 50, 80] {
+        let mut world = World::running(Settings { relays: 1, retention, ..Settings::default() });
+        world.run_for(retention + phase * SECOND);
+        let began = world.now();
+        let (mut world, start) = step(world);
+        world.run_until(began + retention - 30 * SECOND);
+        let page = world.page(Node(5), &topic(0), start, 10).unwrap();
+        assert_eq!(page.messages.len(), 1);
+        assert!(!page.expired, "it expires early");
+    }
+}
+
 /// Writes its disk as a store did whose clock had run out.
 struct Spent;
 

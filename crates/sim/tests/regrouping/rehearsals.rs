@@ -322,6 +322,20 @@ fn a_store_that_dies_before_it_has_joined_keeps_no_other_from_joining() {
     });
 }
 
+#[test]
+#[should_panic(expected = "the other has not joined")]
+fn a_store_that_plans_to_join_and_never_copies_keeps_no_other_from_joining() {
+    let mut run = Run::begin(0, Change::TwoDisplace, MESSAGES / 4);
+    run.subjects.sort_by_key(|store| run.world.id(*store));
+    let [idle, other] = run.subjects[..] else { unreachable!() };
+    run.world.kill(idle);
+    run.world.setup_mut(idle).store.as_mut().unwrap().replica.repair_rate = 1;
+    run.world.start(idle);
+    run.world.run_for(300 * SECOND);
+    let id = run.world.id(other);
+    assert!(run.directory().ever_listed(&id).is_some(), "the other has not joined");
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,

@@ -71,3 +71,26 @@ fn a_relay_that_reaches_only_one_store_passes_its_ratio_check() {
         assert!(crate::account(&mut world, stores[0], relays[0]).trusted, "it fails the check");
     }
 }
+
+/// Only a store can give it a probe that it can finish alone.
+#[test]
+#[should_panic(expected = "fails the check at")]
+fn a_relay_that_reaches_no_store_passes_its_fellow_relays_ratio_check() {
+    for seed in 0..3 {
+        let settings = Settings { seed, stores: 3, relays: 5, ..Settings::default() };
+        let mut world = World::running(Settings { cells: Some(2), ..settings });
+        let (stores, relays) = (world.stores(), world.relays());
+        let id = world.id(relays[0]);
+        let distrusting = |world: &mut World| {
+            let accounts = world.ledgers(&relays).into_iter().flatten();
+            accounts.filter(|it| it.id == id && !it.trusted).count()
+        };
+        crate::offer(&mut world, &relays, 5, 10 * SECOND);
+        assert_eq!(distrusting(&mut world), 0, "with no fault");
+        let _cut = world.sever(&relays[..1], &stores);
+        for _ in 0..120 {
+            crate::offer(&mut world, &relays, 5, SECOND);
+            assert_eq!(distrusting(&mut world), 0, "it fails the check at so many");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use base::Now;
 use lab::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
-use sim::{Blocks, Lie, Settings, World};
+use sim::{Blocks, Disk, Lie, Settings, World};
 use store::Answer;
 
 use super::hiding::Lossy;
@@ -43,8 +43,8 @@ impl Filter for Unread {
 }
 
 /// Three keepers hold it when the spare is refilled: the liar, its dupe, and the one that is not read.
-#[test]
-fn a_cursor_gets_a_message_that_a_home_copied_under_a_false_date_though_a_spare_lost_its_disk() {
+/// The spare's new disk is made from its old one, as that was before the message.
+fn assert_that_a_cursor_gets_an_antedated_copy(new_disk: fn(Disk) -> Disk) {
     let mut world = World::new(Settings::default());
     let [liar, unread, dupe, spare, _] = keepers(&world);
     let [reader, writer, _] = world.relays().try_into().unwrap();
@@ -58,6 +58,7 @@ fn a_cursor_gets_a_message_that_a_home_copied_under_a_false_date_though_a_spare_
     world.run_for(90 * SECOND);
     world.publish(reader, &topic(0), b"meanwhile").unwrap();
     let mut cursor = world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+    let old = world.disk(spare).snapshot();
     let call = world.command(writer, Command::Publish(late.clone()));
     assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
     world.run_for(30 * SECOND);
@@ -67,12 +68,22 @@ fn a_cursor_gets_a_message_that_a_home_copied_under_a_false_date_though_a_spare_
     world.run_for(60 * SECOND);
     assert!(world.disk(dupe).messages().contains(&late.id()), "it has made no copy");
     world.kill(spare);
-    world.swap_disk(spare, <_>::default());
+    world.swap_disk(spare, new_disk(old));
     world.heal(misled);
     world.start(spare);
     world.run_for(90 * SECOND);
     let read = read_on(&mut world, reader, &mut cursor, 10).0;
     assert!(read.contains(&late.id()), "the cursor skips it");
+}
+
+#[test]
+fn a_cursor_gets_a_message_that_a_home_copied_under_a_false_date_though_a_spare_lost_its_disk() {
+    assert_that_a_cursor_gets_an_antedated_copy(|_| Disk::default());
+}
+
+#[test]
+fn a_cursor_gets_a_message_that_was_copied_under_a_false_date_though_a_spare_has_an_old_disk() {
+    assert_that_a_cursor_gets_an_antedated_copy(|old| old);
 }
 
 /// Says of each copy that it is settled, and asks nobody to take one again.

@@ -90,28 +90,41 @@ fn late_messages_are_read_about_as_fast_as_others() {
     }
 }
 
+fn read_past_failures(seed: u64, loss: f64, failures: usize) -> Reader {
+    let (mut settings, emptied) = (lossy(seed, 6, 3), seed % 2 == 1);
+    settings.wires.loss = loss;
+    let mut reader = Reader::behind(settings, 240_000, 4000);
+    for home in reader.homes.clone().into_iter().take(failures) {
+        (0..2).for_each(|_| _ = reader.step(MAX_PAGE));
+        reader.world.kill(home);
+        if emptied {
+            reader.world.swap_disk(home, Disk::default());
+        } else {
+            reader.step(MAX_PAGE);
+        }
+        reader.world.start(home);
+        reader.world.settle(30 * SECOND).unwrap();
+    }
+    reader.catch_up(MAX_PAGE);
+    reader
+}
+
+/// Under loss one failure does it too, in about one run of 300.
+#[test]
+#[should_panic(expected = "repeats of a backlog of 4,000")]
+fn two_keepers_failures_do_not_repeat_a_whole_backlog() {
+    let repeats = read_past_failures(14, 0.0, 2).repeats;
+    assert!(repeats < 4000, "{repeats} repeats of a backlog of 4,000");
+}
+
 /// Two homes that are left can tell what was read. Under loss they may lack what was hedged to a
 /// spare, and those messages may come again. One home's word is not enough.
 #[test]
 fn keepers_that_fail_in_the_middle_of_a_backlog_repeat_only_what_two_others_cannot_vouch_for() {
     let mut repeats = 0;
     for (seed, loss) in (0..20).flat_map(|seed| [(seed, 0.0), (seed, 0.02)]) {
-        let (mut settings, emptied) = (lossy(seed, 6, 3), seed % 2 == 1);
-        settings.wires.loss = loss;
-        let mut reader = Reader::behind(settings, 240_000, 4000);
         let failures = if seed < 14 { 1 } else { 2 };
-        for home in reader.homes.clone().into_iter().take(failures) {
-            (0..2).for_each(|_| _ = reader.step(MAX_PAGE));
-            reader.world.kill(home);
-            if emptied {
-                reader.world.swap_disk(home, Disk::default());
-            } else {
-                reader.step(MAX_PAGE);
-            }
-            reader.world.start(home);
-            reader.world.settle(30 * SECOND).unwrap();
-        }
-        reader.catch_up(MAX_PAGE);
+        let reader = read_past_failures(seed, loss, failures);
         // One failure can cost two and a half pages, and two the whole backlog once more.
         let most = match failures {
             1 if loss == 0.0 => 0,

@@ -1,6 +1,7 @@
 //! A chapter's keepers take home what reaches them too late, when its origin does not.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{MessageId, Now, Set, TopicId, codec};
 use lab::adversary::{Filter, Pass, filter};
@@ -92,6 +93,38 @@ fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_ju
     world.stores().into_iter().for_each(|store| world.kill(store));
     world.stores().into_iter().for_each(|store| world.start(store));
     assert_eq!(closed.count(&late), [1; 3]);
+}
+
+/// Once it is set, no save reaches the disk before the crash.
+struct Unsaved(Arc<AtomicBool>);
+
+impl Filter for Unsaved {
+    fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
+        if !(matches!(output, Output::Save { .. }) && self.0.load(Relaxed)) {
+            pass.outward(output);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "only history has it")]
+fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_crash_before_they_have_noted_it() {
+    let (mut closed, is_late) = (Closed::new(small_chapters(45)), Arc::<AtomicBool>::default());
+    let restart = |world: &mut World, build: sim::Build| {
+        world.stores().into_iter().for_each(|store| world.kill(store));
+        for store in world.stores() {
+            world.set_build(store, build.clone());
+            world.start(store);
+        }
+    };
+    let shared = is_late.clone();
+    let build = move |it, now| filter(Box::new(Core::new(it, now)), Unsaved(shared.clone()));
+    restart(&mut closed.busy.world, Arc::new(build));
+    closed.busy.run_for(60 * SECOND);
+    is_late.store(true, Relaxed);
+    let late = closed.write_late(closed.busy.world.relays()[1], 1, 100);
+    restart(&mut closed.busy.world, sim::honest());
+    assert_eq!(closed.count(&late), [1; 3], "only history has it");
 }
 
 #[test]

@@ -1,0 +1,28 @@
+"""A message that its sender repeats after a restart is kept for a retention from then, and others' reactions to it are not.
+
+The retention is 30 s. --control: there is no repeat.
+"""
+
+import time
+
+from chat_rooms import CONTROL, Person, restart
+from harness import cluster, need, within
+from leads_net import finish
+
+with cluster("--nodes 6 --stores 3 --set store.retention=30s") as net:
+    ada, bob, cy = (Person(node, name) for node, name in zip(net.relays, ("ada", "bob", "cy")))
+    room = ada.do("create", name="Garden", kind="public")["room"]
+    link = ada.do("link", room=room)["link"]
+    bob.do("join", link=link)
+    send = lambda: bob.do("send", room=room, text="vote here", key="k")["id"]
+    message, began = send(), time.monotonic()
+    need(within(5, lambda: ada.texts(room)), "set-up: the message did not come")
+    ada.do("react", room=room, message=message, emoji="👍")
+    restart(bob.node)
+    time.sleep(max(0, began + 25 - time.monotonic()))
+    if not CONTROL:
+        send()
+    time.sleep(20)
+    cy.do("join", link=link)
+    bare = [it for it in cy.history(room) if not it.get("reactions")]
+    finish(not bare, f"a newcomer is shown {len(bare)} messages without their reactions")
