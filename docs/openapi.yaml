@@ -1079,6 +1079,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 
   /v1/chat/sign_up:
+    parameters: [{ $ref: "#/components/parameters/try" }]
     post:
       operationId: chatSignUp
       summary: Make a user by such a code.

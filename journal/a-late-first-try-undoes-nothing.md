@@ -14,6 +14,8 @@
 
 A failed publish can come late in the same way. So a removal's salt now follows from what its author knows of its target, and its retry is the same record.
 
-**What is left.** A restart forgets the tries. A retried removal is another record if its target wrote in between, or if it goes through a node that knows more.
+A restart forgot the tries (`late_try_outlasts_restart`, which failed before). They are now rows of `accounts.db`, saved before their calls begin. That costs a numbered write one more turn of the rooms' thread, and a retry a sync.
+
+**What is left.** A retried removal is another record if its target wrote in between, or if it goes through a node that knows more.
 
 **Tests.** `python/tests/test_retries.py`: `test_a_first_try_that_comes_after_its_retry_undoes_no_later_edit`, and `overruled::a_failed_ban_that_is_stored_late_undoes_nothing_that_followed_its_retry`.

@@ -10,4 +10,13 @@
 
 **Test.** `a_link_gives_as_many_tokens_as_it_has_uses_though_sign_ups_fail_or_race`.
 
-**What is left.** An answer that is lost on its way still spends the use, and so can a failed sync just before a kill. A retry would need a key.
+## A lost answer
+
+An answer that was lost on its way still spent the use (`lost_sign_up_burns_link`, found by a model).
+
+**Fix.** With the header `Ledgerpost-Try`, the token follows from the node's key, the code, the name and the call's id. So a retry finds its user, after a restart too, and nothing more is stored. The page and the Python client send it.
+
+**Test.** `lost_sign_up_is_retried`.
+
+**What is left.** Without the header, a retry has the same bytes as the request of anybody else who has the link and knows the name. To answer it would give them the account, or end a token that its owner may have got.
+The command line sends none.

@@ -12,4 +12,4 @@
 
 **Cost.** One table and one index. Users who were made before tokens had keys of their own still need `recover`.
 
-**What a tester of this fix found.** One who was revoked before his first call left the account to the next namesake (`revoked_namesake_gets_account`), so it is handed over as the user is added. The first user lost it if his `users.json` came back (`restored_user_loses_account_to_stand_in`), so he keeps a claim. An admin's earlier name now keeps its account (`admin_renamed_back_loses_rooms`). A name that changes in the same start as the upgrade from 3d626c98 still gets a new one.
+**What a tester of this fix found.** One who was revoked before his first call left the account to the next namesake (`revoked_namesake_gets_account`), so it is handed over as the user is added. The first user lost it if his `users.json` came back (`restored_user_loses_account_to_stand_in`), so he keeps a claim. An admin's earlier name now keeps its account (`admin_renamed_back_loses_rooms`). A name that changes in the same start as the upgrade from 3d626c98 has [its own entry](what-an-upgrade-finds-in-accounts.md).

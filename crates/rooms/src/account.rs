@@ -37,6 +37,10 @@ pub struct Mark {
 }
 
 impl Mark {
+    pub(crate) fn is_sound(&self) -> bool {
+        self.position.max(self.since.0) <= MAX_POSITION
+    }
+
     pub fn tag(message: RecordId) -> [u8; 4] {
         *message.0.0.first_chunk().expect("an id has 16 bytes")
     }
@@ -186,6 +190,12 @@ impl Account {
             <= MAX_IMPORTED
     }
 
+    /// Release 0.3.0 imported any times and positions, with which no export would be taken.
+    pub(crate) fn drop_unsound_times(&mut self) {
+        self.rooms.values_mut().filter(|it| it.at.0 > MAX_POSITION).for_each(|it| it.at = Stamp(0));
+        self.marks.retain(|_, mark| mark.is_sound());
+    }
+
     pub fn import(text: &str, network: &Network) -> Result<Self, &'static str> {
         let is_sound = |(_, it): &(NetworkId, Self)| {
             is_name(&it.name)
@@ -193,9 +203,7 @@ impl Account {
                 && it.versions.len() <= MAX_SUBJECTS + 2
                 && it.inbox.len() <= MAX_INVITATIONS
                 && it.rooms.iter().all(|(id, joined)| joined.is_sound(*id))
-                && it.marks.iter().all(|(id, mark)| {
-                    it.rooms.contains_key(id) && mark.position.max(mark.since.0) <= MAX_POSITION
-                })
+                && it.marks.iter().all(|(id, mark)| it.rooms.contains_key(id) && mark.is_sound())
         };
         match from_text(EXPORT, text).map(Export::open).filter(is_sound) {
             Some((id, mut account)) if id == network.charter.network() => {

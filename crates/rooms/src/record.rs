@@ -114,7 +114,7 @@ pub enum Act {
     Unban(Ids),
     /// A part of what a [`Removal`] names.
     List(Ids),
-    /// Deletes these messages: anybody's for a moderator, and otherwise the author's own.
+    /// Deletes these messages: anybody's for a moderator, and otherwise the author's own, and their presences.
     Delete(Ids),
     Presence(Presence),
     Key(Key),
@@ -219,25 +219,28 @@ pub struct Post {
     pub content: Content,
 }
 
-/// All of a [`Post`] that decides whether it stands.
+/// All of a [`Post`] that decides whether it stands, and what its retry must repeat.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Byline {
     pub id: RecordId,
     pub author: AccountId,
+    pub salt: [u8; 8],
+    pub name: String,
     pub after: Ids,
 }
 
 impl Byline {
     /// From the `start` of a post that this node has verified before. `None` if that is too short.
     pub fn trust(id: RecordId, start: &[u8]) -> Option<Self> {
-        let (author, _, _, _, after): (_, Signature, [u8; 8], String, _) = decode(start)?;
-        Some(Self { id, author, after })
+        let (author, _, salt, name, after): (_, Signature, _, _, _) = decode(start)?;
+        Some(Self { id, author, salt, name, after })
     }
 }
 
 impl Signed<Post> {
     pub fn byline(&self) -> Byline {
-        Byline { id: self.id, author: self.author, after: self.body.after.clone() }
+        let Self { id, author, body: Post { salt, ref name, ref after, .. }, .. } = *self;
+        Byline { id, author, salt, name: name.clone(), after: after.clone() }
     }
 }
 

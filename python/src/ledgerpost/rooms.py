@@ -28,7 +28,7 @@ def sign_up(url: str, code: str, name: str, *, timeout: float = TIMEOUT) -> NewU
     """Makes a user by an operator's code. Their token is never shown again."""
     http = Http(url, None, timeout)
     try:
-        return Calls(http, PATIENCE).ask(NewUser, "sign_up", Effect.NOT_IDEMPOTENT, code=code, name=name)
+        return Calls(http, PATIENCE).ask(NewUser, "sign_up", Effect.IDEMPOTENT, code=code, name=name)
     finally:
         http.close()
 

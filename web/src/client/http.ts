@@ -38,7 +38,12 @@ export function locate(endpoint: Endpoint, path: string): URL {
 }
 
 /** A `GET`, or with a `question` a `POST`. Its answer may take any time, while it keeps coming. */
-export async function call<T>(endpoint: Endpoint, path: string, question?: object): Promise<T> {
+export async function call<T>(
+  endpoint: Endpoint,
+  path: string,
+  question?: object,
+  headers: Record<string, string> = {},
+): Promise<T> {
   checkToken(endpoint.token);
   const abort = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -49,7 +54,7 @@ export async function call<T>(endpoint: Endpoint, path: string, question?: objec
   expectMore();
   const [ok, body] = await fetch(locate(endpoint, path), {
     ...(question && { method: "POST", body: stringify(question) }),
-    headers: { authorization: `Bearer ${endpoint.token}` },
+    headers: { ...headers, authorization: `Bearer ${endpoint.token}` },
     signal: abort.signal,
   })
     .then(async (response) => [response.ok, await readJson(response, expectMore)] as const)

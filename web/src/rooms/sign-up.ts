@@ -14,6 +14,10 @@ export async function signUp(code: string): Promise<void> {
   // The link is used up once the node has answered, so a reload must find the token.
   const key = `ledgerpost.signed-up ${HOME.pathname} ${code}`;
   let token = sessionStorage.getItem(key) ?? undefined;
+  // If an answer is lost, a try with the same id and name gets it again.
+  const id = sessionStorage.getItem(`${key} id`) ?? randomId();
+  sessionStorage.setItem(`${key} id`, id);
+  let tries = 0;
   while (!token) {
     const trust = h(
       "p",
@@ -21,10 +25,14 @@ export async function signUp(code: string): Promise<void> {
       "This node's operator can read all that you read and write here.",
     );
     await ask("Sign up", trust, h("label", { for: "name" }, "Your name"), name, alert);
-    token = await call<{ token: string }>({ url: HOME, token: "none" }, "chat/sign_up", {
-      code,
-      name: name.value,
-    })
+    const endpoint = { url: HOME, token: "none" };
+    const headers = { "ledgerpost-try": `${id}/${++tries}` };
+    token = await call<{ token: string }>(
+      endpoint,
+      "chat/sign_up",
+      { code, name: name.value },
+      headers,
+    )
       .then((answer) => answer.token)
       .catch((error: unknown) => void render(alert, sentence(error)));
   }
@@ -39,6 +47,12 @@ export async function signUp(code: string): Promise<void> {
   );
   offerToken(token, remember.checked);
   sessionStorage.removeItem(key);
+  sessionStorage.removeItem(`${key} id`);
+}
+
+function randomId(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(8));
+  return Array.from(bytes, (it) => it.toString(16).padStart(2, "0")).join("");
 }
 
 function ask(label: string, ...content: Child[]): Promise<void> {

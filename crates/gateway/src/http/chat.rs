@@ -17,7 +17,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
 use super::error::Result;
 use super::framing::{self, Framed, Message};
 use super::{extract, pieces, text};
-use crate::service::chat::Call;
+use crate::service::chat::{Attempt, Call};
 use crate::service::{Service, Session, clock, invalid};
 
 /// Holds the longest message with every byte escaped, and the export of an account in the most rooms.
@@ -31,10 +31,8 @@ type Fields = Map<String, Value>;
 pub async fn call(session: Session, uri: Uri, headers: HeaderMap, body: Body) -> Result<Response> {
     let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
-    if let Some(attempt) = headers.get("ledgerpost-try") {
-        session.check_attempt(attempt.to_str().unwrap_or_default().parse()?)?;
-    }
-    let mut answer = session.caller().call(call).await?.to_string().into_bytes();
+    let answer = session.caller().attempt(call, attempt(&headers)?).await?;
+    let mut answer = answer.to_string().into_bytes();
     answer.shrink_to_fit();
     let memory = session.caller().hold(answer.len());
     Ok(pieces::json([answer].into_iter(), vec![memory]))
@@ -44,14 +42,22 @@ pub async fn call(session: Session, uri: Uri, headers: HeaderMap, body: Body) ->
 pub async fn sign_up(
     State(service): State<Arc<Service>>,
     uri: Uri,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>> {
     let Call::SignUp { code, name } = read_call(&uri, body, MAX_SIGN_UP).await? else {
         unreachable!("the path names the call")
     };
+    let attempt = attempt(&headers)?;
     // A client that leaves must not leave half a user.
-    let task = tokio::spawn(async move { service.sign_up(code.trim().into(), name).await });
+    let task =
+        tokio::spawn(async move { service.sign_up(code.trim().into(), name, attempt).await });
     Ok(Json(task.await.expect("the task is not cancelled while its runtime runs")?))
+}
+
+fn attempt(headers: &HeaderMap) -> Result<Option<Attempt>> {
+    let header = headers.get("ledgerpost-try");
+    Ok(header.map(|it| it.to_str().unwrap_or_default().parse()).transpose()?)
 }
 
 async fn read_call(uri: &Uri, body: Body, most: usize) -> Result<Call> {

@@ -1,7 +1,5 @@
 //! One user of a running node, with all that they hold.
 
-mod retried;
-
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -39,7 +37,6 @@ pub struct User {
     pub(super) seats: Arc<Share>,
     /// The bytes of the longest page lately.
     pub(super) recent_page: AtomicUsize,
-    retried: Arc<retried::Retried>,
     is_revoked: AtomicBool,
     /// Those of open sessions.
     mailboxes: Mutex<Vec<Weak<Mailbox>>>,
@@ -76,7 +73,6 @@ impl User {
             buffers: buffers(),
             streams: buffers(),
             seats: share(&Pool::new(usize::MAX), pools.buffers.quarter()),
-            retried: Arc::default(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),
@@ -101,7 +97,6 @@ impl User {
             buffers: self.buffers.clone(),
             streams: self.streams.clone(),
             seats: self.seats.clone(),
-            retried: self.retried.clone(),
             recent_page: AtomicUsize::new(0),
             is_revoked: AtomicBool::new(false),
             mailboxes: Mutex::default(),

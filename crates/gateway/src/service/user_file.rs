@@ -47,11 +47,18 @@ pub struct Account {
     /// The hash of the use of a link that made it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sign_up: Option<String>,
+    /// The account in rooms that it has taken over, which an older `accounts.db` files under another user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub took_over: Option<rooms::AccountId>,
+    /// The hashes of the lost tokens that have had that. They are revoked with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_tokens: Vec<String>,
 }
 
 impl Account {
     pub fn new(profile: Profile, token_hash: String) -> Self {
-        Self { profile, token_hash, has_own_keys: true, devices: BTreeMap::new(), sign_up: None }
+        let (devices, sign_up, took_over, lost_tokens) = Default::default();
+        Self { profile, token_hash, has_own_keys: true, devices, sign_up, took_over, lost_tokens }
     }
 
     /// What its idempotency keys and its use are filed under, apart from an earlier user's of this name.
@@ -301,7 +308,7 @@ impl UserFile {
 
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
-        self.revoked_tokens.revoke(std::slice::from_ref(&account.token_hash))?;
+        self.revoked_tokens.revoke(&[account.lost_tokens, vec![account.token_hash]].concat())?;
         if let Err(error) = self.tidy()
             && !fs::read(&self.path)?.ends_with(b"\n")
         {

@@ -3,6 +3,7 @@
 mod admin_token;
 mod devices;
 mod sign_ups;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod usage_files;

@@ -218,7 +218,7 @@ pub enum Output<E> {
     Keep(RoomId, Box<Message>),
     /// The node has now read all of the room's history. It is told once after each start.
     HasRead(RoomId, Option<Entered>),
-    /// Ask again which of these are shown.
+    /// Ask again which of these are shown. Give a single message that is kept to [`on_kept`](super::Driver::on_kept).
     Review(RoomId, Scope),
     /// Give the kept messages to [`on_listed`](super::Driver::on_listed).
     List(Ticket, RoomId, Scope),

@@ -152,6 +152,12 @@ impl<'a, E> Draft<'a, E> {
             let is_due = !self.room.is_stored_since(record.id, self.due);
             return self.records.extend(is_due.then(|| record.clone()));
         }
+        // Nobody renews a leave, so what a fast clock has dated would outlive it.
+        let later = self.room.presences(id).filter(|it| !is_in && it.2.sent_at > self.cx.now.wall);
+        let later: Ids = later.take(packet::A_LIST).map(|it| it.0.id).collect();
+        if !later.is_empty() {
+            self.note(Act::Delete(later));
+        }
         let last = self.room.presences(id).next().map_or(0, |it| it.1.version.saturating_add(1));
         // The time puts it above those that this node has forgotten.
         let version = last.max(self.cx.now.wall.0);
@@ -186,7 +192,8 @@ impl<'a, E> Draft<'a, E> {
             self.needs_key =
                 self.needs_key && (room.keyring.current.is_some() || room.withholds_keys());
             self.records.extend(room.fading(self.due).cloned());
-            self.records.extend(room.outlived_deletions(self.cx.now.wall).cloned());
+            let deletions = room.fading_deletions(self.due, room.retention(&self.cx.network));
+            self.records.extend(deletions.into_iter().cloned());
         }
     }
 
@@ -237,7 +244,8 @@ impl<'a, E> Draft<'a, E> {
         let after = self.roster_after();
         // The farewell of one who is out already is not worth a key, and a topic, of its own.
         let is_farewell = |it: &Signed<Change>| {
-            it.is_plain() || matches!(it.body.act, Act::Presence(_) | Act::Waiver(_))
+            it.is_plain()
+                || matches!(it.body.act, Act::Presence(_) | Act::Waiver(_) | Act::Delete(_))
         };
         if !room.roster.has_member(self.account.id())
             && self.records.iter().all(is_farewell)

@@ -161,15 +161,17 @@ impl<E> Job<E> {
     }
 
     /// The kept messages that it must know of.
-    fn scopes(&self, room: &Room) -> impl Iterator<Item = Scope> {
+    fn scopes(&self, room: &Room, account: &Account) -> impl Iterator<Item = Scope> {
         let is_undo = matches!(self.task, Task::Act(Action::Remove { undo: true, .. }));
         let may_act = room.roster.person(self.account).role() >= Some(Role::Moderator);
         let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
-        self.scope(room, may_act).into_iter().chain(leavers.map(|(who, _)| Scope::Author(who)))
+        self.scope(room, account, may_act)
+            .into_iter()
+            .chain(leavers.map(|(who, _)| Scope::Author(who)))
     }
 
     /// Those of its target.
-    fn scope(&self, room: &Room, may_act: bool) -> Option<Scope> {
+    fn scope(&self, room: &Room, account: &Account, may_act: bool) -> Option<Scope> {
         match self.task {
             Task::Act(Action::Delete(id)) => Some(Scope::Message(id)),
             Task::Act(Action::SetRole(who, _) | Action::Remove { who, purge: false, .. }) => {
@@ -177,7 +179,7 @@ impl<E> Job<E> {
             }
             Task::Act(Action::Purge(who)) => (who == self.account).then_some(Scope::Author(who)),
             Task::Act(Action::Send { key: Some(_), .. }) => {
-                room.must_list_own(self.account).then_some(Scope::Author(self.account))
+                room.must_list_own(account).then_some(Scope::Author(self.account))
             }
             Task::Act(Action::Leave) => Some(Scope::Author(self.account)),
             _ => None,
@@ -343,13 +345,13 @@ impl<E: Clone> Space<E> {
                         return Ok(());
                     }
                     let (ticket, room) = (cx.ticket(log), self.room.id);
-                    let scopes = Vec::from_iter(job.scopes(&self.room));
+                    let scopes = Vec::from_iter(job.scopes(&self.room, account));
                     cx.outputs.extend(scopes.iter().map(|it| Output::List(ticket, room, *it)));
                     if scopes.is_empty() {
                         Stage::Listed(Listed::new())
                     } else {
                         if job.is_waiting_send() {
-                            self.room.list_own(job.account);
+                            self.room.list_own(account);
                         }
                         Stage::Listing(ticket, scopes.len(), Listed::new())
                     }
@@ -435,7 +437,7 @@ impl<E: Clone> Space<E> {
         // One who is past their quota may leave, and so stop paying.
         let caller =
             job.call.filter(|_| !matches!(job.task, Task::Act(Action::Leave))).map(|_| job.account);
-        let if_listing = |need| job.scopes(&self.room).next().map(|_| need);
+        let if_listing = |need| job.scopes(&self.room, account).next().map(|_| need);
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.

@@ -30,7 +30,7 @@ use crate::crypto::{Rng, Secret};
 use crate::record::Byline;
 use crate::room::{Carrier, Part};
 use crate::{Account, AccountId, Address, Error, Kind, Link, Network};
-use crate::{Room, RoomId, Scope};
+use crate::{RecordId, Room, RoomId, Scope};
 use api::Source;
 use backups::Backup;
 use feed::{Feed, Need};
@@ -219,12 +219,15 @@ impl<E: Clone> Driver<E> {
             }
             Slot::Room(id, part) => self.spaces.get_mut(&id)?.room.load(part, &value)?,
             Slot::Account(id) => {
-                self.seat(crate::record::decode(&value).filter(|it: &Account| it.id() == id)?)
+                let mut account =
+                    crate::record::decode(&value).filter(|it: &Account| it.id() == id)?;
+                account.drop_unsound_times();
+                self.seat(account)
             }
             Slot::Marks(id) => {
                 let marks: crate::account::Marks = crate::record::decode(&value)?;
                 let Some(account) = self.accounts.get_mut(&id) else { return Some(()) };
-                for (room, mark) in marks {
+                for (room, mark) in marks.into_iter().filter(|(_, it)| it.is_sound()) {
                     // Either file may be an old copy.
                     let saved = account.marks.get(&room).map(|it| it.position);
                     if saved <= Some(mark.position) && account.set_mark(room, mark) {
@@ -237,6 +240,8 @@ impl<E: Clone> Driver<E> {
                 let entrance = crate::record::decode(&value)?;
                 self.spaces.entry(id).and_modify(|it| it.entrance = Some(entrance));
             }
+            // Release 0.3.0 saved these, past entries that it could not read.
+            Slot::Cursor(Source::Backup(_)) => {}
             Slot::Cursor(source) => {
                 let cursor = Some(String::from_utf8(value).ok()?);
                 self.feed(source).into_iter().for_each(|(feed, _)| feed.cursor = cursor.clone());
@@ -397,6 +402,13 @@ impl<E: Clone> Driver<E> {
             self.on_backed_up(account, ticket, sent_at);
         } else if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
             space.on_published(&mut self.cx, ticket, sent_at);
+        }
+    }
+
+    /// `published` is the time of the message's latest copy.
+    pub fn on_kept(&mut self, room: RoomId, id: RecordId, author: AccountId, published: Stamp) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, Source::Log(room)) {
+            space.room.note_copy(id, author, published);
         }
     }
 

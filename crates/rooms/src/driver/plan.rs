@@ -189,7 +189,7 @@ impl<'a, E> Draft<'a, E> {
     }
 
     fn send(&mut self, content: &Content, key: Option<&[u8]>) -> Result<Option<Outcome>, Error<E>> {
-        let (room, me) = (self.room, self.person(self.account.id()));
+        let room = self.room;
         self.check_sender()?;
         if !room.is_ready_for_messages(&self.cx.network) {
             self.prepare();
@@ -198,13 +198,12 @@ impl<'a, E> Draft<'a, E> {
         let keyed =
             |key| crypto::hash("ledgerpost 3 message salt", &(self.account.key.seed(), key));
         let salt = key.map_or_else(|| self.cx.rng.bytes(), |key| keyed(key).prefix().to_be_bytes());
-        let sign = |after| {
-            let (name, content) = (self.account.name.clone(), content.clone());
-            let post = Post { salt, name, after, content };
+        let sign = |(name, after)| {
+            let post = Post { salt, name, after, content: content.clone() };
             Signed::sign(&self.account.key, &(room.id, self.cx.network.node), post)
         };
-        let first_try = key.and_then(|_| room.first_try(self.account.id(), sign));
-        let post = first_try.unwrap_or_else(|| sign(me.purges()));
+        let first_try = key.and_then(|_| room.first_try(self.account.id(), salt, sign));
+        let post = first_try.unwrap_or_else(|| sign(room.heading(self.account)));
         // Another copy would outlive the message's edits.
         let held_since = self.cx.now.wall - room.retention(&self.cx.network).mul_f64(SURELY_HELD);
         if !room.is_stored_since(post.id, held_since) {

@@ -153,7 +153,7 @@ impl<E: Clone> Space<E> {
             Source::Messages(..) => {
                 let message = Message::open(payload, id, origin, sent_at);
                 if let Some(message) = &message {
-                    self.room.note_copy(message, cx.now.wall);
+                    self.room.note_copy(message.post.id, message.post.author, sent_at);
                     self.expiry.spare(message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
                         news.insert(message.post.id);

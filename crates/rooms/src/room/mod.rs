@@ -1,5 +1,6 @@
 //! One room's records as a node holds them.
 
+mod deletions;
 mod intake;
 mod receipts;
 mod retries;
@@ -50,9 +51,7 @@ pub struct Room {
     pub(crate) latest: Stamp,
     /// The network held nothing of the room from before this time, when it was last asked.
     expired: Stamp,
-    /// The authors and times of messages that came dated ahead of this node's clock, or after their deletion.
-    /// Stores may keep them longer than that.
-    postdated: BTreeMap<RecordId, (AccountId, Stamp)>,
+    tombstones: BTreeMap<RecordId, deletions::Tombstone>,
     earlier: BTreeMap<AccountId, retries::EarlierPosts>,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
@@ -103,7 +102,7 @@ impl Room {
             has_skipped: false,
             latest: Stamp(0),
             expired: Stamp(0),
-            postdated: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
             earlier: BTreeMap::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),

@@ -1,45 +1,64 @@
-//! A message names its author's purges, so its retry must name the same ones to be the same message.
+//! A message has its author's name and purges, so its retry must have the same ones to be the same message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::MessageId;
 
 use super::Room;
-use crate::AccountId;
 use crate::record::{Byline, Ids, Post, Signed};
+use crate::{Account, AccountId, RecordId};
 
-/// What an account has sent through this node before its purges were these.
+/// An author's name and purges.
+type Heading = (String, Ids);
+
+/// What an account has sent before its heading was this.
 pub(super) struct EarlierPosts {
-    purges: Ids,
-    /// By the purges that they name.
-    ids: BTreeMap<Ids, Ids>,
+    heading: Heading,
+    /// Their salts and ids.
+    posts: BTreeMap<Heading, BTreeSet<([u8; 8], RecordId)>>,
 }
 
 impl Room {
     /// Whether its kept messages must be [listed](Self::list_own) before `account` can retry one.
-    pub(crate) fn must_list_own(&self, account: AccountId) -> bool {
-        let is_stale = |it: &EarlierPosts| it.purges != self.roster.person(account).purges();
-        self.earlier.get(&account).map_or(self.roster.accused.contains(&account), is_stale)
-    }
-
-    /// Each of its kept messages must be [noted](Self::note_own) next.
-    pub(crate) fn list_own(&mut self, account: AccountId) {
-        let purges = self.roster.person(account).purges();
-        self.earlier.insert(account, EarlierPosts { purges, ids: BTreeMap::new() });
-    }
-
-    /// This node has sent that post.
-    pub(crate) fn note_own(&mut self, Byline { id, author, after }: Byline) {
-        if let Some(earlier) = self.earlier.get_mut(&author).filter(|it| it.purges != after) {
-            earlier.ids.entry(after).or_default().insert(id);
+    pub(crate) fn must_list_own(&self, account: &Account) -> bool {
+        match self.earlier.get(&account.id()) {
+            Some(earlier) => earlier.heading != self.heading(account),
+            None => {
+                self.roster.accused.contains(&account.id())
+                    || self.presences(account.id()).any(|it| it.1.name != account.name)
+            }
         }
     }
 
-    /// The earlier message that `sign` makes when it is given the purges of that time.
+    /// Each of its kept messages must be [noted](Self::note_own) next.
+    pub(crate) fn list_own(&mut self, account: &Account) {
+        let earlier = EarlierPosts { heading: self.heading(account), posts: BTreeMap::new() };
+        self.earlier.insert(account.id(), earlier);
+    }
+
+    /// This node has sent that post.
+    pub(crate) fn note_own(&mut self, Byline { id, author, salt, name, after }: Byline) {
+        let heading = (name, after);
+        if let Some(earlier) = self.earlier.get_mut(&author).filter(|it| it.heading != heading) {
+            earlier.posts.entry(heading).or_default().insert((salt, id));
+        }
+    }
+
+    /// The earlier message with this `salt` that `sign` makes when it is given the heading of that time.
     pub(crate) fn first_try(
         &self,
         account: AccountId,
-        sign: impl Fn(Ids) -> Signed<Post>,
+        salt: [u8; 8],
+        sign: impl Fn(Heading) -> Signed<Post>,
     ) -> Option<Signed<Post>> {
-        let mut all = self.earlier.get(&account)?.ids.iter();
-        all.find_map(|(after, ids)| Some(sign(after.clone())).filter(|it| ids.contains(&it.id)))
+        let [least, most] = [0, 255].map(|it| (salt, RecordId(MessageId([it; 16]))));
+        self.earlier.get(&account)?.posts.iter().find_map(|(heading, posts)| {
+            posts.range(least..=most).next()?;
+            Some(sign(heading.clone())).filter(|it| posts.contains(&(salt, it.id)))
+        })
+    }
+
+    pub(crate) fn heading(&self, account: &Account) -> Heading {
+        (account.name.clone(), self.roster.person(account.id()).purges())
     }
 }

@@ -23,6 +23,7 @@ pub(crate) enum Part {
     Checked,
     /// The nodes that counted as invited when its messages were last reviewed.
     Invited,
+    Tombstone(RecordId),
 }
 
 impl Room {
@@ -34,7 +35,9 @@ impl Room {
         let records = self.records.keys().copied().map(Part::Record);
         let credentials = self.credentials.keys().map(|(node, id)| Part::Credential(*node, *id));
         let secrets = self.secrets.keys().copied().map(Part::Secret);
-        records.chain(credentials).chain(secrets).chain([Part::Head, Part::Checked, Part::Invited])
+        let tombstones = self.tombstones.keys().copied().map(Part::Tombstone);
+        let rest = credentials.chain(secrets).chain(tombstones);
+        records.chain(rest).chain([Part::Head, Part::Checked, Part::Invited])
     }
 
     /// `None` if it is gone.
@@ -48,6 +51,7 @@ impl Room {
                 self.credentials.get(&(node, id)).map(|it| self.row(id, it))
             }
             Part::Secret(id) => self.secrets.get(&id).map(codec::encode),
+            Part::Tombstone(id) => self.tombstones.get(&id).map(codec::encode),
             Part::Invited => Some(codec::encode(&self.invited)),
             Part::Checked => Some(codec::encode(&self.keyring.checked)),
         }
@@ -72,6 +76,7 @@ impl Room {
                 self.news.nodes = true;
             }
             Part::Secret(id) => _ = self.secrets.insert(id, decode(value)?),
+            Part::Tombstone(id) => _ = self.tombstones.insert(id, decode(value)?),
             Part::Invited => (self.invited, self.news.nodes) = (decode(value)?, true),
             Part::Checked => self.keyring.checked = decode(value)?,
         }

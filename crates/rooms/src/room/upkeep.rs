@@ -9,10 +9,7 @@ use base::Stamp;
 use super::{Part, Room};
 use crate::packet::{Item, credential_id};
 use crate::record::{Act, Change, Ids, Key, Post, Signed};
-use crate::{AccountId, Message, Network, RecordId};
-
-/// A node whose clock is slow takes every message for postdated.
-const MAX_POSTDATED: usize = 1 << 14;
+use crate::{Network, RecordId};
 
 impl Room {
     /// The records that must last, and have had no copy stored since `due`. Any member may publish them again.
@@ -50,26 +47,6 @@ impl Room {
         })
     }
 
-    /// Notes a copy's time, and whether it may outlive its deletion.
-    pub(crate) fn note_copy(&mut self, Message { post, published, .. }: &Message, now: Stamp) {
-        self.latest = self.latest.max(*published);
-        let most = MAX_POSTDATED + self.retracted.len();
-        if self.is_deleted(&post.byline()) || (*published > now && self.postdated.len() < most) {
-            let (_, latest) = self.postdated.entry(post.id).or_insert((post.author, *published));
-            *latest = *published.max(latest);
-        }
-    }
-
-    /// The deletions that stores would drop before one of their messages, unless published again `now`.
-    pub(crate) fn outlived_deletions(&self, now: Stamp) -> impl Iterator<Item = &Signed<Change>> {
-        self.records().filter(move |record| {
-            let Act::Delete(messages) = &record.body.act else { return false };
-            let copies = messages.iter().filter_map(|id| self.postdated.get(id));
-            let times = copies.filter(|it| self.can_delete(record, it.0)).map(|it| it.1);
-            times.max().is_some_and(|it| it < now && !self.is_stored_since(record.id, it))
-        })
-    }
-
     /// Its deletions, and the lists that let it stay. A new copy of it must not outlive those.
     pub(crate) fn verdicts_on(&self, post: &Signed<Post>) -> impl Iterator<Item = &Signed<Change>> {
         self.records().filter(|record| match &record.body.act {
@@ -77,10 +54,6 @@ impl Room {
             Act::List(ids) => ids.contains(&post.id) && self.roster.rests_on(record.id),
             _ => false,
         })
-    }
-
-    fn can_delete(&self, deletion: &Signed<Change>, author: AccountId) -> bool {
-        deletion.author == author || self.roster.valid.contains(&deletion.id)
     }
 
     /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's unless it is stored.
@@ -110,14 +83,14 @@ impl Room {
         self.expired - self.retention(network)
     }
 
-    pub(crate) fn retention(&self, network: &Network) -> Duration {
+    pub fn retention(&self, network: &Network) -> Duration {
         self.retention.unwrap_or(network.retention)
     }
 
     /// Forgets what has had its time. The network holds nothing of the room from before `expired`.
     pub(crate) fn expire(&mut self, network: &Network, expired: Stamp) {
         self.expired = expired;
-        self.postdated.retain(|_, (_, published)| *published >= expired);
+        self.expire_tombstones();
         let horizon = self.horizon(network);
         let lasting: Ids = self.fading(expired).map(|it| it.id).collect();
         let lapsed = self.records.values().filter(|(record, carrier)| {

@@ -175,7 +175,7 @@ impl Room {
     }
 
     pub(crate) fn is_deleted(&self, post: &Byline) -> bool {
-        self.roster.deleted.contains(&post.id) || self.retracted.contains(&(post.author, post.id))
+        self.has_deleted(post.id, post.author)
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -191,10 +191,10 @@ impl Room {
         &self,
         account: AccountId,
     ) -> impl Iterator<Item = (&Signed<Change>, &Presence, &Carrier)> {
-        self.presences.get(&account).into_iter().flatten().rev().filter_map(|(_, id)| {
+        self.presences.get(&account).into_iter().flatten().rev().filter_map(move |(_, id)| {
             let (record, carrier) = self.records.get(id)?;
             let Act::Presence(presence) = &record.body.act else { return None };
-            Some((record, presence, carrier))
+            (!self.is_retracted(*id, account)).then_some((record, presence, carrier))
         })
     }
 }

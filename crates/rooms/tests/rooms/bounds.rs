@@ -171,11 +171,9 @@ fn a_plain_members_removal_or_promotion_is_refused_before_any_message_is_listed(
 }
 
 /// The padded ones take the memory of about 170,000 plain deletions.
-#[test]
-#[should_panic(expected = "the deleted message is back")]
-fn a_deletion_holds_however_many_more_its_author_makes() {
-    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
-    let room = world.room(Kind::Public, &all);
+fn delete_one_and_many_more() -> (World, [Who; 2], RoomId) {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Public, &[ada, bob]);
     let password = world.say(bob, room, "my password");
     world.act(bob, room, Action::Delete(password));
     let modified = Modified::of(&world, bob, room);
@@ -186,7 +184,40 @@ fn a_deletion_holds_however_many_more_its_author_makes() {
         modified.publish_items(&mut world, &[item]);
     }
     world.run(5 * SECOND);
+    (world, [ada, cy], room)
+}
+
+#[test]
+fn a_deletion_holds_however_many_more_its_author_makes() {
+    let (world, [ada, _], room) = delete_one_and_many_more();
     assert!(world.texts(ada, room).is_empty(), "the deleted message is back");
+}
+
+#[test]
+#[should_panic(expected = "the deleted message is back")]
+fn a_deletion_holds_for_a_newcomer_however_many_more_its_author_makes() {
+    let (mut world, [ada, cy], room) = delete_one_and_many_more();
+    world.admit(ada, room, cy);
+    world.run(5 * SECOND);
+    assert!(world.texts(cy, room).is_empty(), "the deleted message is back");
+}
+
+#[test]
+fn nobody_renews_a_deletion_that_is_padded_or_deletes_nothing() {
+    let (mut world, all @ [ada, mal]) = World::of(["Ada", "Mal"]);
+    let room = world.room(Kind::Public, &all);
+    let [hers, his] = [ada, mal].map(|who| world.say(who, room, "text"));
+    let mut modified = Modified::of(&world, mal, room);
+    for (id, length) in [(hers, 0), (his, 1000)] {
+        let change = record::Change { under: None, act: record::Act::Delete([id].into()) };
+        let padded = Padded(change, vec![0; length].into());
+        let item = Item::Change(record::Signed::sign(&modified.keys[0], &room, padded).bytes);
+        modified.publish_items(&mut world, &[item]);
+    }
+    world.run(RETENTION);
+    modified.study(&world);
+    let copies = modified.records.iter().filter(|it| matches!(it.body.act, record::Act::Delete(_)));
+    assert_eq!(copies.count(), 2);
 }
 
 #[test]
@@ -250,6 +281,27 @@ fn a_members_false_keys_are_not_read_and_pages_are_refused_until_he_is_purged() 
     world.act(di, room, Action::CatchUp);
     world.all_see(&[ada, di], room, &["early", "meanwhile"]);
     assert!(world.nodes.iter().all(|it| it.reads < 100));
+}
+
+/// Ada's move passes on the first batch, whose author she removes.
+#[test]
+#[should_panic(expected = "an honest member is named")]
+fn a_refusal_for_false_keys_names_no_honest_member() {
+    let (mut world, all @ [ada, mal, eve]) = World::of(["Ada", "Mal", "Eve"]);
+    let (room, mut rng) = (world.room(Kind::Private, &all), Rng::new([1; 32]));
+    let mut flood = |world: &mut World, who| {
+        let mut modified = Modified::of(world, who, room);
+        for _ in 0..3 {
+            let keys = (0..700).map(|_| (Secret(rng.bytes()), base::Stamp::MAX)).collect();
+            modified.publish(world, record::Act::OldKeys { under: modified.secrets[0].id(), keys });
+        }
+        world.run(SECOND);
+    };
+    flood(&mut world, mal);
+    world.act(ada, room, remove(mal));
+    flood(&mut world, eve);
+    let answer = world.try_to(ada, room, Action::CatchUp);
+    assert_ne!(answer, Err(Error::Flooded(ada.id)), "an honest member is named");
 }
 
 /// How many records Bob's node judges for ten more such changes, after a thousand.

@@ -333,7 +333,7 @@ impl Trial {
         let about = self.people[self.world.rng.usize(1..PEOPLE)];
         let count = self.world.rng.choice([1, 1, 2]).unwrap();
         let mut requests: Vec<_> = (0..count).map(|_| self.choose(about)).collect();
-        // Only its retry passes a failed one on, so no removal may come between. See `unstored`.
+        // A failed one may be lost unless it is retried, so no removal may come between. See `unstored`.
         if requests.iter().any(|(by, it)| self.is_own_deletion(*by, it)) {
             requests.truncate(1);
         }

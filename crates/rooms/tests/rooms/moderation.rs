@@ -292,3 +292,17 @@ fn the_repeat_of_an_acknowledged_message_does_not_outlive_its_edit() {
     world.run(5 * SECOND);
     assert!(world.shown(bob.node, room).is_empty(), "the first text is back");
 }
+
+#[test]
+fn a_retry_is_the_same_message_though_its_author_was_renamed() {
+    let (mut world, all @ [ada, _]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Private, &all);
+    let first = world.act(ada, room, keyed("once"));
+    for name in ["Lovelace", "Byron", "Ada"] {
+        world.nodes[ada.node].driver.rename(ada.id, name.into()).unwrap();
+        assert_eq!(world.act(ada, room, keyed("once")), first);
+        world.restart(ada.node);
+        assert_eq!(world.act(ada, room, keyed("once")), first);
+    }
+    world.all_see(&all, room, &["once"]);
+}

@@ -208,7 +208,6 @@ fn a_node_that_was_away_for_a_retention_gets_what_was_sent_while_all_clocks_were
 }
 
 #[test]
-#[should_panic = "it is back"]
 fn a_message_that_was_sent_while_all_clocks_were_ahead_does_not_outlive_its_later_deletion() {
     let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
     let (room, right) = (world.room(Kind::Public, &[ada]), world.nodes[ada.node].clock);
@@ -288,5 +287,27 @@ fn a_room_with_a_quiet_log_forgets_its_messages_as_they_expire() {
         world.say(ada, room, "talk");
         world.run(RETENTION / 20);
         assert!(world.texts(ada, room).len() <= 21);
+    }
+}
+
+#[test]
+fn a_deletion_and_a_leave_last_as_long_as_what_fast_clocks_have_dated_though_all_restart() {
+    for kind in [Kind::Public, Kind::Private] {
+        let (mut world, [ada, bob, eve]) = World::of(["Ada", "Bob", "Eve"]);
+        let (room, right) = (world.room(kind, &[ada, eve]), world.nodes[ada.node].clock);
+        set_clocks(&mut world, right + 5 * RETENTION);
+        let message = world.say(eve, room, "gone");
+        set_clocks(&mut world, right);
+        [Action::Delete(message), Action::Leave]
+            .into_iter()
+            .for_each(|it| _ = world.act(eve, room, it));
+        world.admit(ada, room, bob);
+        for _ in 0..26 {
+            world.run(RETENTION / 4);
+            world.restart(ada.node);
+            world.lose_rooms(bob.node);
+            world.all_see(&[ada, bob], room, &[]);
+            assert_eq!(world.names(bob, room), ["Ada", "Bob"]);
+        }
     }
 }

@@ -189,9 +189,7 @@ fn a_removed_members_node_passes_on_a_sealed_change_and_gains_no_key_by_it() {
     assert_eq!(Modified::of(&world, bob, room).can_read(&world), [].into());
 }
 
-/// Anybody can sign such records, so others would pay for a flood if they passed them on.
 #[test]
-#[should_panic(expected = "nodes differ")]
 fn nodes_agree_on_a_members_failed_deletion_that_is_never_retried() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
     let room = world.room(Kind::Public, &all);

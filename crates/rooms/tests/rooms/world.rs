@@ -473,6 +473,11 @@ impl World {
                 first.sent_at = first.sent_at.min(sent_at);
             }
             Output::Review(room, scope) => {
+                if let Scope::Message(id) = scope
+                    && let Some((it, _)) = kept.get(&(room, id))
+                {
+                    driver.on_kept(room, id, it.post.author, it.published);
+                }
                 for (_, it) in
                     kept.iter_mut().filter(|(key, it)| key.0 == room && covers(scope, &it.0))
                 {

@@ -214,6 +214,10 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     HandBack {},
+    /// Likewise: refuses a try at another call, if a later one has overtaken it.
+    #[command(skip)]
+    #[serde(skip_deserializing)]
+    NoteAttempt(super::Attempt),
     /// Likewise: reads all that has been acknowledged in a room.
     #[command(skip)]
     #[serde(skip_deserializing)]
@@ -342,7 +346,7 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
-            LiveUpdates { .. } | HandBack {} => true,
+            LiveUpdates { .. } | HandBack {} | NoteAttempt(_) => true,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.

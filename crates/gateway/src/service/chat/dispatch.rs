@@ -250,6 +250,11 @@ impl Engine {
             return Ok(Break(value));
         }
         let user = user.expect("only a sign-up has none");
+        if let Call::NoteAttempt(attempt) = call {
+            let is_latest = self.registry.note_attempt(&user.key, *attempt)?;
+            let overtaken = || invalid("a later try of that call has overtaken this one").into();
+            return is_latest.then(|| Break(json!({}))).ok_or_else(overtaken);
+        }
         if matches!(call, Call::HandBack {}) {
             self.hand_back(&user)?;
             return Ok(Break(json!({})));
@@ -473,6 +478,7 @@ impl Engine {
             | Call::CloseSignUps {}
             | Call::SignUp { .. }
             | Call::HandBack {}
+            | Call::NoteAttempt(_)
             | Call::Recover { .. } => unreachable!("it has been answered"),
         }
         answer(json!({}))
@@ -490,6 +496,7 @@ impl Engine {
             self.retire(asker.account)?;
             self.registry.remove_owner(asker.account)?;
             self.adopt(id, &asker.user)?;
+            self.service.users.note_succession(&asker.user, id, self.registry.claimants(id)?);
             self.timeline.note_import(id, clock::wall_clock())?;
         } else {
             return Err(invalid(

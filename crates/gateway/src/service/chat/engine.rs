@@ -12,12 +12,13 @@ use anyhow::{Context, Result, bail};
 use base::Stamp;
 use client::{Code, Refusal};
 use mesh::Command;
-use rooms::{Account, AccountId, Message, Output, RoomId, Ticket};
+use rooms::{AccountId, Message, Output, RoomId, Scope, Ticket};
 use serde_json::Value;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
 
 use super::dispatch::Pending;
+use super::edits::Edits;
 use super::notifications::Notifier;
 use super::registry::{Owner, Registry};
 use super::reviewing::Held;
@@ -65,6 +66,7 @@ pub struct Engine {
     pub tallies: HashMap<AccountId, Tallies>,
     pub shares: Shares,
     pub notifier: Notifier,
+    pub edits: Edits,
     /// The calls that the driver has yet to answer, and how many it has been given.
     pub pending: HashMap<u64, Pending>,
     pub requests: u64,
@@ -122,7 +124,6 @@ impl Engine {
         };
         let now = clock::now();
         let registry = Registry::open(&service.chat.registry)?;
-        registry.follow_admin(&service.users.admin_name())?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
         let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
         service.chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
@@ -150,6 +151,7 @@ impl Engine {
             tallies: HashMap::new(),
             shares: Shares::default(),
             notifier: Notifier::default(),
+            edits: Edits::default(),
             pending: HashMap::new(),
             requests: 0,
             placing: BTreeSet::new(),
@@ -157,6 +159,7 @@ impl Engine {
             answers: Vec::new(),
             accounts_with_news: BTreeSet::new(),
         };
+        engine.follow_admin()?;
         let users = engine.service.users.by_key();
         for (account, owner) in engine.registry.owners()? {
             let Some(account) = account else {
@@ -186,42 +189,6 @@ impl Engine {
         }
         engine.load_notifications()?;
         Ok(engine)
-    }
-
-    /// Gives a user who was lost with `users.json`, and added again, the account that they had.
-    pub fn hand_back(&mut self, user: &Arc<User>) -> Result<()> {
-        // A key that is a name does not show whether its user was revoked.
-        let was_missing = |it: &Owner| it.key != it.name && !self.service.users.is_revoked(&it.key);
-        let last = self.registry.last_named(&user.name)?.filter(|(_, owner)| was_missing(owner));
-        last.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
-    }
-
-    /// Gives a user who is back the account that was [handed](Self::hand_back) to their namesake meanwhile.
-    pub fn reclaim(&mut self, user: &Arc<User>) -> Result<()> {
-        let claimed = self.registry.claimed_by(&user.key)?;
-        claimed.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
-    }
-
-    /// Its user was missing at an earlier start, and was not revoked.
-    fn reinstate(&mut self, id: AccountId, owner: &Owner, user: &Arc<User>) -> Result<()> {
-        for export in self.registry.retired(&owner.name)? {
-            let Ok(account) = Account::import(&export, self.driver.network()) else {
-                self.registry.0.note_damage("the table retired".into());
-                continue;
-            };
-            if account.id() == id && self.driver.add_account(account).is_ok() {
-                self.registry.reinstate(&owner.name, &export)?;
-                if owner.key != user.key {
-                    self.registry.add_claim(&owner.key, id)?;
-                }
-                return self.adopt(id, user);
-            }
-        }
-        if !self.registry.0.damage().is_empty() {
-            self.registry.0.note_damage(format!("the account of the user {}", owner.name));
-            self.unserved.insert(user.key.clone());
-        }
-        Ok(())
     }
 
     async fn run(mut self, errands: &mut UnboundedReceiver<Errand>) -> Result<()> {
@@ -259,9 +226,6 @@ impl Engine {
     pub fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
         let owner = Owner { key: user.key.clone(), name: user.name.clone() };
         self.registry.add_owner(account, &owner)?;
-        if user.is_admin {
-            self.registry.follow_admin(&user.key)?;
-        }
         self.seat(account, owner, Some(user.clone()));
         Ok(())
     }
@@ -293,6 +257,7 @@ impl Engine {
         self.notifier.ages.note(clock::now().instant, self.timeline.number());
         self.timeline.must_sync |= !self.timeline.is_synced();
         self.retire_orphans()?;
+        self.renew_edits()?;
         self.end_orphaned_subscriptions()
     }
 
@@ -415,8 +380,16 @@ impl Engine {
                 let is_told = self.is_told(room, &message, is_shown);
                 self.timeline.keep(room, *message, is_shown, is_told)?;
             }
-            Output::HasRead(room, entered) => self.on_read(room, entered)?,
+            Output::HasRead(room, entered) => {
+                self.edits.watch(room);
+                self.on_read(room, entered)?
+            }
             Output::Review(room, scope) => {
+                if let Scope::Message(id) = scope
+                    && let Some((author, published)) = self.timeline.last_copy(room, id)?
+                {
+                    self.driver.on_kept(room, id, author, published);
+                }
                 self.timeline
                     .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;
             }
@@ -439,6 +412,7 @@ impl Engine {
                 self.hand_over_requests(account)?;
                 self.arrive_in_all(account)?;
             }
+            Output::Answer(call, _) if self.edits.end_renewal(call) => {}
             Output::Answer(call, result) => self.conclude(call, result)?,
         }
         Ok(())

@@ -12,6 +12,8 @@
 //! | `searches`, `reply` | the threads that search; the memory of answers |
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
+//! | `attempts`, `edits` | late tries of calls; edits that their messages would outlive |
+//! | `succession` | which account a user gets who has had one under another token or name |
 //! | `notifications` | Web Push and webhooks |
 //! | `locals` | which accounts this node's users have |
 //! | `files`, `window` | the pieces of files, and how many are under way |
@@ -21,10 +23,12 @@
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 
 pub mod answer;
+mod attempts;
 mod call;
 mod damage;
 mod database;
 mod dispatch;
+mod edits;
 mod engine;
 mod files;
 pub mod lines;
@@ -40,6 +44,7 @@ mod reply;
 mod reviewing;
 mod searches;
 mod shares;
+mod succession;
 mod timeline;
 mod turns;
 mod unread;
@@ -62,6 +67,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::{Semaphore, mpsc, watch};
 
+pub use attempts::Attempt;
 pub use call::Call;
 pub use names::{find, handle};
 pub use registry::FILE as ACCOUNTS_FILE;
@@ -93,6 +99,7 @@ pub struct Chat {
     /// Whose each of this node's accounts is. A user may have been revoked since the engine looked.
     users: Mutex<HashMap<rooms::AccountId, Arc<User>>>,
     sign_ups: Semaphore,
+    sign_up_key: [u8; 32],
     uploads: Window,
     downloads: Window,
     faults: Mutex<damage::Faults>,
@@ -116,6 +123,7 @@ impl Chat {
             is_loaded: watch::Sender::new(!host.home.join(registry::FILE).exists()),
             users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
+            sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &host.identity.seed()[..]),
             uploads: Window::default(),
             downloads: Window::default(),
             faults: Mutex::default(),
@@ -147,7 +155,13 @@ impl Service {
     }
 
     /// Makes a user with an account, for one who has the code of a sign-up link.
-    pub async fn sign_up(self: &Arc<Self>, code: String, name: String) -> Result<Value, Refusal> {
+    /// All tries of one call lead to the same token, so a retry finds the user whom an earlier one has made.
+    pub async fn sign_up(
+        self: &Arc<Self>,
+        code: String,
+        name: String,
+        attempt: Option<Attempt>,
+    ) -> Result<Value, Refusal> {
         let busy = |_| self.shed(Code::Overloaded, "too many people are signing up; retry shortly");
         let _turn = self.chat.sign_ups.try_acquire().map_err(busy)?;
         if self.chat.engine.lock().is_none() {
@@ -155,18 +169,25 @@ impl Service {
         }
         self.users.await_trust().await?;
         let user = names::user_name(&name, &Token::generate().0);
-        let token = loop {
+        let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
+            let call = base::codec::encode(&(&code, &name, call));
+            Token(hex::encode(&blake3::keyed_hash(&self.chat.sign_up_key, &call).as_bytes()[..24]))
+        });
+        let mut is_new = false;
+        while !is_new && !self.users.has_token(&token) {
             let find = Call::SignUp { code: code.clone(), name: name.clone() };
-            let unspent = serde_json::from_value(self.run_errand(None, find, None).await?)
-                .map_err(invalid)?;
-            let user = user.clone();
-            if let Some(token) = self.with_users(move |users| users.sign_up(user, unspent)).await? {
-                break token;
-            }
-        };
+            let unspent = match self.run_errand(None, find, None).await {
+                Err(_) if self.users.has_token(&token) => break,
+                found => serde_json::from_value(found?).map_err(invalid)?,
+            };
+            let (user, token) = (user.clone(), token.clone());
+            is_new = self.with_users(move |users| users.sign_up(user, unspent, &token)).await?;
+        }
         let user = self.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
-        if let Err(refusal) = self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
+        if is_new
+            && let Err(refusal) =
+                self.run_errand(Some(user.clone()), Call::Rename { name }, None).await
         {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
         }
@@ -221,13 +242,21 @@ impl Session {
 
 impl Caller {
     /// Answers a client's call, which counts in its user's rate.
-    pub async fn call(mut self, call: Call) -> Result<Value, Refusal> {
+    pub async fn call(self, call: Call) -> Result<Value, Refusal> {
+        self.attempt(call, None).await
+    }
+
+    /// The same, for a client that may number its tries.
+    pub async fn attempt(mut self, call: Call, attempt: Option<Attempt>) -> Result<Value, Refusal> {
         self.check_rate().map_err(Refusal::unsent)?;
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         self.memory = Some(memory.into());
         let Self { service, user, .. } = &self;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
+        if let Some(attempt) = attempt {
+            self.check_attempt(&call, attempt).await?;
+        }
         let owner = user.name.clone();
         match call {
             Call::Updates { after: Some(after), wait: true } => {
@@ -237,7 +266,7 @@ impl Caller {
                 let none = || self.ask(call(after));
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
-            Call::SignUp { code, name } => service.sign_up(code, name).await,
+            Call::SignUp { code, name } => service.sign_up(code, name, attempt).await,
             Call::Upload { room, size, data, name } => {
                 name.iter().try_for_each(|it| files::check_name(it))?;
                 detached(self.upload(room, size, data)).await

@@ -52,18 +52,6 @@ impl Engine {
         Ok(Action::Send { content: Content::Edit { message, version, text }, key: None })
     }
 
-    /// A message that has an edit as it is sent is a repeat. The edit follows it, or stores would drop that first.
-    pub fn outlived_edit(&self, room: RoomId, id: RecordId) -> anyhow::Result<Option<Action>> {
-        if let Some(kept) = self.timeline.message(room, id)?
-            && let Some(edit) = self.timeline.standing(room, id, kept.message.post.author, None)?
-            && let Content::Edit { message, version, text } = edit.message.post.body.content
-        {
-            let content = Content::Edit { message, version: version.saturating_add(1), text };
-            return Ok(Some(Action::Send { content, key: None }));
-        }
-        Ok(None)
-    }
-
     pub fn react(
         &self,
         asker: &Asker,
@@ -111,6 +99,9 @@ impl Engine {
         let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
         let target = post.message.post.body.content.amendment().map(|it| it.message);
         let target = target.map(|it| self.visible(asker, room, it)).transpose()?;
+        if target.iter().flatten().any(|it| it.message.published > post.message.published) {
+            self.edits.watch(room);
+        }
         Ok(self.view(asker, &target.unwrap_or(Some(post)).ok_or(Error::NoMessage)?)?)
     }
 }

@@ -19,6 +19,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS admin (user_key TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
+    CREATE TABLE IF NOT EXISTS retried (user BLOB, call BLOB, number INTEGER NOT NULL, PRIMARY KEY (user, call));
     CREATE TABLE IF NOT EXISTS sign_ups (hash BLOB PRIMARY KEY, uses INTEGER NOT NULL, expires INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS sign_up_series (hash BLOB PRIMARY KEY, series TEXT NOT NULL);
 ";
@@ -62,6 +63,16 @@ impl Registry {
         self.0.write("REPLACE INTO claims VALUES (?, ?)", (key, account.to_string())).map(drop)
     }
 
+    /// The keys of the users who have had the account.
+    pub fn claimants(&self, account: AccountId) -> Result<Vec<String>> {
+        let sql = "SELECT user_key FROM claims WHERE account = ?";
+        self.0.sound("claims", sql, [account.to_string()], |row| Ok(row.get(0)?))
+    }
+
+    pub fn owner_of(&self, account: AccountId) -> Result<Option<(AccountId, Owner)>> {
+        self.last_owner("account = ?", &account.to_string())
+    }
+
     pub fn claimed_by(&self, key: &str) -> Result<Option<(AccountId, Owner)>> {
         self.last_owner("account = (SELECT account FROM claims WHERE user_key = ?)", key)
     }
@@ -76,16 +87,21 @@ impl Registry {
         Ok(owners?.pop())
     }
 
-    /// The admin's key is their name. This notes it if they have an account, and moves that to a new one.
+    /// The admin's key is their name. This notes it, and moves their account to a new one.
     pub fn follow_admin(&self, name: &str) -> Result<()> {
         [
             "UPDATE owners SET user_key = ?1, user = ?1 WHERE user_key != ?1 AND user_key IN admin
                 AND ?1 NOT IN (SELECT user_key FROM owners)",
             "DELETE FROM admin WHERE user_key != ?1",
-            "INSERT OR IGNORE INTO admin SELECT user_key FROM owners WHERE user_key = ?1",
+            "INSERT OR IGNORE INTO admin VALUES (?1)",
         ]
         .into_iter()
         .try_for_each(|sql| self.0.write(sql, [name]).map(drop))
+    }
+
+    /// Release 0.3.0 did not note who that is.
+    pub fn knows_admin(&self) -> Result<bool> {
+        Ok(!self.0.all("SELECT 1 FROM admin", [], |_| Ok(()))?.is_empty())
     }
 
     pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {

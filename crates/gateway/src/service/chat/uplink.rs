@@ -137,9 +137,9 @@ impl Uplink {
         let own = stamper.next(now);
         let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
         // A copy with an earlier time would date the message back. While the keepers' clocks are
-        // right, they take a time that they have taken before.
-        let taken =
-            first_try.filter(|it| is_stored && *it <= own + mesh::MAX_BEHIND + mesh::MAX_AHEAD);
+        // right, they take a time that they have taken before, or that is only a little ahead.
+        let most = mesh::MAX_AHEAD + if is_stored { mesh::MAX_BEHIND } else { Default::default() };
+        let taken = first_try.filter(|it| *it <= own + most);
         let sent_at = sent_at.max(taken.unwrap_or_default());
         let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
         let record = topics.seal_alone(topic, draft)?;

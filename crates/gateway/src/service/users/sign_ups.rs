@@ -1,7 +1,7 @@
 //! Users who come by a link. Each use of one is revoked as a token is, so that no restore gives it back.
 
 use base::NodeId;
-use client::Refusal;
+use client::{Code, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Profile, State, Users, hash};
@@ -27,15 +27,24 @@ pub struct OpenLinks {
 }
 
 impl Users {
-    /// Makes the user and their token and spends the use, all in one write. `None` if that use is gone.
-    /// Waits for the disk.
-    pub fn sign_up(&self, name: String, it: SignUp) -> Result<Option<Token>, Refusal> {
+    /// Makes the user and their token and spends the use, all in one write. Returns false if that use is
+    /// gone, or another try has made them. Waits for the disk.
+    pub fn sign_up(&self, name: String, it: SignUp, token: &Token) -> Result<bool, Refusal> {
         let state = &mut *self.state.lock();
-        if state.file.is_revoked(&it.code_hash) || state.file.is_revoked(&it.use_hash) {
-            return Ok(None);
+        if state.file.is_revoked(&hash(&token.0)) {
+            return Err(Refusal::new(
+                Code::Forbidden,
+                "the token of that sign-up has been revoked",
+            ));
+        }
+        if state.file.is_revoked(&it.code_hash)
+            || state.file.is_revoked(&it.use_hash)
+            || self.has_token(token)
+        {
+            return Ok(false);
         }
         // The user's own token is dropped, so that they can revoke each one that they have.
-        let (own, token) = (Token::generate(), Token::generate());
+        let own = Token::generate();
         let account = Account {
             devices: [(hash(&token.0), Device::unlimited(FIRST_DEVICE))].into(),
             sign_up: Some(it.use_hash.clone()),
@@ -44,7 +53,11 @@ impl Users {
         self.add(state, account)?;
         state.file.list_or_warn(&[it.use_hash]);
         self.note_revocations(&state.file);
-        Ok(Some(token))
+        Ok(true)
+    }
+
+    pub fn has_token(&self, token: &Token) -> bool {
+        self.by_hash(&hash(&token.0)).is_some()
     }
 
     /// May wait for the disk.

@@ -239,6 +239,26 @@ impl Timeline {
         })
     }
 
+    /// A post's author, and the time of its latest publish.
+    pub fn last_copy(&self, room: RoomId, id: RecordId) -> Result<Option<(AccountId, Stamp)>> {
+        let sql = "SELECT author, max(posts.published, ifnull(copies.published, 0))
+            FROM posts LEFT JOIN copies USING (room, id) WHERE room = ? AND id = ?";
+        self.rows(room).one(sql, (self.room(room).key, id.0.0), |row| {
+            Ok((AccountId(NodeId(row.get(0)?)), Stamp(number(row, 1)?)))
+        })
+    }
+
+    /// The shown messages that are dated after the edits which hold, with the times of those.
+    pub fn outlived_edits(&self, room: RoomId) -> Result<Vec<(RecordId, Stamp)>> {
+        let sql = "SELECT it.id, edit.published FROM posts edit INDEXED BY standing
+            CROSS JOIN posts it ON it.room = edit.room AND it.id = edit.target
+            WHERE edit.room = ? AND edit.stands = 1 AND edit.emoji IS NULL AND it.author = edit.author
+                AND it.shown = 1 AND it.target IS NULL AND it.published > edit.published";
+        self.rows(room).all(sql, [self.room(room).key], |row| {
+            Ok((RecordId(base::MessageId(row.get(0)?)), Stamp(number(row, 1)?)))
+        })
+    }
+
     /// When this node first tried to publish a message, if it has.
     pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
         let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2

@@ -1,0 +1,34 @@
+"""A new user must not get the account of a revoked one of that name, after `accounts.db` is restored.
+
+Grace has a private room. `users.json` is lost, so she is added again, and later she is revoked. The operator restores an
+`accounts.db` from before the loss, and adds another Grace, who reads the first one's room.
+With --control `users.json` is never lost.
+"""
+
+import shutil
+import sys
+
+from operator_rooms import User, confirm, need, node, stores, verdict
+from ops import network
+
+with network() as net:
+    stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    grace = User(relay, "grace")
+    room = grace.do("create", name="Hers")["room"]
+    grace.do("send", room=room, text="private")
+    relay.stop()
+    shutil.copy(relay.home / "accounts.db", net.folder)
+    if "--control" not in sys.argv:
+        (relay.home / "users.json").unlink()
+    confirm(relay.start())
+    if "--control" not in sys.argv:
+        need(User(relay, "grace").caught_up()["rooms"], "she did not get her account back")
+    need(relay.cli("user", "revoke", "grace").returncode == 0, "she was not revoked")
+    relay.stop()
+    shutil.copy(net.folder / "accounts.db", relay.home)
+    confirm(relay.start())
+    namesake = User(relay, "grace")
+    read = namesake.texts(room) if namesake.caught_up()["rooms"] else []
+    verdict(read, f"the namesake reads {read}")
