@@ -107,18 +107,37 @@ impl Invitation {
         Ok(Self::unused(self.charter.clone(), bootstrap, key, chain))
     }
 
-    /// The invitees that have records in `directory`. It counts their serials as given, since this file
-    /// may be a backup from before.
-    pub fn recall_invitees(&mut self, directory: &Directory) -> Vec<Chain> {
-        let invitee = |it: Record| it.credential()?.chain().invitee_of(&self.chain);
-        let invitees: Vec<_> = directory.records().filter_map(invitee).collect();
-        let (own, given) = (self.chain.grant(), &mut self.given);
-        for Grant { operators, nodes, .. } in invitees.iter().map(Chain::grant) {
-            given.operators =
-                given.operators.max(own.operators.end.saturating_sub(operators.start));
-            given.nodes = given.nodes.max(own.nodes.end.saturating_sub(nodes.start));
+    /// The invitees that have records in `directory`. It counts their serials as used, and those of this
+    /// operator's own stores, since this file may be a backup from before.
+    pub fn recall(&mut self, directory: &Directory) -> Vec<Chain> {
+        let mut invitees = Vec::new();
+        for credential in directory.table().records().filter_map(Record::credential) {
+            if *credential.chain() == self.chain {
+                let index = credential.seat().serial.saturating_sub(self.chain.grant().nodes.start);
+                self.recall_nodes(index.saturating_add(1));
+            }
+            invitees.extend(self.recall_invitee(credential.chain()));
         }
         invitees
+    }
+
+    /// The invitee of this operator that `chain` passes through, whose serials then count as given.
+    pub fn recall_invitee(&mut self, chain: &Chain) -> Option<Chain> {
+        let (invitee, own) = (chain.invitee_of(&self.chain)?, self.chain.grant());
+        let (Grant { operators, nodes, .. }, given) = (invitee.grant(), &mut self.given);
+        given.operators = given.operators.max(own.operators.end.saturating_sub(operators.start));
+        given.nodes = given.nodes.max(own.nodes.end.saturating_sub(nodes.start));
+        Some(invitee)
+    }
+
+    /// Counts at least so many of its own nodes as [admitted](Self::admitted).
+    pub fn recall_nodes(&mut self, count: u32) {
+        self.admitted = self.admitted.max(count);
+    }
+
+    /// The index of its next node.
+    pub fn admitted(&self) -> u32 {
+        self.admitted
     }
 
     /// Revokes all that is under `invitee`, which must hang below this operator.

@@ -6,6 +6,7 @@ file. `invite eve --config` takes the default 8 nodes, the first of which is tha
 --control makes the backup after the second store, so that 8 nodes are refused and Eve gets 7.
 """
 
+import shutil
 import sys
 import time
 
@@ -23,6 +24,7 @@ with network() as net:
     time.sleep(5)
     if "--control" not in sys.argv:
         file.write_bytes(backup)
+        shutil.rmtree(f"{file}.uses", ignore_errors=True)
     done = second.cli("invite", "eve", "--from", file)
     say((done.stdout + done.stderr).splitlines()[0])
     if done.returncode:

@@ -4,10 +4,12 @@ The founder backs her invitation up, as the manual asks, and later invites Dan, 
 is given her running node's config, hands Eve the serials that Dan has, and says nothing. Eve's store stays unready, and its health suggests
 giving up Dan's. `revoke dan` says that he was never invited, and no command can name him.
 
---unused has Dan start his store only after Eve is invited. --control makes the backup after Dan's invitation.
+--unused has Dan start his store only after Eve is invited. Without that, and with --new-machine, the notes beside the invitation are lost too.
+--control makes the backup after Dan's invitation.
 """
 
 import re
+import shutil
 import sys
 import time
 
@@ -25,6 +27,8 @@ with network() as net:
     if "--control" in sys.argv:
         backup = file.read_bytes()
     file.write_bytes(backup)
+    if "--unused" not in sys.argv or "--new-machine" in sys.argv:
+        shutil.rmtree(f"{file}.uses", ignore_errors=True)
     net.invite("eve", "--config", a.config)
     if "--unused" in sys.argv:
         need(net.add("dan").ready(), "Dan's store is not ready")

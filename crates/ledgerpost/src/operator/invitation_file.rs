@@ -1,11 +1,14 @@
 //! An operator's one file: the invitation that it was sent, and whom it has invited since.
+//!
+//! Each use also leaves a note in a folder beside the file, which restoring a backup does not undo.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use base::OperatorId;
 use membership::{Chain, Directory, Invitation};
 use node::files::{read_json, write_json};
 use node::{Config, known};
@@ -24,6 +27,36 @@ pub struct InvitationFile {
     pub invitees: BTreeMap<String, Chain>,
 }
 
+/// The note of one use. It holds no secret.
+#[derive(Serialize, Deserialize)]
+struct Use {
+    operator: OperatorId,
+    admitted: u32,
+    /// Those that it added.
+    invitees: BTreeMap<String, Chain>,
+}
+
+impl Use {
+    fn folder(invitation: &Path) -> std::io::Result<PathBuf> {
+        Ok(invitation.canonicalize()?.with_added_extension("uses"))
+    }
+
+    /// Those that can be read. The invitation does not need any.
+    fn all_of(invitation: &Path) -> impl Iterator<Item = Self> {
+        let entries = Self::folder(invitation).and_then(|it| it.read_dir()).into_iter().flatten();
+        entries.filter_map(|it| read_json(&it.ok()?.path()).ok())
+    }
+
+    fn write(&self, invitation: &Path, owner: &std::fs::Metadata) -> Result<()> {
+        let folder = Self::folder(invitation)?;
+        durable::create_folder(&folder)?;
+        give_to(&folder, owner)?;
+        let path = folder.join(format!("{:016x}", fastrand::u64(..)));
+        write_json(&path, self)?;
+        give_to(&path, owner)
+    }
+}
+
 impl InvitationFile {
     pub fn create(path: &Path, invitation: Invitation) -> Result<()> {
         ensure_absent(path)?;
@@ -31,22 +64,38 @@ impl InvitationFile {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let file: Self = read_json(path).context("expected an invitation")?;
+        let mut file: Self = read_json(path).context("expected an invitation")?;
         let name = path.display();
         ensure!(file.format == FORMAT, "{name} has format {}; upgrade Ledgerpost", file.format);
         file.invitation.verify().with_context(|| format!("{name} is not a valid invitation"))?;
+        let operator = file.invitation.operator();
+        for Use { admitted, invitees, .. } in Use::all_of(path).filter(|it| it.operator == operator)
+        {
+            file.invitation.recall_nodes(admitted);
+            for (name, chain) in invitees {
+                if let Some(chain) = file.invitation.recall_invitee(&chain) {
+                    file.name_invitee(Some(name), chain);
+                }
+            }
+        }
         Ok(file)
     }
 
-    /// Adds the invitees that this file is too old to name, but whose stores `node` knows. Returns those stores.
+    /// Does nothing if the invitee has a name already.
+    fn name_invitee(&mut self, name: Option<String>, chain: Chain) {
+        if !self.invitees.values().any(|it| *it == chain) {
+            let name = name.filter(|it| !self.invitees.contains_key(it));
+            let unnamed = || format!("unnamed-{:.16}", chain.operator().to_string());
+            self.invitees.insert(name.unwrap_or_else(unnamed), chain);
+        }
+    }
+
+    /// Adds the uses that this file is too old to have counted, but whose stores `node` knows. Returns those stores.
     pub fn catch_up(&mut self, node: Option<&Config>) -> Directory {
         let network = self.invitation.charter.network();
         let directory = node.and_then(|it| known::stores(it, network).ok()?).unwrap_or_default();
-        for chain in self.invitation.recall_invitees(&directory) {
-            if !self.invitees.values().any(|it| *it == chain) {
-                let name = format!("unnamed-{:.16}", chain.operator().to_string());
-                self.invitees.insert(name, chain);
-            }
+        for chain in self.invitation.recall(&directory) {
+            self.name_invitee(None, chain);
         }
         directory
     }
@@ -59,10 +108,19 @@ impl InvitationFile {
         let folder = File::open(durable::folder_of(&path))?;
         folder.lock()?;
         let (mut file, owner) = (Self::read(&path)?, path.metadata()?);
+        let earlier = file.invitees.clone();
         let result = change(&mut file)?;
         write_json(&path, &file)
             .context("an invitation counts its uses, so it must be writable")?;
         give_to(&path, &owner)?;
+        let Self { invitation, mut invitees, .. } = file;
+        invitees.retain(|name, _| !earlier.contains_key(name));
+        let note =
+            Use { operator: invitation.operator(), admitted: invitation.admitted(), invitees };
+        // The serials are spent by now, so failing would only lose them.
+        if let Err(error) = note.write(&path, &owner) {
+            eprintln!("warning: {error:#}; back {} up again", path.display());
+        }
         Ok(result)
     }
 }

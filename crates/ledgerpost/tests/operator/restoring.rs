@@ -153,6 +153,7 @@ fn a_restored_invitation_knows_later_invitees_by_their_stores() {
     network.add_store(3);
     network.await_ready(3);
     fs::write(network.path("founder.json"), backup).unwrap();
+    fs::remove_dir_all(network.path("founder.json.uses")).unwrap();
     // The node notes its stores only now and then.
     network.await_output(&at(3, "status"), |_| {
         let said = network.command(&at(3, "revoke op3 --from founder.json")).output().unwrap();
@@ -166,6 +167,19 @@ fn a_restored_invitation_knows_later_invitees_by_their_stores() {
     let name = names.find(|it| it.starts_with("unnamed-")).unwrap();
     network.await_output(&at(0, &format!("revoke {name} --from founder.json")), |_| true);
     network.await_output(&at(3, "status --json"), |it| it.contains(r#""handed_over":true"#));
+}
+
+#[test]
+fn an_invitation_that_is_restored_in_place_knows_all_later_invitees() {
+    let network = Network::found();
+    let backup = network.read("founder.json");
+    network.ok("invite ada --from founder.json");
+    fs::write(network.path("founder.json"), backup).unwrap();
+    network.refused("invite ada --from founder.json --out again.json", "you invited ada before");
+    network.ok("invite eve --from founder.json");
+    let own: serde_json::Value = serde_json::from_str(&network.read("founder.json")).unwrap();
+    let serials = |name: &str| &own["invitees"][name]["links"][0]["grant"]["nodes"];
+    assert_eq!(serials("eve")["end"].as_u64().unwrap(), serials("ada")["start"]);
 }
 
 #[test]
