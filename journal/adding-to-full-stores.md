@@ -79,3 +79,14 @@ Pages stay whole, and larger stores end it (`full_stores_beside_two_dead_ones_ar
 |---|---|
 | the survivors go on counting the dead stores' copies | A keeper that has been ready stands for the earlier group. A later catch-up could then take the replacement and two survivors for a majority, while only the third has some message. |
 | a replacement stays unlisted unless it brings enough room | It cannot know what it will have to hold, and of several small ones that are enough together none would be first. |
+
+## A second reading of those arguments
+
+A model that wrote none of them tried to refute each, by reading. All stand.
+
+| state | the attempt | why it fails |
+|---|---|---|
+| unready after a power cut | Take a message that no disk has marked as settled for a refused one. | A message that was acknowledged in the last seconds before the cut has no mark either. |
+| the same | Keep more room back for copies. | That only moves the point: copies fill that room too, and failed publishes have no bound. |
+| unready beside a replacement that is no larger | Be ready with two copies, as the survivors were before. | They were ready in a group whose every read had to hear all three. Beside the replacement, a majority can leave out a message's only holder. |
+| pages refused while a revoked store's last copies fit nowhere | Let readers ask the revoked store. | It is the only holder, and is not trusted. A page would be whole on its word alone. |

@@ -105,6 +105,6 @@ In all 1,176 cases every acknowledged message was then in its pages, and on thre
 ## What is left
 
 - A store that vouched and dies in the last 2 s or so, before anybody has noticed, voids the positions. That switch compares everything: with real processes under kills, one leave had a p99 of 7 s, and one page refused. That this was its cause is a guess.
-  The model suggests that one which kept the span already need not answer again. That was not checked.
-- A revocation is not rehearsed.
+  The model suggests that one which kept the span already need not answer again. That [was built later](a-voucher-that-died-before-the-switch.md).
+- A revocation is not rehearsed. Keepers now [serve while they copy](serving-while-a-revoked-store-is-copied.md).
 - A member's plan can hold other changes of a span up for one patience, which is four hours at 15 GB. It refuses nothing meanwhile.

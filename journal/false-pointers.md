@@ -74,3 +74,16 @@ Only the last is both safe and bounded: 96 pointers, and 24 more for each refill
 Three pointers are too few for the model to show that bound. It has no rollback, no pointer of an earlier release, and no flood of closed chapters.
 
 **Not built.** It needs a rule of its own for pointers in repair, and a saved word that a keeper has copied them from all its fellows.
+
+## A further look
+
+Nothing was built. Each of these failed on paper.
+
+| option | why not |
+|---|---|
+| readers follow only so many open pointers of each author | A pointer is not signed. On its own disk a liar can name an honest author, and so push that one's true pointers out. |
+| sign new pointers, and limit only those | Unsigned ones must count while 0.3.0 plans or its chapters last, and a liar can write those. |
+| a reader that meets too many ignores what one keeper alone lists | Repair gives the liar's pointers to the homes within minutes. |
+
+Every safe rule needs writers to use only the chapters that the new readers follow. A relay on 0.3.0 writes in any chapter whose pointer three keepers hold, and the directory does not say whether such a relay is left.
+Its acknowledged messages would be hidden. So the modelled design cannot be rolled out one node at a time, unless a chapter's keepers also refuse such writes.

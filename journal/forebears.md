@@ -27,4 +27,4 @@ Keepers that serve a page by some time give a hole in the first case, and those 
 | of three families | pages are refused until they are revoked | `posers_of_three_families_stop_reads_only_briefly` |
 | beside keepers that catch up | the same | `posers_that_meet_keepers_which_catch_up_stop_reads_only_briefly` |
 
-The first draft of the posers' test was that last case: the departure of a member's stores makes their neighbours catch up, so it can bring that about. The last two rows stay, because a refusal is better than a hole.
+The first draft of the posers' test was that last case: the departure of a member's stores makes their neighbours catch up, so it can bring that about. The second row stays, because a refusal is better than a hole. The last [has since been mended](slow-claimants-beside-a-catch-up.md).

@@ -29,6 +29,7 @@ enum Without {
     PositionsBeforeComparing,
     VouchersAreKeepers,
     VouchersAnswerAgain,
+    AbsentVouchersOfOneLife,
     PositionsOfOneLife,
     WholeComparisonOfNewSources,
     ForgettingAfterOwnLoss,
@@ -52,7 +53,8 @@ struct State {
     ready: u8,
     /// The store with the old disk, until it is ready again.
     in_doubt: u8,
-    has_lost: bool,
+    /// The same, for good.
+    lost: u8,
     /// The views that some keeper has been ready in.
     served: u8,
     is_acknowledged: bool,
@@ -95,10 +97,19 @@ impl State {
     fn skips(&self, sources: u8, group: u8, without: Without) -> bool {
         let Some(memo) = self.memo.filter(|it| it.is_compared && it.has_positions) else { return false };
         let vouchers = memo.sources & GROUPS[usize::from(memo.target)];
+        // One that has been a keeper all along may have died just now.
+        let served = (0..4).filter(|it| self.served >> it & 1 == 1);
+        let absent = vouchers & !sources;
+        // If it has caught up in a new life, some source knows.
+        let is_reborn = absent & memo.changed & self.lost & !self.in_doubt != 0;
+        let is_spared = absent.count_ones() == 1
+            && (!is_reborn || without == Without::AbsentVouchersOfOneLife)
+            && GROUPS[usize::from(memo.target)] == group
+            && served.fold(absent, |all, it| all & GROUPS[it]) != 0;
         memo.changed & sources == 0
             && (sources & !memo.sources == 0 || without == Without::WholeComparisonOfNewSources)
             && (vouchers & !group == 0 || without == Without::VouchersAreKeepers)
-            && (vouchers & !sources == 0 || without == Without::VouchersAnswerAgain)
+            && (absent == 0 || is_spared || without == Without::VouchersAnswerAgain)
     }
 
     fn next(self, subject: u8, without: Without, mut step: impl FnMut(&'static str, usize, Self)) {
@@ -123,10 +134,10 @@ impl State {
                 let next = self.restart(store, subject, without);
                 step("drops what it rehearsed", at, Self { holds: self.holds & !store, ..next });
             }
-            if !self.has_lost {
+            if self.lost == 0 {
                 let mut next = self.restart(store, subject, without);
                 (next.holds, next.ready) = (next.holds & !store, next.ready & !store);
-                step("has an old disk", at, Self { in_doubt: store, has_lost: true, ..next });
+                step("has an old disk", at, Self { in_doubt: store, lost: store, ..next });
             }
             if self.ready & store == 0 && group & store != 0 {
                 for sources in subsets(self.in_view(view) & !store) {
@@ -215,8 +226,8 @@ fn explore(subject: u8, without: Without) -> Result<usize, String> {
             return Err(format!("{fault}: {}", steps.join(", ")));
         }
         state.next(subject, without, |what, who, mut next| {
-            // With a voucher that has changed it can never skip, so it may as well have forgotten.
-            let is_spent = |it: &mut Memo| it.changed & GROUPS[usize::from(it.target)] != 0;
+            // With two vouchers that have changed it can never skip, so it may as well have forgotten.
+            let is_spent = |it: &mut Memo| (it.changed & GROUPS[usize::from(it.target)]).count_ones() > 1;
             next.memo.take_if(|it| without != Without::VouchersAnswerAgain && is_spent(it));
             if next == state {
                 return;
@@ -237,6 +248,7 @@ fn main() {
         PositionsBeforeComparing,
         VouchersAreKeepers,
         VouchersAnswerAgain,
+        AbsentVouchersOfOneLife,
         PositionsOfOneLife,
         WholeComparisonOfNewSources,
         ForgettingAfterOwnLoss,

@@ -2,6 +2,7 @@
 
 mod laggards;
 mod room;
+mod switch;
 
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ pub(crate) struct CatchUp {
     merge: Option<(Merge, Instant)>,
     /// What that merge or the next is after, and a memo for each such aim.
     aim: Aim,
-    memos: [Memo; 3],
+    memos: Box<[Memo; 3]>,
     /// What a [rehearsal](crate::rehearsal) left.
     rehearsed: Option<Box<Memo>>,
     next_merge: Instant,
@@ -319,6 +320,7 @@ impl CatchUp {
 
     /// Returns whether we are now ready.
     pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory) -> bool {
+        self.serve_while_copying(cx, memory);
         let slow = self.laggard(cx, memory).map_or_else(|| self.overdue(cx, memory), |it| vec![it]);
         let needless: Vec<_> = self.needless(cx, memory).chain(slow).collect();
         if let Some((merge, _)) = &mut self.merge {
@@ -342,6 +344,7 @@ impl CatchUp {
             && (self.awaited(cx, memory))
                 .is_some_and(|awaited| awaited.iter().all(|id| is_gone(cx, id)));
         if self.may_merge(cx, memory) {
+            self.review_steady_keepers(cx, memory);
             let sources = self.probes.iter().filter_map(|(&id, probe)| {
                 let (standing, losses) = probe.standing.as_ref()?;
                 let vouches = standing.is_saved && memory.keepers.contains(&id) && cx.vouches(&id);

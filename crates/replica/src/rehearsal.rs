@@ -195,6 +195,8 @@ impl Rehearsal {
         };
         self.next_pass = now + PAUSE;
         if is_whole && merge.finish(cx, self.memo.get_or_insert_default()).is_ok() {
+            self.memo.get_or_insert_default().steady =
+                sources.iter().map(|it| (it.0, it.1)).collect();
             let took = now - began;
             self.has_converged |= took <= QUICK || self.last.is_some_and(|it| 4 * took >= 3 * it.1);
             self.last = Some((began, took));

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Set};
 
+pub(crate) use self::hold::independent_holders;
 use self::hold::{Hold, Party, party};
 use self::lost::Showings;
 use crate::away::{self, Whose};

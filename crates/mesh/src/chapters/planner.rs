@@ -18,6 +18,8 @@ use crate::wire::frame::{Finding, Found, Question};
 const CANDIDATES: usize = 8;
 /// A chapter is left no sooner than this, since writers must hear of each.
 const SHORTEST: Duration = Duration::from_secs(4);
+/// That is, unless it would take more than this share of its keepers' room.
+const FILLS: u32 = 4;
 /// A chapter is named at half the time of the one before, and at least so long before it begins.
 const NOTICE: Duration = Duration::from_secs(3);
 /// The time that writers get, if the topic should have moved already.
@@ -52,6 +54,8 @@ pub struct Planner {
     needed: Option<Instant>,
     /// The last one that it named.
     own: Option<TopicId>,
+    /// Its [`Load::free`] at that time.
+    was_free: u16,
 }
 
 enum Stage {
@@ -90,7 +94,7 @@ impl Need {
 
 impl Planner {
     pub fn new(now: Instant, alarm: Alarm) -> Self {
-        Self { stage: Stage::Idle(now), alarm: (alarm, now), needed: None, own: None }
+        Self { stage: Stage::Idle(now), alarm: (alarm, now), needed: None, own: None, was_free: 0 }
     }
 
     pub fn on_alarm(&mut self, now: Instant, alarm: Alarm) {
@@ -156,7 +160,7 @@ impl Planner {
         let load = joint(&loads.collect::<Vec<_>>());
         match &mut self.stage {
             &mut Stage::Weighing(current, terms) if current == id => {
-                let need = self.need_after(desk.now, desk.book, terms, load);
+                let need = self.need_after(desk.now, desk.book, (id, terms), load);
                 self.consider(desk, Some((id, terms)), need);
             }
             Stage::Choosing(candidates) if candidates.contains_key(&id) => {
@@ -166,7 +170,7 @@ impl Planner {
                     let (directory, topic) = (desk.directory, desk.book.topic);
                     let relief = |terms: &Terms| new_homes(directory, topic, terms.id(topic));
                     match answered.max_by_key(|(terms, load)| (load.free, relief(terms))) {
-                        Some((terms, _)) => self.post(desk, terms),
+                        Some((terms, load)) => self.post(desk, terms, load.free),
                         None => self.stage = Stage::Idle(desk.now.instant + TURN),
                     }
                 }
@@ -187,15 +191,26 @@ impl Planner {
     }
 
     /// The chapter to follow one with this `load`, once it is time to name it.
-    fn need_after(&self, now: Now, book: &Book, terms: Terms, load: Option<Load>) -> Option<Need> {
+    fn need_after(
+        &self,
+        now: Now,
+        book: &Book,
+        (id, terms): (TopicId, Terms),
+        load: Option<Load>,
+    ) -> Option<Need> {
         // If writers cannot reach its keepers either, they come home.
-        let Some(Load { bytes, limit, .. }) = load else {
+        let Some(Load { bytes, limit, free }) = load else {
             return self.need_at_home(now, book, 2 * TURN);
         };
         let need = Need { from: now.wall, limit, bytes, took: now.wall - terms.from };
         let need @ Need { limit, .. } = need.narrowed(self.alarm.0.narrow, book);
         let full = now.wall + need.time_for(limit.saturating_sub(bytes));
-        let from = full.max(terms.from + SHORTEST).min(terms.until);
+        let used = self.was_free.saturating_sub(free);
+        let shortest = match self.own == Some(id) && used > 0 {
+            true => SHORTEST.min(need.took * self.was_free.into() / (FILLS * u32::from(used))),
+            false => SHORTEST,
+        };
+        let from = full.max(terms.from + shortest).min(terms.until);
         let is_time = from - now.wall <= ((from - terms.from) / 2).max(NOTICE);
         (is_time && bytes >= limit / WORTHWHILE).then_some(Need { from, ..need })
     }
@@ -256,7 +271,8 @@ impl Planner {
         };
     }
 
-    fn post(&mut self, desk: &mut Desk, terms: Terms) {
+    fn post(&mut self, desk: &mut Desk, terms: Terms, free: u16) {
+        self.was_free = free;
         let (topic, origin, sent_at) = (desk.book.topic, desk.id, desk.now.wall);
         let payload = &codec::encode(&Pointer { terms, closed: desk.book.closed_through() });
         let draft = Draft { origin, sent_at, salt: terms.salt, sender: "", payload };

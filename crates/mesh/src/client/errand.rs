@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Instant, NodeId, Party, Refusal};
 use ledger::{Evidence, Lane};
+use membership::View;
 use replica::PROOF_LIFE;
 
 use super::Context;
@@ -22,7 +23,7 @@ use crate::wire::proof::Subject;
 
 /// Attempts that follow a failure at once. Later ones pause.
 const QUICK_ATTEMPTS: u8 = 3;
-const PAUSE: Duration = Duration::from_millis(100);
+pub const PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// With the longest pause, this leaves an attempt half a second.
 const LAST_CALL: Duration = Duration::from_secs(1);
@@ -98,6 +99,8 @@ pub struct Errand {
     is_late: bool,
     /// A new neighbour has put the latest attempt off. Such a probation ends within a few round trips.
     is_held: bool,
+    /// A keeper has refused it for a change of group, or a catch-up.
+    has_met_change: bool,
     /// First hops that have let it down.
     avoid: ArrayVec<LinkId, 4>,
     /// What the latest attempt's relay has shown, if it has proven nothing.
@@ -125,6 +128,7 @@ impl Errand {
             trial,
             is_late: false,
             is_held: false,
+            has_met_change: false,
             avoid,
             failure,
             suspect,
@@ -363,6 +367,7 @@ impl Errand {
         let is_held = failed.reason == Refusal::Unsettled
             && cx.net.links.get(failed.via).is_some_and(|it| cx.net.now - it.since < DEADLINE);
         self.is_held |= is_held;
+        self.has_met_change |= matches!(failed.reason, Refusal::CatchingUp | Refusal::StaleView);
         // A keeper's hold is mostly over before a detour would be, and relays hold a new member too.
         let is_passing = is_held && failed.word == Word::FirstHand;
         // A detour to an overloaded keeper would only spend the relay's standing with it.
@@ -470,6 +475,15 @@ impl Errand {
     /// Whether it lacks only keepers that are up, and expect to be ready soon.
     fn is_regrouping(&self) -> bool {
         matches!(self.quorum.cause(), Some(Refusal::CatchingUp | Refusal::StaleView))
+    }
+
+    /// The group that it has found changing, if it has time to wait for its turn there.
+    pub fn awaited_group(&self, cx: &Context) -> Option<View> {
+        let may_wait = self.has_met_change
+            && !self.has_quorum()
+            && self.task.deadline - cx.net.now > 2 * LAST_CALL;
+        let today = || cx.net.directory.group(self.task.work.topic().prefix()).view;
+        self.quorum.view().filter(|view| may_wait && *view == today())
     }
 
     /// Whether it is silence, and no refusal, that has cost it its quorum.

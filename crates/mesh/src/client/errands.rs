@@ -1,6 +1,7 @@
 //! The errands that are under way: their gates, their timers, and who waits for each.
 
 mod bulk;
+mod regrouping;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +12,10 @@ use membership::View;
 use replica::PROOF_LIFE;
 
 use self::bulk::Bulk;
+use self::regrouping::Regrouping;
 use super::Context;
 use super::bars::Bars;
-use super::errand::{Errand, FOURTH_PATIENCE, Next, Task};
+use super::errand::{Errand, FOURTH_PATIENCE, Next, PAUSE, Task};
 use super::gate::{Gate, PATIENCE, TARGET, Turn};
 use super::quorum::Whom;
 use crate::api::{Call, DEADLINE};
@@ -40,6 +42,7 @@ pub struct Errands<P> {
     pub spares_line: bool,
     /// Groups that have failed an errand for all its time, and have served none of its kind since.
     outages: Map<Need, Instant>,
+    regrouping: Regrouping,
     bars: Bars,
     ended: VecDeque<Ended<P>>,
     /// Those that have just been left [waiting for a fourth keeper](Errand::awaits_fourth).
@@ -98,6 +101,7 @@ impl<P: Publishers> Errands<P> {
             bulk,
             spares_line: true,
             outages,
+            regrouping: Regrouping::default(),
             bars,
             ended,
             unsure,
@@ -253,6 +257,7 @@ impl<P: Publishers> Errands<P> {
         self.bulk.window.trip = trip;
         self.gates.iter_mut().for_each(|gate| gate.tick(now, hidden));
         self.outages.retain(|_, refused| now - *refused < OUTAGE);
+        self.regrouping.tick(now);
         self.table.shrink_to(2 * self.table.len() + 8);
         let counted = || self.table.values().filter(|it| it.stage.takes_room()).count();
         debug_assert_eq!(self.gates.iter().map(Gate::under_way).sum::<usize>(), counted());
@@ -290,6 +295,13 @@ impl<P: Publishers> Errands<P> {
     }
 
     fn attempt(&mut self, cx: &mut Context, number: u64) {
+        let now = cx.net.now;
+        if let Some(view) = self.table[&number].errand.awaited_group(cx)
+            && self.gates[..2].iter().any(|gate| gate.was_strained(now, DEADLINE))
+            && !self.regrouping.take_turn(now, view)
+        {
+            return self.go(cx, number, Next::Retry(now + PAUSE));
+        }
         self.nonce = self.nonce.wrapping_add(1);
         let strained = self.is_strained(cx.net.now);
         let next = self.table[&number].errand.attempt(cx, &self.bars, number, self.nonce, strained);
@@ -353,7 +365,10 @@ impl<P: Publishers> Errands<P> {
                 if errand.task.insists { FOURTH_PATIENCE } else { DEADLINE - PATIENCE };
             let new = now - errand.started >= all_its_time && self.outages.len() < MAX_OUTAGES;
             match result {
-                Ok(()) => _ = self.outages.swap_remove(&group),
+                Ok(()) => {
+                    self.outages.swap_remove(&group);
+                    self.regrouping.on_served(group.0);
+                }
                 Err(Refusal::Unreachable | Refusal::Isolated)
                     if new || self.outages.contains_key(&group) =>
                 {

@@ -79,6 +79,10 @@ impl Gate {
         now < self.strained.end
     }
 
+    pub fn was_strained(&self, now: Instant, within: Duration) -> bool {
+        !self.strained.is_empty() && now - self.strained.end < within
+    }
+
     pub fn under_way(&self) -> usize {
         self.under_way
     }

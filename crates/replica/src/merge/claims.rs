@@ -112,6 +112,11 @@ impl Merge {
         std::mem::take(&mut self.lacking).into_iter().map(ids).collect()
     }
 
+    /// Those that it still asks.
+    pub fn claimants(&self) -> impl Iterator<Item = NodeId> {
+        self.claims.by.and(self.alive).iter().map(|at| self.sources[at].id)
+    }
+
     /// The claimants that have shown a message which is on fewer than three keepers.
     pub fn ahead(&self) -> impl Iterator<Item = NodeId> {
         self.claims.ahead.iter().map(|at| self.sources[at].id)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{COPIES, Instant, NodeId, Stamp};
+use base::{COPIES, Instant, Map, NodeId, Stamp};
 use store::{Bucket, Entry};
 
 use super::list::{Line, Listing};
@@ -155,6 +155,8 @@ pub(crate) struct Memo {
     buckets: [BTreeMap<(u64, NodeId), u64>; 2],
     pub(super) squeeze: Option<Squeeze>,
     pub(super) positions: Option<Box<Positions>>,
+    /// The sources of a rehearsal, with their lives then, that are taken to have dropped nothing since.
+    pub steady: Map<NodeId, Option<u64>>,
 }
 
 impl Memo {

@@ -6,17 +6,19 @@
 
 use std::ops::Range;
 
-use base::{COPIES, Map, NodeId, Span, Stamp};
+use base::{COPIES, Map, NodeId, Stamp};
 use store::{Position, cover};
 
 use super::Merge;
 use super::plan::{Memo, Sources, Step};
+use crate::memory::Epoch;
 use crate::note::{COARSE, FINE, LogEnd, MAX_BUCKETS, MAX_RANGES};
+use crate::port::Need;
 
 /// Where the logs ended before a merge compared them.
 #[derive(Clone, Debug)]
 pub(super) struct Positions {
-    span: Span,
+    epoch: Epoch,
     own: Position,
     /// Of the sources that were merged in full.
     ends: Map<NodeId, LogEnd>,
@@ -74,15 +76,18 @@ impl Merge {
     ) -> Vec<Step> {
         let from: Sources = theirs.iter().map(|it| it.0).collect();
         let vouchers = from.iter().map(|at| &self.sources[at]).filter(|it| it.vouches);
-        let now = Positions {
-            span: self.epoch.span,
+        let mut now = Positions {
+            epoch: self.epoch,
             own,
             ends: theirs.iter().map(|(at, _, end)| (self.sources[*at].id, *end)).collect(),
             vouchers: vouchers.map(|it| it.id).collect(),
             checked_dates: self.checks_dates,
             left: Vec::new(),
         };
-        let last = memo.positions.as_ref().filter(|last| now.follows(last));
+        let absent = memo.positions.as_ref().and_then(|last| now.absent_voucher(last));
+        let absent = absent.filter(|id| self.need == Need::CatchUp && memo.steady.contains_key(id));
+        let last = memo.positions.as_ref().filter(|last| now.follows(last, absent));
+        now.vouchers.extend(last.and(absent));
         self.positions = Some(Box::new(now));
         let Some(last) = last else { return vec![Step::compare_all(from)] };
         let changed = theirs.into_iter().flat_map(|it| it.1).chain(last.left.iter().cloned());
@@ -106,19 +111,27 @@ impl Merge {
 
 impl Positions {
     /// Whether all still holds that the merge after `last` relied on. A source whose log has not merely
-    /// grown names all its times by itself.
-    fn follows(&self, last: &Self) -> bool {
+    /// grown names all its times by itself. The word of one that is `absent` stands.
+    fn follows(&self, last: &Self, absent: Option<NodeId>) -> bool {
         let still_vouches = |id: &NodeId| {
             let ends = self.ends.get(id).zip(last.ends.get(id));
             self.vouchers.contains(id) && ends.is_some_and(|(now, then)| now.follows(then))
+                || absent == Some(*id)
         };
-        let offset = |position: u64| position.wrapping_sub(last.span.first);
-        let is_inside = offset(self.span.first) <= offset(self.span.last)
-            && offset(self.span.last) <= offset(last.span.last);
+        let (inner, outer) = (self.epoch.span, last.epoch.span);
+        let offset = |position: u64| position.wrapping_sub(outer.first);
+        let is_inside =
+            offset(inner.first) <= offset(inner.last) && offset(inner.last) <= offset(outer.last);
         is_inside
             && self.own.follows(&last.own)
             && (last.checked_dates || !self.checked_dates)
             && (last.vouchers.len() < COPIES || last.vouchers.iter().all(still_vouches))
+    }
+
+    /// One that vouched for this very group, and has not answered again.
+    fn absent_voucher(&self, last: &Self) -> Option<NodeId> {
+        let absent = last.vouchers.iter().find(|id| !self.ends.contains_key(*id));
+        absent.copied().filter(|_| self.epoch == last.epoch)
     }
 }
 

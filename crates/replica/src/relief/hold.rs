@@ -98,7 +98,7 @@ fn family(cx: &Context, id: &NodeId) -> Option<Party> {
 }
 
 /// The most of `stores` that are of different families, or of one earlier group.
-fn independent_holders<'a>(
+pub(crate) fn independent_holders<'a>(
     cx: &Context,
     memory: &Memory,
     stores: impl Iterator<Item = &'a NodeId>,

@@ -71,9 +71,8 @@ fn posers_of_three_families_stop_reads_only_briefly() {
     assert_none(3, |seed| Some(refused_beside_posers(seed, 3) > 10));
 }
 
-/// Their departure has the keepers catch up, which cannot know that they will never send the rest.
+/// Their departure has the keepers catch up, and so they are heard before any keeper is ready.
 #[test]
-#[should_panic(expected = "3 of 3 seeds")]
 fn posers_that_meet_keepers_which_catch_up_stop_reads_only_briefly() {
     assert_none(3, |seed| {
         Some(refused_pages(&mut with_trickling_posers(seed, 1).0, &topic(0)) > 10)

@@ -178,7 +178,7 @@ impl Run {
     /// Destroys the stores that have gone, and then reads everything.
     fn assert_whole(&mut self) {
         self.until_switched();
-        if matches!(self.change, Change::Leave | Change::TwoLeave) {
+        if matches!(self.change, Change::Leave | Change::TwoLeave | Change::Revoke) {
             for subject in self.subjects.clone() {
                 let deadline = self.world.now() + 120 * SECOND;
                 while !self.world.status(subject).store.unwrap().replica.handed_over {
@@ -262,17 +262,16 @@ fn nothing_is_refused_while_two_stores_take_others_places_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "requests are refused")]
 fn nothing_is_refused_while_a_store_is_revoked() {
     let mut run = Run::begin(0, Change::Revoke, MESSAGES);
     run.until_switched();
     (0..400).for_each(|_| run.step());
     assert_eq!(run.refused, 0, "requests are refused");
+    run.assert_whole();
 }
 
-/// Nobody has noticed the death by the switch, which then compares everything.
+/// Nobody has noticed the death by the switch.
 #[test]
-#[should_panic(expected = "requests are refused")]
 fn nothing_is_refused_though_a_future_keeper_dies_just_before_the_switch() {
     let [mut clean, mut run] = [(); 2].map(|()| Run::begin(0, Change::Leave, MESSAGES));
     clean.until_switched();
@@ -287,9 +286,19 @@ fn nothing_is_refused_though_a_future_keeper_dies_just_before_the_switch() {
 }
 
 #[test]
-#[should_panic(expected = "the switch refuses requests")]
 fn nothing_is_refused_at_the_switch_of_a_leave_among_stores_that_are_short_of_cpu() {
-    let mut run = Run::begin(0, Change::Leave, MESSAGES);
+    assert_no_refusal_at_a_slow_switch(0);
+}
+
+/// The keepers' own comparisons can queue for longer than a request may wait.
+#[test]
+#[should_panic(expected = "the switch refuses requests")]
+fn no_switch_among_stores_that_are_short_of_cpu_sheds_a_request() {
+    (1..24).for_each(assert_no_refusal_at_a_slow_switch);
+}
+
+fn assert_no_refusal_at_a_slow_switch(seed: u64) {
+    let mut run = Run::begin(seed, Change::Leave, MESSAGES);
     for store in run.world.stores() {
         run.world.set_frame_time(store, Duration::from_millis(6));
     }
@@ -404,6 +413,13 @@ fn no_fault_before_or_during_the_switch_loses_or_hides_a_message() {
     for change in [Change::Displace, Change::Leave] {
         assert_whole_after_faults(0, change, &[-2000, -200, 100]);
     }
+}
+
+/// The keepers serve while they copy, which takes them some seconds.
+#[test]
+fn no_fault_after_a_revocation_loses_or_hides_a_message() {
+    let seed = std::env::var("SEED").map_or(0, |it| it.parse().unwrap());
+    assert_whole_after_faults(seed, Change::Revoke, &[1200, 1600, 2400]);
 }
 
 /// Tries each change at one of its steps. With `SEED` set it tries them all, which takes minutes.
