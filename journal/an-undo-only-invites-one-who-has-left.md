@@ -20,4 +20,4 @@
 
 **Cost.** A new kind of record, which 3d626c98 skips. An `undo` lists the messages of all who have waived.
 
-**What is left.** An `undo` that crosses the leave, or a call through 3d626c98, still invites her.
+**What is left.** An `undo` that crosses the leave (`one_whose_leave_crosses…`), or a call through 3d626c98, still invites her.

@@ -9,7 +9,7 @@ use super::Cx;
 use super::api::Source;
 use crate::crypto::Secret;
 use crate::packet::{self, Item};
-use crate::record::{Act, Change, Ids, Post, Presence, Signed};
+use crate::record::{Act, Byline, Change, Ids, Post, Presence, Signed};
 use crate::roster::Roster;
 use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, Network, RecordId, Room};
 
@@ -73,6 +73,8 @@ pub(super) struct Draft<'a, E> {
     pub last: Vec<Publish>,
     pub first_round: Option<FirstRound>,
     pub unverified: Option<Unverified>,
+    /// The keyed message that it publishes.
+    pub tried: Option<Byline>,
 }
 
 impl Room {
@@ -99,6 +101,7 @@ impl<'a, E> Draft<'a, E> {
             last,
             first_round: None,
             unverified: None,
+            tried: None,
         }
     }
 

@@ -365,7 +365,8 @@ impl<E: Clone> Space<E> {
                     draft.first_round = job.first_round.take();
                     let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
-                    let publishes = draft.finish()?;
+                    let (tried, publishes) = (draft.tried.take(), draft.finish()?);
+                    tried.into_iter().for_each(|post| self.room.note_try(post));
                     Stage::Publishing(None, publishes.into_iter().rev().collect(), next)
                 }
                 Stage::Publishing(awaited @ None, rest, next) => match rest.last().cloned() {

@@ -231,6 +231,7 @@ impl<'a, E> Draft<'a, E> {
         } else {
             publish.completes.own.extend(keyed);
         }
+        self.tried = is_keyed.then(|| post.byline());
         self.last.push(Publish { keyed, ..publish });
     }
 

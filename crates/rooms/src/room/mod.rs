@@ -21,7 +21,7 @@ pub(crate) use saved::Part;
 pub use view::{Member, Message, Scope};
 
 use crate::keyring::{Keyring, Secrets};
-use crate::record::{Change, Ids, Signed};
+use crate::record::{Byline, Change, Ids, Signed};
 use crate::roster::Roster;
 use crate::{AccountId, Address, KeyId, RecordId, RoomId};
 
@@ -53,6 +53,8 @@ pub struct Room {
     expired: Stamp,
     tombstones: BTreeMap<RecordId, deletions::Tombstone>,
     earlier: BTreeMap<AccountId, retries::EarlierPosts>,
+    /// The last keyed messages that this node has published, and that may lack an acknowledgement.
+    tried: VecDeque<Byline>,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
 
@@ -104,6 +106,7 @@ impl Room {
             expired: Stamp(0),
             tombstones: BTreeMap::new(),
             earlier: BTreeMap::new(),
+            tried: VecDeque::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),

@@ -8,6 +8,8 @@ use super::Room;
 use crate::record::{Byline, Ids, Post, Signed};
 use crate::{Account, AccountId, RecordId};
 
+const MAX_TRIED: usize = 256;
+
 /// An author's name and purges.
 type Heading = (String, Ids);
 
@@ -44,6 +46,13 @@ impl Room {
         }
     }
 
+    /// This node publishes that post. If that fails, it may still be stored at any later time.
+    pub(crate) fn note_try(&mut self, post: Byline) {
+        self.tried.retain(|it| it.id != post.id && !self.stored.contains_key(&it.id));
+        self.tried.truncate(MAX_TRIED - 1);
+        self.tried.push_front(post);
+    }
+
     /// The earlier message with this `salt` that `sign` makes when it is given the heading of that time.
     pub(crate) fn first_try(
         &self,
@@ -52,9 +61,18 @@ impl Room {
         sign: impl Fn(Heading) -> Signed<Post>,
     ) -> Option<Signed<Post>> {
         let [least, most] = [0, 255].map(|it| (salt, RecordId(MessageId([it; 16]))));
-        self.earlier.get(&account)?.posts.iter().find_map(|(heading, posts)| {
+        let mut earlier = self.earlier.get(&account).into_iter().flat_map(|it| &it.posts);
+        let kept = earlier.find_map(|(heading, posts)| {
             posts.range(least..=most).next()?;
             Some(sign(heading.clone())).filter(|it| posts.contains(&(salt, it.id)))
+        });
+        // One that a purge has voided since would show nowhere, so its retry may be another.
+        kept.or_else(|| {
+            let is_like =
+                |it: &&Byline| it.salt == salt && it.after == self.roster.person(account).purges();
+            self.tried.iter().filter(is_like).find_map(|tried| {
+                Some(sign((tried.name.clone(), tried.after.clone()))).filter(|it| it.id == tried.id)
+            })
         })
     }
 

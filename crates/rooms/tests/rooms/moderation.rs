@@ -306,3 +306,16 @@ fn a_retry_is_the_same_message_though_its_author_was_renamed() {
     }
     world.all_see(&all, room, &["once"]);
 }
+
+#[test]
+fn a_renamed_retry_is_the_same_message_as_a_first_try_that_is_stored_after_it() {
+    let (mut world, all @ [ada, _]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.run(60 * SECOND);
+    world.nodes[ada.node].stall = 20 * SECOND;
+    let first = world.start(ada, Request::In(room, keyed("once")));
+    world.run(SECOND);
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into()).unwrap();
+    assert_eq!(world.try_to(ada, room, keyed("once")), world.finish(first));
+    world.all_see(&all, room, &["once"]);
+}

@@ -171,6 +171,18 @@ fn an_undo_brings_back_one_who_had_left_after_an_earlier_removal_and_returned() 
 }
 
 #[test]
+#[should_panic(expected = "he is invited again")]
+fn one_whose_leave_crosses_the_undoing_of_his_removal_stays_out() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(mal, room, remove(bob));
+    world.at_once(room, [(bob, Action::Leave), (ada, undo(mal))]);
+    world.run(60 * SECOND);
+    assert_eq!(world.members(ada, room).len(), 1, "he is invited again");
+}
+
+#[test]
 fn a_role_does_not_join_one_who_was_removed_and_is_only_invited_again() {
     let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Private, &all);
