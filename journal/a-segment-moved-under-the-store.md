@@ -11,3 +11,5 @@
 **Tests.** `moved_segment_takes_publishes`.
 
 **Cost.** One `access` for each sync.
+
+**A second tester, a model, broke the first fix.** A copy or a link in the segment's place kept the name (`swapped_segment_takes_publishes`). A sync now compares the inodes, for two `stat`s, and the next write opens the new file if that is as long.

@@ -11,3 +11,5 @@
 **Tests.** `invite_loses_its_file`.
 
 **Cost.** A command that is killed can leave the empty file.
+
+**A second tester, a model, broke the first fix.** A command that was ended while it waited for the invitation's lock left files that refused its retry (`interrupted_commands_block_their_retries`). It now writes only once it has the lock. A kill during those few writes can still leave them.

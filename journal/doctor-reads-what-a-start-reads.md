@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not checked.** The contents of `state.redb` and the log, since opening those recovers them. `inspect` reads the log.
+
+**A second tester, a model, broke the first fix.** A data folder that was a link to nowhere passed as one yet to be made (`doctor_passes_a_missing_disk`). It fails now.

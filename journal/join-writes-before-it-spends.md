@@ -11,3 +11,5 @@
 **Tests.** `failed_join_spends_invitation`.
 
 **Cost.** None.
+
+**A second tester, a model, broke the first fix.** A command that was ended while it waited for the invitation's lock left files that refused its retry (`interrupted_commands_block_their_retries`). It now writes only once it has the lock. A kill during those few writes can still leave them.

@@ -11,3 +11,5 @@
 **Tests.** `fast_start_forgets_operators_use`, `use_lapses_over_a_stop_only_as_far_as_the_neighbours_clocks_say`. The ledger's other tests now restart beside neighbours that agree.
 
 **Cost.** Use that has lapsed counts until half a second after the first link. While a clock stays wrong, time that the node is down may not count.
+
+**A second tester, a model, broke the first fix.** After a run with a slow clock, the saved lead made use lapse at the next start (`slow_run_forgets_operators_use`). The lead is now over the later of the node's clock and its neighbours'.

@@ -11,3 +11,5 @@
 **Tests.** `users_file_lost_while_running`.
 
 **Cost.** One `stat` for each change.
+
+**A second tester, a model, broke the first fix.** A file that had only lost its last newline did the same (`users_file_cut_while_running`). Any that another program has left without one is written anew.

@@ -325,9 +325,15 @@ impl UserFile {
 
     fn tidy(&mut self) -> io::Result<()> {
         let is_due = self.changes.is_none_or(|changes| changes > self.accounts.len().max(64));
-        // A change means nothing without the list before it.
-        let is_lost = !self.path.metadata().is_ok_and(|file| !file.is_file() || file.len() > 0);
-        if is_due || is_lost || self.slack == 0 { self.rewrite() } else { Ok(()) }
+        if is_due || self.slack == 0 || self.is_cut() { self.rewrite() } else { Ok(()) }
+    }
+
+    /// Whether something else has removed the file or its end, so that no line can follow.
+    fn is_cut(&self) -> bool {
+        let Ok(file) = self.path.metadata() else { return true };
+        file.is_file()
+            && !self.revoked_tokens.has_seen(&file)
+            && fs::read(&self.path).is_ok_and(|it| !it.ends_with(b"\n"))
     }
 
     fn set_mark(&mut self) -> io::Result<Birth> {

@@ -188,7 +188,7 @@ impl Allowances {
     }
 
     /// Call about twice a second. `theirs` is the time by the middle neighbour's clock.
-    pub fn on_clock(&mut self, now: Now, theirs: impl FnOnce() -> Option<Stamp>) {
+    pub fn on_clock(&mut self, now: Now, theirs: impl Fn() -> Option<Stamp>) {
         let lead = self.timeline.compare(now, theirs);
         self.saves.extend(lead.map(|it| (timeline::KEY.into(), Some(it))));
     }

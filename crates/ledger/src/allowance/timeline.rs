@@ -38,17 +38,20 @@ impl Timeline {
     }
 
     /// Takes the time by the neighbours' clocks too. Returns the value to save, if the wall clock has moved.
-    pub fn compare(&mut self, now: Now, theirs: impl FnOnce() -> Option<Stamp>) -> Option<Vec<u8>> {
+    pub fn compare(&mut self, now: Now, theirs: impl Fn() -> Option<Stamp>) -> Option<Vec<u8>> {
         if let Some(claimed) = self.claimed {
             let theirs = Stamp(theirs()?.0.saturating_add_signed(self.first_lead));
             let borne_out = theirs + STEP - (now.instant - self.started.instant);
             self.started.wall = borne_out.clamp(self.started.wall, claimed);
             self.claimed.take_if(|it| *it <= borne_out);
         }
-        let lead = self.at(now.instant).0.wrapping_sub(now.wall.0) as i64;
-        (lead.abs_diff(self.lead) > STEP.as_micros() as u64).then(|| {
-            self.lead = lead;
-            codec::encode(&lead)
-        })
+        let at = self.at(now.instant);
+        let new_lead = |wall: Stamp| {
+            let lead = at.0.wrapping_sub(wall.0) as i64;
+            (lead.abs_diff(self.lead) > STEP.as_micros() as u64).then_some(lead)
+        };
+        // A lead over a clock that is behind would count as time that has passed, once that is right.
+        self.lead = new_lead(now.wall).and_then(|_| new_lead(now.wall.max(theirs()?)))?;
+        Some(codec::encode(&self.lead))
     }
 }

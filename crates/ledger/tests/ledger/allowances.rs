@@ -255,8 +255,9 @@ fn use_lapses_on_time_after_a_start_with_a_wrong_clock() {
         store.restart();
         store.allowances.spend(store.now, BUDGET);
         store.days_ahead = 0;
+        let right = store.clock();
         match is_mended_while_running {
-            true => store.allowances.on_clock(store.clock(), || None),
+            true => store.allowances.on_clock(right, || Some(right.wall)),
             // A clock that is set forward while the node is down looks like time that has passed.
             false if wrong_by < 0 => continue,
             false => store.restart(),

@@ -54,12 +54,10 @@ pub fn run(args: Args) -> Result<()> {
     ensure_absent(&out)?;
     ensure!(durable::folder_of(&out).is_dir(), "the folder of {} does not exist", out.display());
     let unwritten = || format!("cannot write {}", out.display());
-    // An empty file holds the name. The invitation is written before its serials are counted, and takes its place after that.
-    File::create_new(&out).with_context(unwritten)?;
-    let placeholder = tempfile::TempPath::try_from_path(&out)?;
+    // It is written before its serials are counted, and gets its name only after that. An empty file holds the name.
     let folder = tempfile::tempdir_in(durable::folder_of(&out)).with_context(unwritten)?;
     let draft = folder.path().join("draft");
-    let left = InvitationFile::update(&from, |own| {
+    let (left, placeholder) = InvitationFile::update(&from, |own| {
         let directory = own.catch_up(node.as_ref());
         ensure!(!own.invitees.contains_key(&name), "you invited {name} before; choose a new name");
         let bootstrap = match &bootstrap[..] {
@@ -72,7 +70,8 @@ pub fn run(args: Args) -> Result<()> {
         let invitation = invitation.with_context(|| describe(left))?;
         own.invitees.insert(name.clone(), invitation.chain().clone());
         InvitationFile::create(&draft, invitation).with_context(unwritten)?;
-        Ok(left)
+        File::create_new(&out).with_context(unwritten)?;
+        Ok((left, tempfile::TempPath::try_from_path(&out)?))
     })?;
     fs::rename(draft, placeholder.keep()?).with_context(unwritten)?;
     durable::sync_name(&out).with_context(unwritten)?;

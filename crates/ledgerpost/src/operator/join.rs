@@ -98,17 +98,19 @@ pub fn run(args: Args) -> Result<()> {
     ticket.iter().filter(|_| !args.first).try_for_each(Found::ensure_original)?;
 
     let identity = Identity::from_seed(random());
-    let mut files = NodeFiles::write(&args.config, &config, &charter, &identity)?;
-    if let Some(path) = &args.invitation {
-        InvitationFile::update(path, |file| {
+    let write = || NodeFiles::write(&args.config, &config, &charter, &identity);
+    let files = match &args.invitation {
+        None => write()?,
+        Some(path) => InvitationFile::update(path, |file| {
+            let mut files = write()?;
             let credential = args.admit(&mut file.invitation, &identity.id())?;
             files.add_credential(&credential)?;
             if ticket.is_some() || args.first {
                 files.add_founding(&charter, &Directory::found(&charter, &identity, credential))?;
             }
-            Ok(())
-        })?;
-    }
+            Ok(files)
+        })?,
+    };
     let is_first = ticket.map_or(Ok(false), Found::take)? || args.first;
     files.keep(is_first)?;
     if config.bootstrap.is_empty() && !is_first {

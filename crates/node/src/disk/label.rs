@@ -23,9 +23,13 @@ pub fn claim(data: &Path, charter: &Charter, me: NodeId, saved: &Saved) -> Resul
 
 /// Refuses the folders that a start would by their labels, but changes nothing.
 pub fn check_labels(data: &Path, charter: &Charter, me: NodeId, stores: bool) -> Result<()> {
+    // A link may lead to a disk that is not mounted.
+    let reach = |folder: &Path| durable::unless_absent(folder, folder.read_dir());
+    reach(data)?;
     check(data, charter, me, &Saved::new())?;
     let log = data.join(super::LOG_FOLDER);
     if stores {
+        reach(&log)?;
         check_log(&log, me).with_context(|| format!("cannot open {}", log.display()))?;
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -127,9 +127,18 @@ impl Disk for FileDisk {
     }
 
     fn sync(&self, name: FileName) -> io::Result<()> {
-        self.file(name)?.sync_data()?;
+        let file = self.file(name)?;
+        file.sync_data()?;
         // A descriptor outlives its name, and the next start would not find what it took.
-        Ok(rustix::fs::access(self.path_of(name), rustix::fs::Access::EXISTS)?)
+        let [open, named] = [file.metadata()?, fs::metadata(self.path_of(name))?];
+        if (open.dev(), open.ino()) != (named.dev(), named.ino()) {
+            // To write past the end of an older copy would hide from the scrub what it lacks.
+            if open.len() == named.len() {
+                self.open.write().remove(&name);
+            }
+            return Err(io::Error::other(format!("{name} was replaced by another file")));
+        }
+        Ok(())
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {

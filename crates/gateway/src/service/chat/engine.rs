@@ -124,6 +124,7 @@ impl Engine {
         };
         let now = clock::now();
         let registry = Registry::open(&service.chat.registry)?;
+        registry.claim_sign_ups(service.users.open_links().inherited)?;
         let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
         let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
         service.chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));

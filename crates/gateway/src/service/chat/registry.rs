@@ -141,12 +141,18 @@ impl Registry {
         self.0.write("INSERT INTO sign_up_series VALUES (?, ?)", (hash(code), series)).map(drop)
     }
 
+    /// Earlier releases gave their codes no series. They join this one, or with `None` one that is never open.
+    pub fn claim_sign_ups(&self, series: Option<String>) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO sign_up_series SELECT hash, ? FROM sign_ups";
+        self.0.write(sql, [series.unwrap_or_default()]).map(drop)
+    }
+
     /// The next use that this file has left for `code`, if that is of an open series. It may be spent.
     pub fn next_sign_up(&self, code: &str, now: Stamp, open: &OpenLinks) -> Result<Option<SignUp>> {
-        let sql = "SELECT uses FROM sign_ups LEFT JOIN sign_up_series USING (hash)
-            WHERE hash = ? AND uses > 0 AND expires > ? AND ifnull(series = ?, ?)";
+        let sql = "SELECT uses FROM sign_ups JOIN sign_up_series USING (hash)
+            WHERE hash = ? AND uses > 0 AND expires > ? AND series IN (?, ?)";
         let hash = hash(code);
-        let values = (hash, integer(now.0), &open.series, open.inherited);
+        let values = (hash, integer(now.0), &open.series, &open.inherited);
         let found = self.0.sound("sign_ups", sql, values, |row| {
             let left: u32 = row.get(0)?;
             let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();

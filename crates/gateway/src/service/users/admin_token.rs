@@ -10,7 +10,7 @@ use super::{NAME_RULE, hash, is_name, sign_ups};
 use crate::service::admin_marks::{self, AdminMarks};
 use crate::service::revoked_tokens::Admin;
 use crate::service::user_file::{self, Account, UserFile};
-use crate::{Config, Token};
+use crate::{ACCOUNTS_FILE, Config, Token};
 
 impl Config {
     /// The admin token, from the config or its file. Creates that file if it is missing.
@@ -71,8 +71,11 @@ pub fn adopt(
         file.revoked().iter().any(|it| admin_marks::is_same(it, hash))
     };
     let is_replaced = is_listed(file, &token_hash) || marks.is_replaced(&token_hash);
+    let are_accounts_brought = marks.is_empty() && home.join(ACCOUNTS_FILE).exists();
     if is_replaced
-        || file.admin().is_some_and(|it| it.token_hash != token_hash || it.node != node)
+        || file
+            .admin()
+            .map_or(are_accounts_brought, |it| it.token_hash != token_hash || it.node != node)
         || marks.others(&token_hash).any(|it| !is_listed(file, &it))
     {
         file.list_or_warn(&[sign_ups::inherited_links(node)]);

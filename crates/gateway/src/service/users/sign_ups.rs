@@ -22,8 +22,8 @@ pub struct SignUp {
 pub struct OpenLinks {
     /// It ends with the admin token or the node's key, or when it is revoked.
     pub series: String,
-    /// Those of 0.3.0, which have no series. They are revoked whenever an admin token is.
-    pub inherited: bool,
+    /// The one that those of 0.3.0 join. It ends likewise, and never begins again.
+    pub inherited: Option<String>,
 }
 
 impl Users {
@@ -64,11 +64,14 @@ impl Users {
     pub fn open_links(&self) -> OpenLinks {
         let State { file, node, admin_hash, .. } = &*self.state.lock();
         if file.is_revoked(admin_hash) {
-            return OpenLinks { series: hash(&Token::generate().0), inherited: false };
+            return OpenLinks { series: hash(&Token::generate().0), inherited: None };
         }
         let series = |number: usize| hash(&format!("sign-up links {node} {admin_hash} {number}"));
         let closed = (0..).take_while(|&number| file.is_revoked(&series(number))).count();
-        OpenLinks { series: series(closed), inherited: !file.is_revoked(&inherited_links(*node)) }
+        OpenLinks {
+            series: series(closed),
+            inherited: Some(inherited_links(*node)).filter(|it| !file.is_revoked(it)),
+        }
     }
 
     /// To revoke these closes all links, even those that today's files know nothing of.
@@ -78,7 +81,7 @@ impl Users {
     }
 }
 
-/// The name under which the links with no series are revoked.
+/// The series of the links that came with none.
 pub(super) fn inherited_links(node: NodeId) -> String {
     hash(&format!("sign-up links {node}"))
 }
