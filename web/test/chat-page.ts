@@ -98,6 +98,13 @@ export const savedUnsent = (page: Page) =>
     ),
   );
 
+export async function unsealedUnsent(page: Page, { token }: Endpoint): Promise<string> {
+  // The key depends on the page's address, which the module reads once.
+  Object.assign(globalThis, { location: { href: page.url() } });
+  const seal = new (await import("../src/page/seal.ts")).Seal(token);
+  return (await savedUnsent(page)).map((it) => seal.open(it)).join();
+}
+
 /** Another tab's writes take a moment to get here. */
 export const findsUnsent = (page: Page, count: number) =>
   eventually(async () => assert.equal((await savedUnsent(page)).length, count));

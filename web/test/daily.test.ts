@@ -160,3 +160,23 @@ test("a link to a message opens it on another node, and only web addresses becom
   await fresh.getByText("has been deleted").waitFor();
   await fresh.getByText("javascript:").waitFor();
 });
+
+test("a link ends before punctuation, and keeps brackets that are its own", async (t) => {
+  const { page } = (await pair(t, "public")).ada;
+  const cases = [
+    ["«", "https://example.org/a", "»"],
+    ["", "https://example.org/b", "…"],
+    ["`", "https://example.org/c", "`"],
+    ["", "https://example.org/好", "！好"],
+    ["", "https://example.org/?ids[]", "."],
+    ["[", "https://example.org/d[1]", "]"],
+    ["", "http://[2001:db8::1]", ""],
+  ];
+  await say(page, cases.map((it) => it.join("")).join(" "));
+  await eventually(async () =>
+    assert.deepEqual(
+      await page.locator("main .text a").allTextContents(),
+      cases.map((it) => it[1]),
+    ),
+  );
+});

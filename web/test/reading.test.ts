@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Rooms } from "ledgerpost-web";
 import type { Page } from "playwright-core";
 import { PHONE } from "./browser.ts";
@@ -54,7 +55,11 @@ test("what came to a hidden tab stays unread until it is on the screen", async (
   await eventually(async () => assert.equal(await unread(ada.api), 80));
   await setHidden(ada.page, false);
   await eventually(async () => assert.notEqual(await unread(ada.api), 80));
-  await eventually(async () => assert.notEqual(await unread(ada.api), 0));
+  // The page moves its mark once a second.
+  await sleep(2500);
+  const left = (await unread(ada.api)) ?? 0;
+  assert.notEqual(left, 0);
+  for (const read of [0, 79 - left]) assert(await isInView(ada.page, `message ${read}`), `${read}`);
 });
 
 test("a hidden tab's title counts a mention", async (t) => {

@@ -11,10 +11,10 @@ import {
   linkFor,
   openChat,
   reaches,
-  savedUnsent,
   say,
   shows,
   skipAhead,
+  unsealedUnsent,
   UNAVAILABLE,
 } from "./chat-page.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
@@ -202,14 +202,12 @@ test("a message that only another tab has tried is not called refused", async (t
     await say(page, text);
     await page.getByText("Retrying.").nth(index).waitFor();
   }
-  const before = await savedUnsent(page);
   // A tab that opens tries all that it finds.
   const other = await page.context().newPage();
   await other.goto(linkFor(user));
   await other.getByText("Retrying.").nth(1).waitFor();
-  // The second grows by its stamp.
   await eventually(async () =>
-    assert((await savedUnsent(page)).join().length > before.join().length),
+    assert.equal((await unsealedUnsent(page, user)).match(/sent_at/g)?.length, 2),
   );
   await other.close();
   await cluster.revokeUser(relay, "fay");

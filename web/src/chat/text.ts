@@ -10,9 +10,9 @@ const SHOWN = 2000;
 const JOINING = String.raw`[\p{M}\p{Cf}\p{Grapheme_Extend}\p{Emoji_Modifier}\u0e33\u0eb3]`;
 const PILE = new RegExp(`(${JOINING}{30})(${JOINING}+)`, "u");
 /** A web address with no user's name in it. It may have brackets in pairs, and ends in no punctuation. */
-const PLAIN = String.raw`[^\s\p{C}<>"()、。，）」]`;
+const PLAIN = String.raw`[^\s\p{C}<>"()\[\]\x60«»‹›…、。，！？：；）」』】》]`;
 const ADDRESS = new RegExp(
-  String.raw`\b(https?://(?![^\s/?#]*@)(?:${PLAIN}|\(${PLAIN}*\))+(?<![.,;:!?'*\]”’]))`,
+  String.raw`\b(https?://(?![^\s/?#]*@)(?:${PLAIN}|\((?:${PLAIN}|[\[\]])*\)|\[(?:${PLAIN}|\[${PLAIN}*\])*\])+(?<![.,;:!?'*“”‘’]))`,
   "u",
 );
 
