@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use unicode_ident::is_xid_continue;
 use unicode_normalization::UnicodeNormalization;
 
@@ -24,7 +25,7 @@ const APOSTROPHES: [char; 2] = ['\'', '’'];
 pub const VOICING: [char; 2] = ['\u{3099}', '\u{309a}'];
 
 /// A way to call on somebody. Anybody can take a name, so several may answer to it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mention {
     /// Its words, run together.
     Name(String),
@@ -183,7 +184,7 @@ impl Mention {
         Self::ShortId(format!("{:.SHORT_ID$}", account.to_string()))
     }
 
-    fn name(name: &str) -> Option<Self> {
+    pub fn name(name: &str) -> Option<Self> {
         let is_short = name.chars().nth(MAX_WRITTEN_NAME).is_none();
         is_short.then(|| words(name).concat()).filter(|it| !it.is_empty()).map(Self::Name)
     }

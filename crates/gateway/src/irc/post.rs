@@ -3,8 +3,9 @@
 use base::{Message, NodeId, Stamp};
 
 use super::caps::{Cap, Caps};
+use super::output::Output;
 use super::{MAX_LINE, names};
-use crate::service::chat::lines::{LineId, Origin};
+use crate::service::chat::lines::{LineId, Origin, Said};
 
 /// One payload of short lines must not flood a channel.
 pub const MAX_LINES: usize = 50;
@@ -25,6 +26,9 @@ pub struct Post {
 }
 
 impl Post {
+    /// With the note of how much was left out.
+    pub const MOST_LINES: usize = MAX_LINES + 1;
+
     /// `topic` is that of a valid channel.
     pub fn new(topic: &str, message: &Message, here: &NodeId) -> Self {
         let source =
@@ -38,10 +42,33 @@ impl Post {
         if is_notice { "NOTICE" } else { "PRIVMSG" }
     }
 
-    /// Each line has an id, so that it can be deleted. A reaction is cut to one.
-    pub(super) fn in_room(head: [&str; 3], text: &str, at: Stamp, of: Origin) -> Self {
+    /// A client that can redact gets a reply's quote as a line of its own, which goes with the quoted message.
+    pub(super) fn in_room(
+        head: [&str; 3],
+        said: &Said,
+        at: Stamp,
+        of: Origin,
+        out: &Output,
+    ) -> Self {
+        let parts = said.parts.as_ref().filter(|_| out.caps.has(Cap::Redaction));
+        let mut text = parts.map_or(&said.text, |it| &it.1).clone();
+        // A client highlights only its own nick.
+        if said.mentions_me {
+            text += &format!(" [{}]", out.nick);
+        }
+        let mut post = Self::with_ids(head, &text, at, of);
+        if let (Some((quote, _)), Origin::Message(id)) = (parts, of) {
+            let quote = Self::with_ids(head, quote, at, Origin::Quote(id));
+            post.ids.splice(..0, quote.ids);
+            post.lines.splice(..0, quote.lines);
+        }
+        post
+    }
+
+    /// Each line has an id, so that it can be deleted. A reaction or a quote is cut to one.
+    fn with_ids(head: [&str; 3], text: &str, at: Stamp, of: Origin) -> Self {
         let mut post = Self::of(head, text.as_bytes(), at);
-        if matches!(of, Origin::Reaction(_)) {
+        if matches!(of, Origin::Reaction(_) | Origin::Quote(_)) {
             post.lines.truncate(1);
         }
         post.ids.extend((0..post.lines.len()).map(|index| LineId { of, index }.to_string()));
@@ -57,7 +84,7 @@ impl Post {
         let longest = format!("(delayed) (edited) {text} [{:032}]", 0);
         let (lines, rest) = wrap(&" ".repeat(LONGEST_START), &longest);
         let notes = usize::from(!rest.is_empty()) + if is_plain { 0 } else { NOTE_LINES };
-        (lines.len() + notes).min(MAX_LINES + 1)
+        (lines.len() + notes).min(Self::MOST_LINES)
     }
 
     fn of([source, verb, target]: [&str; 3], payload: &[u8], at: Stamp) -> Self {

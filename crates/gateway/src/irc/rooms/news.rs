@@ -21,7 +21,7 @@ use crate::irc::output::Output;
 use crate::service::chat::answer::{
     Deleted, Invitation, Me, Members, Message, Page, Room, Updates,
 };
-use crate::service::chat::lines::{Aside, MAX_DELETED_LINES};
+use crate::service::chat::lines::{Aside, Unfinished};
 use crate::service::chat::{Call, Caller, Login};
 use crate::service::{Lease, clock};
 
@@ -35,6 +35,7 @@ const HELD_UP: &str = "Messages in your rooms are held up";
 pub struct Reader {
     pub caller: Caller,
     cursor: Option<u64>,
+    unfinished: Option<Unfinished>,
     login: Arc<Login>,
     /// The rooms that the client is in, with whether their members are followed.
     known: Arc<BTreeMap<RoomId, bool>>,
@@ -54,7 +55,7 @@ pub struct News {
 impl Reader {
     pub fn new(caller: Caller) -> Self {
         let login = Arc::new(Login { at: clock::wall_clock(), rooms: [].into() });
-        Self { caller, cursor: None, login, known: Arc::default() }
+        Self { caller, cursor: None, unfinished: None, login, known: Arc::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -64,6 +65,7 @@ impl Reader {
     /// Moves on past `news`, and returns whether there is more.
     pub fn pass(&mut self, news: &News) -> bool {
         self.cursor = Some(news.updates.cursor);
+        self.unfinished = news.updates.unfinished;
         news.updates.more
     }
 
@@ -85,8 +87,9 @@ impl Reader {
     }
 
     pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
-        let Self { caller, cursor, login, known } = self;
-        let call = |after| Call::LiveUpdates { after, login: login.clone() };
+        let Self { caller, cursor, unfinished, login, known } = self;
+        let call =
+            |after| Call::LiveUpdates { after, login: login.clone(), unfinished: *unfinished };
         let mut updates = match *cursor {
             None => Updates { me: true, ..Updates::default() },
             Some(after) if waits => caller.await_updates(after, call).await?,
@@ -132,12 +135,14 @@ impl News {
 
     /// Takes out the messages that stand after `sent`, and all that may be about them.
     pub fn split_after(&mut self, sent: &Message) -> Updates {
-        let Updates { messages, asides, deleted, cursor, rebuilt, .. } = &mut self.updates;
+        let Updates { messages, asides, deleted, unfinished, cursor, rebuilt, .. } =
+            &mut self.updates;
         let is_later = |it: &mut Message| it.room == sent.room && it.position > sent.position;
         Updates {
             messages: messages.extract_if(.., is_later).collect(),
             asides: mem::take(asides),
             deleted: mem::take(deleted),
+            unfinished: *unfinished,
             cursor: *cursor,
             rebuilt: *rebuilt,
             ..Updates::default()
@@ -217,24 +222,25 @@ impl Rooms {
             }
         }
         // Each has the time of the room's last message, so that history from there skips nothing.
-        for Aside { room, of, account, name, text, is_notice } in &updates.asides {
+        for Aside { room, of, account, name, said } in &updates.asides {
             let Some(seat) = self.seats.get_mut(room) else { continue };
             if seat.shown == 0 {
                 seat.borrowed.get_or_insert(seat.latest);
             }
             let source = Source::new(caller, *account, name, &out.node);
-            let head = [&*source.0, Post::verb(*is_notice), seat.target(*account, out)];
-            out.post(&Post::in_room(head, text, Stamp(seat.latest), *of));
+            let head = [&*source.0, Post::verb(said.is_notice), seat.target(*account, out)];
+            out.post(&Post::in_room(head, said, Stamp(seat.latest), *of, out));
         }
     }
 
     fn tell_of_deletions(&mut self, updates: &Updates, out: &mut Output) {
         let mut counts = BTreeMap::<_, usize>::new();
         for Deleted { room, id, later_lines } in &updates.deleted {
-            let first = (!self.deletions.remove(*id)).then(|| id.to_string());
+            let is_finished = updates.unfinished.is_none_or(|it| it.message != *id);
+            let first = (is_finished && !self.deletions.remove(*id)).then(|| id.to_string());
             let Some(seat) = self.seats.get(room) else { continue };
             let can_redact = out.caps.has(Cap::Redaction);
-            if !can_redact || later_lines.len() == MAX_DELETED_LINES {
+            if !can_redact && is_finished {
                 *counts.entry(&seat.name).or_default() += 1;
             }
             // A client finds a talk by who the line is from.

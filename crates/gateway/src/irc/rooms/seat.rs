@@ -120,13 +120,9 @@ impl Seat {
     /// Its time is its position, so times never go back, and each names a place in the room.
     pub fn post(&self, caller: &Caller, message: &Message, out: &Output) -> Post {
         let source = Source::new(caller, message.account, &message.name, &out.node);
-        let (mut text, is_notice) = message.plain_or_notice();
-        // A client highlights only its own nick.
-        if message.mentions_me {
-            text += &format!(" [{}]", out.nick);
-        }
-        let head = [&*source.0, Post::verb(is_notice), self.target(message.account, out)];
-        Post::in_room(head, &text, Stamp(message.position), Origin::Message(message.id))
+        let said = message.said();
+        let head = [&*source.0, Post::verb(said.is_notice), self.target(message.account, out)];
+        Post::in_room(head, &said, Stamp(message.position), Origin::Message(message.id), out)
     }
 
     pub fn join(&mut self, people: Option<People>, out: &mut Output) {

@@ -24,7 +24,15 @@ struct Words {
 impl Task {
     /// Makes any call, in the words of the command line.
     pub async fn serve(&mut self, text: &str) -> Outcome {
-        let said = match words::split(text).map(Words::try_parse_from) {
+        let mut words = words::split(text);
+        // IRC's services take a command in any case.
+        for word in words.iter_mut().flatten() {
+            word.make_ascii_lowercase();
+            if word != "help" {
+                break;
+            }
+        }
+        let said = match words.map(Words::try_parse_from) {
             Some(Ok(Words { call })) => self.call(call.clone()).await.map(|it| lines(&call, it)),
             Some(Err(help)) => Ok(help.to_string().lines().map(Into::into).collect()),
             None => Err(invalid("a quotation mark is not closed")),

@@ -7,7 +7,7 @@ use rooms::record::Role;
 use rooms::{AccountId, Kind, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use super::lines::{Aside, LineId};
+use super::lines::{Aside, LineId, Unfinished};
 use crate::json::calendar_time;
 use crate::service::users;
 
@@ -151,6 +151,9 @@ pub struct Updates {
     /// The rooms with unread history that was left out, as from before a [login](super::Login).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<RoomId>,
+    /// The last deletion has more lines, and the cursor stands before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished: Option<Unfinished>,
     pub cursor: u64,
     pub more: bool,
 }

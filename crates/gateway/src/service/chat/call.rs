@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Login;
+use super::lines::Unfinished;
 use crate::service::users::Device;
 
 // The flags are choices that belong to one call, and no switches: each is off because it takes more
@@ -71,9 +72,19 @@ pub enum Call {
     /// Changes the text of a message of yours.
     Edit { room: String, message: String, text: String },
     /// Reacts to a message with an emoji, or with a name such as heart or +1.
-    React { room: String, message: String, emoji: String },
+    React {
+        room: String,
+        message: String,
+        #[arg(allow_negative_numbers = true)]
+        emoji: String,
+    },
     /// Takes a reaction back.
-    Unreact { room: String, message: String, emoji: String },
+    Unreact {
+        room: String,
+        message: String,
+        #[arg(allow_negative_numbers = true)]
+        emoji: String,
+    },
     /// Shows a page of a room's messages, oldest first: the latest, unless you say where.
     Messages(PageQuery),
     /// Marks a room as read for all your devices, up to a message or to its end.
@@ -225,7 +236,7 @@ pub enum Call {
     /// Likewise: `updates` for a client that would take a room's history for live messages.
     #[command(skip)]
     #[serde(skip)]
-    LiveUpdates { after: u64, login: Arc<Login> },
+    LiveUpdates { after: u64, login: Arc<Login>, unfinished: Option<Unfinished> },
     /// What adding a webhook or a push subscription comes to, once its address has been judged.
     #[command(skip)]
     #[serde(skip)]

@@ -33,6 +33,8 @@ pub struct Pending {
     room: Option<RoomId>,
     /// It waits for a read, and then begins again.
     is_deferred: bool,
+    /// It has joined, and waits for a read of what the room had by then.
+    has_joined: bool,
     /// The time as it was asked, and the timeline's number.
     asked: (base::Stamp, u64),
     reply: Reply,
@@ -146,7 +148,8 @@ impl Engine {
         }
         let room = if let Request::In(room, _) = request { Some(room) } else { None };
         let asked = (clock::wall_clock(), self.timeline.number());
-        self.request(request, Pending { asker, call, room, is_deferred, asked, reply });
+        let has_joined = false;
+        self.request(request, Pending { asker, call, room, is_deferred, has_joined, asked, reply });
         Ok(())
     }
 
@@ -162,11 +165,15 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
-        let Pending { call, room, is_deferred, .. } = &self.pending[&number];
-        let is_read = matches!(
-            call,
-            Call::Messages(_) | Call::Refresh { .. } | Call::Download { .. } | Call::Preview { .. }
-        );
+        let Pending { call, room, is_deferred, has_joined, .. } = &self.pending[&number];
+        let is_read = *has_joined
+            || matches!(
+                call,
+                Call::Messages(_)
+                    | Call::Refresh { .. }
+                    | Call::Download { .. }
+                    | Call::Preview { .. }
+            );
         let shows_room =
             done.as_ref().is_ok_and(|it| is_read || *is_deferred || matches!(it, Done::Sent(_)));
         if let Some(room) = room.filter(|_| shows_room) {
@@ -179,20 +186,32 @@ impl Engine {
                 return Ok(());
             }
         }
-        let Pending { asker, call, room, is_deferred, asked, reply } =
-            self.pending.remove(&number).expect("it was asked");
+        let pending = self.pending.remove(&number).expect("it was asked");
+        let Pending { asker: Asker { account, .. }, room, asked, .. } = pending;
+        if let Some(room) = room.filter(|_| pending.has_joined) {
+            self.end_entry(account, room);
+            return self.answer(pending.reply, Ok(json!({ "room": room })));
+        }
         // A lasting refusal would say that nothing was published before its user was revoked.
-        let done = self.driver.account(asker.account).ok_or(Error::Unconfirmed).and(done);
-        if done.is_ok() && is_deferred {
-            return self.attempt(asker, call, reply, true);
+        let done = self.driver.account(account).ok_or(Error::Unconfirmed).and(done);
+        if done.is_ok() && pending.is_deferred {
+            return self.attempt(pending.asker, pending.call, pending.reply, true);
         }
         if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
             && let Some(edit) = self.outlived_edit(room, *id)?
         {
-            let pending = Pending { asker, call, room: Some(room), is_deferred, asked, reply };
             self.request(Request::In(room, edit), pending);
             return Ok(());
         }
+        if let Ok(Done::Joined(room)) = done
+            && self.on_join(account, room, asked)?
+        {
+            let pending = Pending { room: Some(room), has_joined: true, ..pending };
+            self.request(Request::In(room, Action::Refresh), pending);
+            self.entries.insert((room, account), self.requests);
+            return Ok(());
+        }
+        let Pending { asker, call, reply, .. } = pending;
         let result = done.map_err(Failure::from).and_then(|done| {
             Ok(match (done, call, room) {
                 (_, Call::Messages(query), Some(room)) => {
@@ -205,10 +224,7 @@ impl Engine {
                     json!(self.find_piece(&asker, room, &message, None)?.to_string())
                 }
                 (Done::Sent(id), _, Some(room)) => json!(self.posted(&asker, room, id)?),
-                (Done::Joined(room), ..) => {
-                    self.on_join(asker.account, room, asked)?;
-                    json!({ "room": room })
-                }
+                (Done::Joined(room), ..) => json!({ "room": room }),
                 (Done::Link(link), ..) => json!({ "link": link.to_string() }),
                 _ => json!({}),
             })
@@ -350,8 +366,12 @@ impl Engine {
         match call {
             Call::Me {} => return answer(self.timed(asker, |it| Ok(it.me(asker)?))?),
             Call::Updates { after, .. } => return answer(json!(self.updates(asker, after, None)?)),
-            Call::LiveUpdates { after, login } => {
-                return answer(json!(self.updates(asker, Some(after), Some(&login))?));
+            Call::LiveUpdates { after, login, unfinished } => {
+                return answer(json!(self.updates(
+                    asker,
+                    Some(after),
+                    Some((&login, unfinished))
+                )?));
             }
             Call::Members { room, after } => {
                 return answer(json!(self.members(asker, self.find_room(asker, &room)?, after)?));

@@ -24,7 +24,7 @@ use super::registry::{Owner, Registry};
 use super::reviewing::Held;
 use super::searches::Searches;
 use super::shares::Shares;
-use super::timeline::{Damaged, Room, Timeline};
+use super::timeline::{Aliases, Damaged, Room, Timeline};
 use super::turns::Turns;
 use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
@@ -59,6 +59,9 @@ pub struct Engine {
     pub account_changes: HashMap<AccountId, u64>,
     /// The accounts that have just come to rooms with which the node may still be catching up.
     pub backlogs: BTreeSet<(RoomId, AccountId)>,
+    /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
+    pub entries: HashMap<(RoomId, AccountId), u64>,
+    pub aliases: HashMap<AccountId, Aliases>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
     /// The numbers up to which accounts' `updates` may repeat what a lost file had told.
@@ -147,6 +150,8 @@ impl Engine {
             room_changes: HashMap::new(),
             account_changes: HashMap::new(),
             backlogs: BTreeSet::new(),
+            entries: HashMap::new(),
+            aliases: HashMap::new(),
             started: now.wall,
             repeats: HashMap::new(),
             tallies: HashMap::new(),
@@ -188,6 +193,7 @@ impl Engine {
         for account in Vec::from_iter(engine.owners.keys().copied()) {
             engine.arrive_in_all(account)?;
         }
+        engine.load_aliases()?;
         engine.load_notifications()?;
         Ok(engine)
     }
@@ -317,6 +323,9 @@ impl Engine {
         let ready = self.timeline.unplaced.iter().copied();
         let ready = ready.filter(|it| !self.is_busy(*it) && !self.driver.is_catching_up(*it));
         Vec::from_iter(ready).into_iter().try_for_each(|it| self.place(it))?;
+        for (room, account) in Vec::from_iter(self.entries.keys().copied()) {
+            self.end_entry(account, room);
+        }
         self.backlogs.retain(|&(room, account)| {
             self.timeline.extend_backlog(room, account);
             self.driver.is_catching_up(room) || self.placing.contains(&room)
@@ -408,6 +417,7 @@ impl Engine {
             Output::AccountChanged(account) => {
                 self.tallies.remove(&account);
                 self.note_change(account);
+                self.follow_names(account)?;
                 // Before a join is answered, or a message that follows it could lie below its floor.
                 self.set_floors(account)?;
                 self.hand_over_requests(account)?;
@@ -417,6 +427,10 @@ impl Engine {
             Output::Answer(call, result) => self.conclude(call, result)?,
         }
         Ok(())
+    }
+
+    pub fn user_name(&self, account: AccountId) -> &str {
+        self.owners.get(&account).map_or("", |(owner, _)| &owner.name)
     }
 
     /// Tells its devices that `me` is different.

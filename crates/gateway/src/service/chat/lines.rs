@@ -13,8 +13,8 @@ use super::engine::Engine;
 use super::timeline::Kept;
 use crate::irc::Post;
 
-/// A deletion names at most so many lines.
-pub const MAX_DELETED_LINES: usize = 2000;
+/// One answer names about so many lines of a deleted message, and the next goes on.
+const MAX_DELETED_LINES: usize = 2000;
 /// How a notice is stored, so that it reads well outside IRC.
 pub const STORED_NOTICE: &str = "/notice ";
 
@@ -29,8 +29,32 @@ pub struct LineId {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Origin {
     Message(RecordId),
-    Edit { edit: RecordId, message: RecordId },
+    Edit {
+        edit: RecordId,
+        message: RecordId,
+    },
     Reaction(RecordId),
+    /// What this reply quotes.
+    Quote(RecordId),
+}
+
+/// How far the lines of a deleted message have been named.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Unfinished {
+    pub message: RecordId,
+    amendments: u64,
+    /// The replies that remain stand below this position.
+    replies: u64,
+}
+
+/// What the lines of a message, an edit or a reaction are made of.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Said {
+    pub text: String,
+    /// Of a reply: its quote, and its text without that.
+    pub parts: Option<(String, String)>,
+    pub is_notice: bool,
+    pub mentions_me: bool,
 }
 
 /// An edit or a reaction, as a message of its own.
@@ -40,28 +64,26 @@ pub struct Aside {
     pub of: Origin,
     pub account: AccountId,
     pub name: String,
-    pub text: String,
-    pub is_notice: bool,
+    pub said: Said,
 }
 
 impl Aside {
     pub(super) fn edit(edit: RecordId, message: Message) -> Self {
-        let ((text, is_notice), Message { room, id, account, name, .. }) =
-            (message.plain_or_notice(), message);
-        Self { room, of: Origin::Edit { edit, message: id }, account, name, text, is_notice }
+        let (said, Message { room, id, account, name, .. }) = (message.said(), message);
+        Self { room, of: Origin::Edit { edit, message: id }, account, name, said }
     }
 
     pub(super) fn reaction(id: RecordId, reacted: Reacted) -> Option<Self> {
         let Reacted { room, message, account, name, emoji, on, .. } = reacted;
-        let text = format!("/me reacted {emoji} to {message}");
-        on.then_some(Self { room, of: Origin::Reaction(id), account, name, text, is_notice: false })
+        let said = Said { text: format!("/me reacted {emoji} to {message}"), ..Said::default() };
+        on.then_some(Self { room, of: Origin::Reaction(id), account, name, said })
     }
 }
 
 impl Origin {
     /// From the id of any of its lines.
     pub fn parse(line: &str) -> Option<Self> {
-        let numbered = line.split_once('-').filter(|it| it.0.parse::<u8>().is_ok());
+        let numbered = line.split_once('-').filter(|it| it.0 == "q" || it.0.parse::<u8>().is_ok());
         let id = numbered.map_or(line, |it| it.1);
         Some(match (id.strip_prefix('r'), id.strip_prefix('v').and_then(|it| it.split_once('-'))) {
             (Some(reaction), _) => Self::Reaction(reaction.parse().ok()?),
@@ -73,7 +95,10 @@ impl Origin {
     }
 
     pub fn record(self) -> RecordId {
-        let (Self::Message(id) | Self::Edit { edit: id, .. } | Self::Reaction(id)) = self;
+        let (Self::Message(id)
+        | Self::Edit { edit: id, .. }
+        | Self::Reaction(id)
+        | Self::Quote(id)) = self;
         id
     }
 }
@@ -87,35 +112,58 @@ impl fmt::Display for LineId {
             Origin::Message(id) => write!(f, "{id}"),
             Origin::Edit { edit, message } => write!(f, "v{edit}-{message}"),
             Origin::Reaction(id) => write!(f, "r{id}"),
+            Origin::Quote(id) => write!(f, "q-{id}"),
         }
     }
 }
 
 impl Engine {
-    /// All that may have shown some of a message's text, but its first: its own, then those of its edits, and
-    /// last those of the reactions that quote it, so that others' cannot crowd out its author's.
-    pub fn later_lines(&self, kept: &Kept) -> Result<Vec<LineId>> {
-        let post = &kept.message.post;
-        let is_plain = matches!(post.body.content, Content::Text(_));
+    /// The lines that may have shown some of a message's text, but its first: its own, and those of its edits, of its
+    /// reactions and of its replies' quotes. If they are many it returns some, and from where to go on.
+    pub fn later_lines(
+        &self,
+        kept: &Kept,
+        from: Option<Unfinished>,
+    ) -> Result<(Vec<LineId>, Option<Unfinished>)> {
+        let (message, content) = (kept.message.post.id, &kept.message.post.body.content);
+        let from = from.filter(|it| it.message == message);
+        let mut next = from.unwrap_or(Unfinished { message, amendments: 0, replies: u64::MAX });
+        let is_plain = matches!(content, Content::Text(_));
         let length = |it: &Content| Post::most_lines(it.text().unwrap_or_default(), is_plain);
-        // A line has the text that its message had when it was shown, whichever record it is of.
-        let (mut texts, mut most) = (vec![Origin::Message(post.id)], length(&post.body.content));
-        let mut reactions = Vec::new();
-        self.timeline.walk_amendments(kept, |it| {
+        let (mut texts, mut quotes, mut most) = (Vec::new(), Vec::new(), length(content));
+        if from.is_none() {
+            texts.push(Origin::Message(message));
+            quotes
+                .extend(matches!(content, Content::Reply { .. }).then_some(Origin::Quote(message)));
+        }
+        let has_room = |texts: &[_], quotes: &[_]| {
+            texts.len() * Post::MOST_LINES + quotes.len() < MAX_DELETED_LINES
+        };
+        self.timeline.walk_amendments(kept, next.amendments, |it| {
             let (id, content) = (it.message.post.id, &it.message.post.body.content);
             match content {
-                Content::Reaction { is_on, .. } => reactions.extend(is_on.then_some(id)),
+                Content::Reaction { is_on, .. } => {
+                    quotes.extend(is_on.then_some(Origin::Reaction(id)))
+                }
                 _ => {
-                    texts.push(Origin::Edit { edit: id, message: post.id });
+                    texts.push(Origin::Edit { edit: id, message });
                     most = most.max(length(content));
                 }
             }
-            texts.len() * most + reactions.len() <= MAX_DELETED_LINES
+            next.amendments += 1;
+            has_room(&texts, &quotes)
         })?;
+        self.timeline.walk_replies(kept, next.replies, |position, id| {
+            quotes.push(Origin::Quote(id));
+            next.replies = position;
+            has_room(&texts, &quotes)
+        })?;
+        let next = (!has_room(&texts, &quotes)).then_some(next);
+        // A line has the text that its message had when it was shown, whichever record it is of.
+        let most = from.or(next).map_or(most, |_| Post::MOST_LINES);
         let texts =
             texts.into_iter().flat_map(|of| (0..most).map(move |index| LineId { of, index }));
-        let reactions =
-            reactions.into_iter().map(|it| LineId { of: Origin::Reaction(it), index: 0 });
-        Ok(texts.skip(1).chain(reactions).take(MAX_DELETED_LINES).collect())
+        let quotes = quotes.into_iter().map(|of| LineId { of, index: 0 });
+        Ok((texts.skip(usize::from(from.is_none())).chain(quotes).collect(), next))
     }
 }

@@ -22,6 +22,7 @@
 //! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 
+mod aliases;
 pub mod answer;
 mod attempts;
 mod call;

@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use client::{Code, Refusal};
 use rooms::file::Piece;
-use rooms::text::Mention;
 use rooms::text::SHORT_ID as SHORT;
 use rooms::{AccountId, Action, Error, MAX_ROOMS, RecordId, Request, RoomId};
 
@@ -190,11 +189,6 @@ impl Engine {
             self.check_caught_up(asker)?;
             Err(after_read(Request::RefreshLogs, refusal))
         })
-    }
-
-    /// The mentions that reach the asker.
-    pub fn answers_to(&self, asker: &Asker) -> BTreeSet<Mention> {
-        &Mention::of(asker.account, &self.account(asker).name) | &Mention::of_user(&asker.user.name)
     }
 
     pub fn find_invitation(&self, asker: &Asker, name: &str) -> Result<RecordId, Failure> {

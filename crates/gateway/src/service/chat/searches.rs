@@ -91,7 +91,7 @@ impl Engine {
         let mut query = Query::parse(text);
         query.author = search.from.as_ref().map(|it| self.find_account(asker, it)).transpose()?;
         if search.mentions {
-            query.mentions = self.answers_to(asker);
+            query.mentions = self.answers_to(asker.account);
         }
         if query.is_empty() || query.words() > MAX_WORDS {
             let rule = format!("search for 1 to {MAX_WORDS} words, a person or your mentions");

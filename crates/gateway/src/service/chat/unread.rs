@@ -83,22 +83,38 @@ impl Engine {
         Ok(())
     }
 
-    /// A join is about to be answered, which was asked for at that `time` and `number`.
+    /// A join is about to be answered, which was asked for at that `time` and `number`. Returns whether the
+    /// room must first be read to its end, since the node may lack some of what it had by then.
     pub fn on_join(
         &mut self,
         account: AccountId,
         room: RoomId,
         (time, number): (Stamp, u64),
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.timeline.must_sync = true;
         let joined = self.driver.account(account).and_then(|it| it.rooms.get(&room));
         let arrival = joined
             .filter(|it| it.at >= time)
             .and_then(|it| self.timeline.arrival(room, account, it.at));
         let had_room = self.timeline.room(room).history_number <= number;
-        match had_room && arrival.is_some_and(|it| it.number >= number) {
-            true => self.start_mark(account, room, self.timeline.end_at(room, number)?),
-            false => Ok(()),
+        if !had_room || arrival.is_none_or(|it| it.number < number) {
+            return Ok(false);
+        }
+        let end = self.timeline.end_at(room, number)?;
+        if joined.is_some_and(|it| it.at.0 < end) {
+            self.start_mark(account, room, end)?;
+        }
+        Ok(true)
+    }
+
+    /// Once a join is answered and the room's backlog placed, all that comes is unread, whatever its time.
+    pub fn end_entry(&mut self, account: AccountId, room: RoomId) {
+        let is_awaited = |it| self.pending.contains_key(it);
+        if !self.entries.get(&(room, account)).is_some_and(is_awaited)
+            && !self.driver.is_catching_up(room)
+            && !self.timeline.unplaced.contains(&room)
+        {
+            self.entries.remove(&(room, account));
         }
     }
 
@@ -196,6 +212,7 @@ impl Engine {
         for account in Vec::from_iter(self.driver.joined(room)) {
             let read = self.driver.account(account).map_or(0, |it| it.mark(room));
             match self.mark(account, room) {
+                None if self.entries.contains_key(&(room, account)) => {}
                 None if sent_at.0 <= read => self.replace_mark(account, room, read.min(end))?,
                 Some(mark) if sent_at < mark.since && self.timeline.has_made(room, mark)? => {
                     self.set_mark(account, room, read)?
@@ -231,7 +248,7 @@ impl Engine {
             let except: Vec<_> = account.ignored.iter().copied().chain([asker.account]).collect();
             counts.unread +=
                 self.timeline.count(id, counted, &except, MAX_UNREAD - counts.unread)?;
-            let query = Query::mentioning(self.answers_to(asker));
+            let query = Query::mentioning(self.answers_to(asker.account));
             self.timeline.search(id, &query, counted + 1..u64::MAX, |_, author| {
                 counts.mentions =
                     MAX_UNREAD.min(counts.mentions + u32::from(!except.contains(&author)));

@@ -12,7 +12,7 @@ use rooms::{AccountId, Kind, RecordId, Request, RoomId};
 use super::answer::{Deleted, Reacted, RoomUnread, Updates};
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::lines::Aside;
+use super::lines::{Aside, Unfinished};
 use super::timeline::Kept;
 use super::view::{MAX_BYTES, size};
 
@@ -33,8 +33,9 @@ impl Engine {
         &mut self,
         asker: &Asker,
         after: Option<u64>,
-        login: Option<&Login>,
+        live: Option<(&Login, Option<Unfinished>)>,
     ) -> Result<Updates, Failure> {
+        let (login, unfinished) = (live.map(|it| it.0), live.and_then(|it| it.1));
         asker.may_read()?;
         // The cursor would pass the messages of a room that is missing from the list.
         if let (Some(_), Err(refusal)) = (after, self.check_caught_up(asker)) {
@@ -86,8 +87,14 @@ impl Engine {
             updates.rebuilt |=
                 number != kept.number && arrival.is_some_and(|it| kept.number <= it.closed);
             bytes += self.tell(asker, after, &kept, login.is_some(), &mut told, &mut updates)?;
-            if bytes >= MAX_BYTES {
-                updates.cursor = number;
+            if let Some(deleted) = updates.deleted.last_mut().filter(|_| login.is_some())
+                && deleted.id == kept.message.post.id
+            {
+                (deleted.later_lines, updates.unfinished) = self.later_lines(&kept, unfinished)?;
+                bytes += deleted.later_lines.iter().map(size).sum::<usize>();
+            }
+            if bytes >= MAX_BYTES || updates.unfinished.is_some() {
+                updates.cursor = number - u64::from(updates.unfinished.is_some());
                 break;
             }
         }
@@ -158,10 +165,8 @@ impl Engine {
         let (room, post) = (kept.room, &kept.message.post);
         let amendment = post.body.content.amendment();
         if !kept.is_shown && amendment.is_none() {
-            let later_lines = if in_lines { self.later_lines(kept)? } else { Vec::new() };
-            let bytes = later_lines.iter().map(size).sum();
-            updates.deleted.push(Deleted { room, id: post.id, later_lines });
-            return Ok(bytes);
+            updates.deleted.push(Deleted { room, id: post.id, later_lines: Vec::new() });
+            return Ok(0);
         }
         let is_held_back = amendment.is_none() && !kept.is_placed();
         if is_held_back || (kept.is_shown && !self.is_news(asker, kept)) {

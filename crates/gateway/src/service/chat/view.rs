@@ -29,7 +29,11 @@ impl Engine {
         let (rooms::Message { post, origin, sent_at, .. }, room) = (&kept.message, kept.room);
         let (text, edited) = self.timeline.text(kept)?;
         let mentions = text::mentions(&post.body.content, text.as_deref().unwrap_or_default());
-        let is_called = || !mentions.is_disjoint(&self.answers_to(asker));
+        let is_called = || {
+            let (aliases, at) =
+                (self.answers_to(asker.account), kept.position.unwrap_or(sent_at.0));
+            mentions.iter().filter_map(|it| aliases.get(it)).any(|it| it.contains(&at))
+        };
         self.uplink.note_shown(room, *sent_at);
         Ok(Message {
             id: post.id,

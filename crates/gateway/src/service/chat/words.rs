@@ -10,7 +10,7 @@ use serde_json::{Value, from_value, json};
 use super::answer::{
     Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates, excerpt,
 };
-use super::lines::STORED_NOTICE;
+use super::lines::{STORED_NOTICE, Said};
 use super::unread::MAX_UNREAD;
 use super::{Call, handle};
 
@@ -150,19 +150,29 @@ impl Updates {
 impl Message {
     /// Its text, with what must be said of it where there is only text.
     pub fn plain(&self) -> String {
-        self.plain_with(self.text.as_deref())
+        self.plain_with(self.quote(), self.text.as_deref())
     }
 
-    /// The same without the mark of a notice, and whether it has that.
-    pub fn plain_or_notice(&self) -> (String, bool) {
+    /// The same without the mark of a notice.
+    pub fn said(&self) -> Said {
         let notice = self.text.as_deref().and_then(|it| it.strip_prefix(STORED_NOTICE));
-        (self.plain_with(notice.or(self.text.as_deref())), notice.is_some())
+        let text = notice.or(self.text.as_deref());
+        Said {
+            text: self.plain_with(self.quote(), text),
+            parts: self.quote().map(|it| (it, self.plain_with(None, text))),
+            is_notice: notice.is_some(),
+            mentions_me: self.mentions_me,
+        }
     }
 
-    fn plain_with(&self, text: Option<&str>) -> String {
+    fn quote(&self) -> Option<String> {
+        self.reply_to.as_ref().map(|it| format!("(re {it})"))
+    }
+
+    fn plain_with(&self, quote: Option<String>, text: Option<&str>) -> String {
         let notes = [(self.late, "(delayed) "), (self.edited, "(edited) ")];
         let notes: String = notes.iter().filter(|it| it.0).map(|it| it.1).collect();
-        let quote = self.reply_to.as_ref().map(|it| format!("(re {it}) ")).unwrap_or_default();
+        let quote = quote.map(|it| it + " ").unwrap_or_default();
         let text = text.unwrap_or("(a kind of message that this node cannot show)");
         let file = self.file.as_ref().map(|it| {
             let (size, gap) = (

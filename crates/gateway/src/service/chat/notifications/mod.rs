@@ -17,7 +17,7 @@ mod calls;
 mod choice;
 mod schedule;
 mod sender;
-mod tables;
+pub(super) mod tables;
 mod target;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -2,9 +2,11 @@
 //! told is with the timeline, whose numbers it names, and is lost with that.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use anyhow::Result;
 use client::notifications::SubscriptionId;
+use rooms::text::Mention;
 use rooms::{AccountId, Level, RoomId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,6 +22,7 @@ pub const SUBSCRIPTIONS: Table<SubscriptionId, Subscription> = Table("subscripti
 /// Only 0.3.0 wrote this. A level is part of its account.
 pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table("levels", PhantomData);
 pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
+pub const ALIASES: Table<AccountId, Vec<(Mention, Range<u64>)>> = Table("aliases", PhantomData);
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table("notified", PhantomData);
 pub const FLOORS: Table<AccountId, BTreeMap<RoomId, u64>> = Table("floors", PhantomData);

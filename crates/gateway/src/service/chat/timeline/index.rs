@@ -1,18 +1,19 @@
-//! The index of the shown messages' words, authors and mentions.
+//! The index of the shown messages' words, authors and mentions, and of what they answer.
 //!
 //! Each term begins with its room's key. So a search reads nothing of other people's rooms, however
 //! common a word is there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use anyhow::Result;
+use rooms::record::Content;
 use rooms::text::{self, Mention};
-use rooms::{AccountId, RoomId};
+use rooms::{AccountId, RecordId, RoomId};
 
 use super::reading::place;
-use super::{Kept, Timeline, integer, number};
+use super::{COLUMNS, Kept, Timeline, integer, kept, number};
 
 /// A shorter word is not taken for the start of others.
 const MIN_PREFIX: usize = 3;
@@ -37,13 +38,17 @@ pub(super) struct Phrase {
     pub is_prefix: bool,
 }
 
+/// Each with the positions of the messages in which it counts.
+pub type Aliases = BTreeMap<Mention, Range<u64>>;
+pub const ALWAYS: Range<u64> = 0..u64::MAX;
+
 /// What a message must have: all of these.
 #[derive(Clone, Default)]
 pub struct Query {
     pub(super) phrases: Vec<Phrase>,
     pub author: Option<AccountId>,
     /// Any one will do, unless there are none.
-    pub mentions: BTreeSet<Mention>,
+    pub mentions: Aliases,
 }
 
 impl Query {
@@ -63,7 +68,7 @@ impl Query {
         Self { phrases, ..Self::default() }
     }
 
-    pub fn mentioning(mentions: BTreeSet<Mention>) -> Self {
+    pub fn mentioning(mentions: Aliases) -> Self {
         Self { mentions, ..Self::default() }
     }
 
@@ -79,13 +84,14 @@ impl Query {
     }
 
     /// No term has a character that FTS5 would read as syntax.
-    fn expression(&self, room: i64) -> String {
+    fn expression(&self, room: i64, position: u64) -> String {
         let phrases =
             BTreeSet::from_iter(&self.phrases).into_iter().map(|Phrase { words, is_prefix }| {
                 let terms: Vec<_> = words.iter().map(|it| word(room, it)).collect();
                 format!("\"{}\"{}", terms.join(" "), if *is_prefix { "*" } else { "" })
             });
-        let any: Vec<_> = self.mentions.iter().map(|it| mention(room, it)).collect();
+        let any = self.mentions.iter().filter(|it| it.1.contains(&position));
+        let any: Vec<_> = any.map(|it| mention(room, it.0)).collect();
         let any = (!any.is_empty()).then(|| format!("({})", any.join(" OR ")));
         let all: Vec<_> =
             phrases.chain(self.author.map(|it| author(room, it))).chain(any).collect();
@@ -141,9 +147,30 @@ impl Timeline {
             .iter()
             .map(|it| word(room, it))
             .chain(mentions.iter().map(|it| mention(room, it)));
-        let terms: Vec<_> = terms.chain([author(room, post.author)]).collect();
+        let answered = match post.body.content {
+            Content::Reply { to, .. } => Some(reply(room, to)),
+            _ => None,
+        };
+        let terms: Vec<_> = terms.chain([author(room, post.author)]).chain(answered).collect();
         let row = (kept.position.map(integer), terms.join(" "));
         self.database.write("REPLACE INTO words (rowid, terms) VALUES (?, ?)", row).map(drop)
+    }
+
+    /// Gives the positions and ids of the shown replies `below` a position, the latest first, while `take` wants more.
+    pub fn walk_replies(
+        &self,
+        to: &Kept,
+        below: u64,
+        mut take: impl FnMut(u64, RecordId) -> bool,
+    ) -> Result<()> {
+        let sql = format!(
+            "SELECT {COLUMNS} FROM posts INDEXED BY by_position WHERE position IN
+                (SELECT rowid FROM words WHERE words MATCH ? AND rowid < ?) ORDER BY position DESC"
+        );
+        let values = (reply(self.room(to.room).key, to.message.post.id), integer(below));
+        self.rows(to.room).scan(&sql, values, |row| {
+            kept(to.room, row).map(|it| take(it.position.unwrap_or(0), it.message.post.id))
+        })
     }
 
     /// Whether the message has the words that `query` asks for, as the index would say.
@@ -168,8 +195,22 @@ impl Timeline {
                 AND room = ? AND position = words.rowid AND shown = 1 AND target IS NULL
             ORDER BY words.rowid DESC";
         let key = self.room(room).key;
-        let values = (query.expression(key), integer(positions.start), integer(positions.end), key);
-        self.rows(room).scan(sql, values, |row| place(row).map(|(at, author)| take(at, author)))
+        // Between two cuts the same aliases count.
+        let cuts = query.mentions.values().flat_map(|it| [it.start, it.end]);
+        let cuts = cuts.filter(|it| positions.contains(it)).chain([positions.start]);
+        let (mut end, mut goes_on) = (positions.end, true);
+        for start in BTreeSet::from_iter(cuts).into_iter().rev() {
+            let values = (query.expression(key, start), integer(start), integer(end), key);
+            self.rows(room).scan(sql, values, |row| {
+                goes_on = place(row).map(|(at, author)| take(at, author))?;
+                Ok(goes_on)
+            })?;
+            if !goes_on {
+                break;
+            }
+            end = start;
+        }
+        Ok(())
     }
 }
 
@@ -184,6 +225,10 @@ pub(super) fn word(room: i64, word: &str) -> String {
 
 fn author(room: i64, account: AccountId) -> String {
     format!("{room}a{:.32}", account.to_string())
+}
+
+fn reply(room: i64, to: RecordId) -> String {
+    format!("{room}r{to}")
 }
 
 fn mention(room: i64, mention: &Mention) -> String {

@@ -30,7 +30,7 @@ use rooms::record::Signed;
 use rooms::{Message, RoomId};
 use rusqlite::Row;
 
-pub use index::Query;
+pub use index::{ALWAYS, Aliases, Query};
 pub use lookup::{Lookup, Places};
 pub use reading::Direction;
 pub use rows::Damaged;
@@ -104,6 +104,10 @@ const SCHEMA: &str = "
     -- Before version 4, the voicing mark of a kana was a word by itself.
     INSERT OR IGNORE INTO unindexed SELECT key, words.rowid FROM pragma_user_version CROSS JOIN rooms CROSS JOIN words
         WHERE user_version < 4 AND words MATCH format('%dw\u{3099} OR %dw\u{309a}', key, key);
+    -- Without this table, the index does not say what replies answer. Each of them mentions an id.
+    INSERT OR IGNORE INTO unindexed SELECT key, words.rowid FROM rooms CROSS JOIN words
+        WHERE 'knows_replies' NOT IN (SELECT name FROM sqlite_schema) AND words MATCH format('%di*', key);
+    CREATE TABLE IF NOT EXISTS knows_replies (unused INTEGER);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
 const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;

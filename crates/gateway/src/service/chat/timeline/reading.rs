@@ -192,12 +192,23 @@ impl Timeline {
     }
 
     /// Gives `take` its author's edits of a message and then the reactions, shown or not, while it returns true.
-    pub fn walk_amendments(&self, of: &Kept, mut take: impl FnMut(Kept) -> bool) -> Result<()> {
+    pub fn walk_amendments(
+        &self,
+        of: &Kept,
+        skipped: u64,
+        mut take: impl FnMut(Kept) -> bool,
+    ) -> Result<()> {
         let sql = format!(
             "SELECT {COLUMNS} FROM posts INDEXED BY amendments
-            WHERE room = ? AND target = ? AND (emoji IS NOT NULL OR author = ?) ORDER BY emoji"
+            WHERE room = ? AND target = ? AND (emoji IS NOT NULL OR author = ?)
+            ORDER BY emoji, author, rowid LIMIT -1 OFFSET ?"
         );
-        let key = (self.room(of.room).key, of.message.post.id.0.0, of.message.post.author.0.0);
+        let key = (
+            self.room(of.room).key,
+            of.message.post.id.0.0,
+            of.message.post.author.0.0,
+            integer(skipped),
+        );
         self.rows(of.room).scan(&sql, key, |row| kept(of.room, row).map(&mut take))
     }
 

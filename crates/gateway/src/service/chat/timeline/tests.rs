@@ -386,7 +386,7 @@ fn a_flood_of_long_messages_is_indexed_later_as_it_then_stands_even_after_a_rest
     timeline.review(ROOM, Scope::All, |_, it| it.id != ids[4]).unwrap();
     assert_eq!([find(&timeline, "seed"), find(&timeline, "bean")], [1, 1]);
     let (ada, mut mentions) = (rooms::text::Mention::Name("ada".into()), BTreeSet::new());
-    let query = Query::mentioning([ada].into());
+    let query = Query::mentioning([(ada, ALWAYS)].into());
     timeline.search(ROOM, &query, 0..u64::MAX, |it, _| mentions.insert(it)).unwrap();
     assert_eq!(mentions.len(), 3);
     timeline.commit().unwrap();

@@ -1,0 +1,67 @@
+//! What an account is mentioned by. A new name takes no mention from an earlier message, and a nick on
+//! this node adds none to one.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use rooms::AccountId;
+use rooms::text::Mention;
+
+use super::engine::Engine;
+use super::notifications::tables::ALIASES;
+use super::timeline::{ALWAYS, Aliases};
+use crate::service::clock;
+
+/// Of one account. A name makes up to three.
+const MAX_FORMER: usize = 24;
+
+impl Engine {
+    pub fn load_aliases(&mut self) -> Result<()> {
+        let saved = ALIASES.load(&self.registry.0)?.into_iter();
+        self.aliases = saved.map(|(account, it)| (account, Aliases::from_iter(it))).collect();
+        Vec::from_iter(self.accounts.values().copied())
+            .into_iter()
+            .try_for_each(|it| self.follow_names(it))
+    }
+
+    pub fn answers_to(&self, account: AccountId) -> Aliases {
+        self.aliases.get(&account).cloned().unwrap_or_else(|| always(self.names(account)))
+    }
+
+    /// Those that count in any message.
+    fn names(&self, id: AccountId) -> BTreeSet<Mention> {
+        let name = self.driver.account(id).map_or("", |it| &it.name);
+        &Mention::of(id, name) | &Mention::of_user(self.user_name(id))
+    }
+
+    /// Ends the aliases that the account has lost, and begins those that it has gained.
+    pub fn follow_names(&mut self, id: AccountId) -> Result<()> {
+        let Some(account) = self.driver.account(id) else { return Ok(()) };
+        let ends = account.rooms.keys().map(|it| self.timeline.room(*it).end);
+        let now = ends.fold(clock::wall_clock().0, u64::max) + 1;
+        let old = self.answers_to(id);
+        let new = follow(&old, self.names(id), Mention::name(self.user_name(id)), now);
+        if new != old {
+            ALIASES.put(&self.registry.0, &id, &Vec::from_iter(new.clone()))?;
+        }
+        self.aliases.insert(id, new);
+        Ok(())
+    }
+}
+
+fn always(names: BTreeSet<Mention>) -> Aliases {
+    names.into_iter().map(|it| (it, ALWAYS)).collect()
+}
+
+fn follow(old: &Aliases, names: BTreeSet<Mention>, nick: Option<Mention>, now: u64) -> Aliases {
+    let mut new = always(names);
+    if let Some(nick) = nick {
+        let start = old.get(&nick).map_or(now, |it| it.start);
+        new.entry(nick).or_insert(start..ALWAYS.end);
+    }
+    let mut former = Vec::from_iter(old.clone().into_iter().filter(|it| !new.contains_key(&it.0)));
+    former.sort_by_key(|it| std::cmp::Reverse(it.1.end));
+    former.iter_mut().filter(|it| it.1.end == ALWAYS.end).for_each(|it| it.1.end = now);
+    new.extend(former.into_iter().take(MAX_FORMER));
+    new
+}
