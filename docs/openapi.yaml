@@ -360,6 +360,7 @@ paths:
                 preview: { type: string, description: The receipt of a JPEG. }
                 text: { type: string, description: "Up to 40,000 bytes." }
                 key: { type: string }
+                reply_to: { $ref: "#/components/schemas/Named" }
       responses:
         "200": { $ref: "#/components/responses/RoomMessage" }
         default: { $ref: "#/components/responses/Error" }

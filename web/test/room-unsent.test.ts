@@ -146,3 +146,13 @@ test("what an earlier release left unsent in the tab is sent", async (t) => {
   await reload(ada.page);
   await shows(bob.page, ["1", "2"]);
 });
+
+test("a file that is attached to a reply is that reply", async (t) => {
+  const { ada, bob } = await pair(t, "public");
+  await say(bob.page, "question");
+  await beginReply(ada.page);
+  const file = { name: "answer.txt", mimeType: "text/plain", buffer: Buffer.from("yes") };
+  await ada.page.locator("input[type=file]").setInputFiles(file);
+  await bob.page.getByText("answer.txt").waitFor();
+  assert.equal(await bob.page.locator(".message .quote").count(), 1);
+});

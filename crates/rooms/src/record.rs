@@ -269,6 +269,9 @@ pub enum Content {
     File {
         file: Box<File>,
         text: String,
+        /// As in a reply. If it is none, the post ends before this, as all those of 0.3.0 do.
+        #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+        answers: Option<(RecordId, AccountId)>,
     },
     #[serde(other)]
     Unknown,
@@ -283,7 +286,20 @@ pub struct Amendment<'a> {
     pub version: u64,
 }
 
+fn if_present<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(rest: D) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
+}
+
 impl Content {
+    /// The message that it replies to, and its author.
+    pub fn answers(&self) -> Option<(RecordId, AccountId)> {
+        match *self {
+            Self::Reply { to, author, .. } => Some((to, author)),
+            Self::File { answers, .. } => answers,
+            _ => None,
+        }
+    }
+
     pub fn text(&self) -> Option<&str> {
         match self {
             Self::Text(text)

@@ -162,7 +162,7 @@ pub fn mentions(content: &Content, text: &str) -> BTreeSet<Mention> {
         let names = ends.map(|(end, _)| &name[..end]).chain(owner).chain([name]);
         Some(names.filter_map(Mention::name).collect())
     });
-    let replied = if let Content::Reply { author, .. } = content { Some(*author) } else { None };
+    let replied = content.answers().map(|(_, author)| author);
     written.take(MAX_MENTIONS).flatten().chain(replied.map(Mention::id)).collect()
 }
 

@@ -25,6 +25,7 @@ export interface Transfer {
 export interface FileOptions extends Transfer {
   name: string;
   text?: string;
+  replyTo?: string;
   /** A JPEG of at most one piece. */
   preview?: Blob;
 }
@@ -45,7 +46,7 @@ export async function uploadFile(
   file: Blob,
   options: FileOptions,
 ): Promise<() => Promise<RoomMessage>> {
-  const [{ name, text, signal }, { size }] = [options, file];
+  const [{ name, text, replyTo: reply_to, signal }, { size }] = [options, file];
   const upload = async (part: Blob) => {
     const data = toBase64(new Uint8Array(await part.arrayBuffer()));
     return (await insist(() => rooms.call("upload", { room, name, size, data }), signal)).piece;
@@ -57,8 +58,9 @@ export async function uploadFile(
   const preview = options.preview && (await upload(options.preview));
   const key = Client.freshKey();
   let mayBeStored = false;
+  const message = { room, name, pieces, preview, text, key, reply_to };
   const send = () =>
-    rooms.call("send_file", { room, name, pieces, preview, text, key }).catch((error: unknown) => {
+    rooms.call("send_file", message).catch((error: unknown) => {
       mayBeStored ||= error instanceof LedgerpostError && leavesDoubt(error);
       throw error;
     });

@@ -56,7 +56,9 @@ export class Composer {
   attach(files?: FileList | null): void {
     const { account, room } = this;
     if (!room || !files?.length || !account.mayWrite(room)) return;
-    for (const file of files) account.uploads.add(room.id, file);
+    for (const file of files) account.uploads.add(room.id, file, account.replyTo);
+    // A draft is still a reply.
+    if (!this.input.value.trim()) this.stopReplying();
     account.toNewest();
   }
 

@@ -9,6 +9,7 @@ import { draw, isPicture, PREVIEW_PX } from "./files.ts";
 interface Upload {
   room: string;
   file: File;
+  replyTo?: string;
   done: number;
   stop: AbortController;
   problem?: unknown;
@@ -31,8 +32,8 @@ export class Uploads {
     return [...this.all].some((it) => it.room === room && it.problem);
   }
 
-  add(room: string, file: File): void {
-    const upload = { room, file, done: 0, stop: new AbortController() };
+  add(room: string, file: File, replyTo?: string): void {
+    const upload = { room, file, replyTo, done: 0, stop: new AbortController() };
     this.all.add(upload);
     this.enqueue(upload);
   }
@@ -67,7 +68,7 @@ export class Uploads {
   }
 
   private async send(upload: Upload): Promise<void> {
-    const { room, file, stop } = upload;
+    const { room, file, replyTo, stop } = upload;
     const onProgress = (bytes: number) => {
       upload.done = bytes;
       this.account.changed();
@@ -76,6 +77,7 @@ export class Uploads {
       const preview = await previewOf(file).catch(() => undefined);
       upload.finish ??= await uploadFile(this.account, room, file, {
         name: file.name,
+        replyTo,
         preview,
         onProgress,
         signal: stop.signal,

@@ -76,11 +76,11 @@ impl Post {
     }
 
     /// The most that a room's message with this text takes, whatever the names in its lines. Unless it
-    /// `is_plain`, a quote or a file stands before the text.
+    /// `is_plain`, a quote, a file or both stand before the text.
     pub fn most_lines(text: &str, is_plain: bool) -> usize {
         /// Of a source, a verb and a target.
         const LONGEST_START: usize = 170;
-        const NOTE_LINES: usize = 3;
+        const NOTE_LINES: usize = 5;
         let longest = format!("(delayed) (edited) {text} [{:032}]", 0);
         let (lines, rest) = wrap(&" ".repeat(LONGEST_START), &longest);
         let notes = usize::from(!rest.is_empty()) + if is_plain { 0 } else { NOTE_LINES };

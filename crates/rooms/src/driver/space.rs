@@ -240,6 +240,9 @@ impl<E: Clone> Space<E> {
 
     fn drive_topics(&mut self, cx: &mut Cx<E>) {
         let (may_be_alone, count) = (self.room.may_have_moved_alone(), self.topics.len() as u32);
+        // An old topic's time runs only once it holds up a newer one.
+        let is_cut_off =
+            self.topics.iter().any(|(key, it)| is_in_use(&self.room, *key) && it.feed.is_behind());
         for (key, topic) in &mut self.topics {
             let is_in_use = is_in_use(&self.room, *key);
             if is_in_use {
@@ -249,7 +252,8 @@ impl<E: Clone> Space<E> {
                 topic.left_at = Some(cx.now.instant);
                 topic.feed.catch_up();
             }
-            if is_in_use || (may_be_alone && topic.open_until.is_some()) {
+            let stays_open = may_be_alone || (is_cut_off && topic.feed.is_behind());
+            if is_in_use || (stays_open && topic.open_until.is_some()) {
                 topic.open_until = Some(cx.now.instant + LINGER);
             } else if topic.open_until.take_if(|until| *until <= cx.now.instant).is_some() {
                 topic.feed.stop(cx);

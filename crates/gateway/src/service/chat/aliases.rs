@@ -8,7 +8,7 @@ use rooms::AccountId;
 use rooms::text::Mention;
 
 use super::engine::Engine;
-use super::notifications::tables::ALIASES;
+use super::notifications::ALIASES;
 use super::timeline::{ALWAYS, Aliases};
 use crate::service::clock;
 

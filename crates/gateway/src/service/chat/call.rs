@@ -316,6 +316,8 @@ pub struct Attachment {
     pub preview: Option<String>,
     pub text: Option<String>,
     pub key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_to: Option<String>,
 }
 
 impl PageQuery {

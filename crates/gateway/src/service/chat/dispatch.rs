@@ -439,7 +439,10 @@ impl Engine {
                 return in_room(&room, Action::Send { content, key: key.map(Vec::from) });
             }
             Call::Upload { room, .. } => return in_room(&room, Action::Typing),
-            Call::SendFile(it) => return in_room(&it.room, it.action()?),
+            Call::SendFile(it) => {
+                let answers = it.reply_to.as_ref().map(|to| self.answered(open(&it.room)?, to));
+                return in_room(&it.room, it.action(answers.transpose()?)?);
+            }
             Call::Download { room, message, .. } | Call::Preview { room, message } => {
                 self.find_visible(asker, open(&room)?, &message)?;
                 return in_room(&room, Action::CatchUp);

@@ -134,7 +134,7 @@ impl Engine {
         if from.is_none() {
             texts.push(Origin::Message(message));
             quotes
-                .extend(matches!(content, Content::Reply { .. }).then_some(Origin::Quote(message)));
+                .extend(content.answers().map(|_| Origin::Quote(message)));
         }
         let has_room = |texts: &[_], quotes: &[_]| {
             texts.len() * Post::MOST_LINES + quotes.len() < MAX_DELETED_LINES

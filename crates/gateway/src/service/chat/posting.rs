@@ -3,7 +3,7 @@
 use client::{Code, Refusal};
 use rooms::file::{File, MAX_CAPTION};
 use rooms::record::Content;
-use rooms::{Action, Error, RecordId, RoomId, text};
+use rooms::{AccountId, Action, Error, RecordId, RoomId, text};
 
 use super::answer::Message;
 use super::call::Attachment;
@@ -12,7 +12,7 @@ use super::engine::Engine;
 use crate::service::{clock, invalid};
 
 impl Attachment {
-    pub(super) fn action(&self) -> Result<Action, Refusal> {
+    pub(super) fn action(&self, answers: Option<(RecordId, AccountId)>) -> Result<Action, Refusal> {
         let parse = |receipt: &String| receipt.parse().map_err(invalid);
         let file = Box::new(File {
             name: self.name.clone(),
@@ -29,16 +29,20 @@ impl Attachment {
                 format!("a file's text is at most {MAX_CAPTION} bytes"),
             ))
         } else {
-            Ok(Action::Send { content: Content::File { file, text }, key })
+            Ok(Action::Send { content: Content::File { file, text, answers }, key })
         }
     }
 }
 
 impl Engine {
     pub fn reply(&self, room: RoomId, to: &str, text: String) -> Result<Content, Failure> {
-        // One that has been deleted will do, or a retry would be refused for a reply that is stored.
+        self.answered(room, to).map(|(to, author)| Content::Reply { to, author, text })
+    }
+
+    /// One that has been deleted will do, or a retry would be refused for a reply that is stored.
+    pub fn answered(&self, room: RoomId, to: &str) -> Result<(RecordId, AccountId), Failure> {
         let post = self.find_placed(room, to)?.message.post;
-        Ok(Content::Reply { to: post.id, author: post.author, text })
+        Ok((post.id, post.author))
     }
 
     pub fn edit(

@@ -67,13 +67,15 @@ impl Engine {
             unread.map(|(position, _)| position.saturating_sub(1)).min().unwrap_or(end)
         };
         self.timeline.end_history(room)?;
-        self.place(room)?;
-        let first_number = self.timeline.first_number(room, &news)?;
         for account in Vec::from_iter(self.driver.joined(room)) {
             self.lower_floor(account, room, start(account))?;
             if entrants.contains(&account) {
                 self.start_mark(account, room, start(account))?;
             }
+        }
+        self.place(room)?;
+        let first_number = self.timeline.first_number(room, &news)?;
+        for account in Vec::from_iter(self.driver.joined(room)) {
             self.arrive(account, room)?;
             first_number
                 .into_iter()

@@ -17,7 +17,7 @@ mod calls;
 mod choice;
 mod schedule;
 mod sender;
-pub(super) mod tables;
+mod tables;
 mod target;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -37,6 +37,7 @@ use crate::service::limits::RateLimit;
 use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
+pub(super) use tables::ALIASES;
 use tables::{FLOORS, LEVELS, PLAIN_FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
 use target::Vapid;
 

@@ -8,7 +8,6 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use anyhow::Result;
-use rooms::record::Content;
 use rooms::text::{self, Mention};
 use rooms::{AccountId, RecordId, RoomId};
 
@@ -147,10 +146,7 @@ impl Timeline {
             .iter()
             .map(|it| word(room, it))
             .chain(mentions.iter().map(|it| mention(room, it)));
-        let answered = match post.body.content {
-            Content::Reply { to, .. } => Some(reply(room, to)),
-            _ => None,
-        };
+        let answered = post.body.content.answers().map(|(to, _)| reply(room, to));
         let terms: Vec<_> = terms.chain([author(room, post.author)]).chain(answered).collect();
         let row = (kept.position.map(integer), terms.join(" "));
         self.database.write("REPLACE INTO words (rowid, terms) VALUES (?, ?)", row).map(drop)

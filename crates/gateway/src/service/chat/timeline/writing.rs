@@ -84,7 +84,8 @@ impl Timeline {
         }
     }
 
-    /// Has clients told of these posts of the history. Returns the messages' positions and authors.
+    /// Has clients told of these posts of the history. Returns the positions and authors of the messages that keep
+    /// their places. None does if some of the rest stands after one, since no read mark could then part them.
     pub fn take_for_news(&mut self, id: RoomId, posts: &Ids) -> Result<Vec<(u64, AccountId)>> {
         let mut places = Vec::new();
         for post in posts {
@@ -94,6 +95,16 @@ impl Timeline {
                 self.set_number(kept.row, AWAITED)?;
             }
             places.extend(kept.position.zip(kept.is_placed().then_some(kept.message.post.author)));
+        }
+        let Some(first) = places.iter().map(|it| it.0).min() else { return Ok(places) };
+        let count = places.len() as u32;
+        if self.count(id, first.saturating_sub(1), &[], count + 1)? > count {
+            self.room_mut(id)?.revision += 1;
+            for (position, _) in places.drain(..) {
+                let sql = "UPDATE posts SET position = NULL, number = NULL WHERE position = ?";
+                self.database.write(sql, [integer(position)])?;
+                self.database.write("DELETE FROM words WHERE rowid = ?", [integer(position)])?;
+            }
         }
         Ok(places)
     }
