@@ -286,7 +286,9 @@ pub struct Amendment<'a> {
     pub version: u64,
 }
 
-fn if_present<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(rest: D) -> Result<Option<T>, D::Error> {
+fn if_present<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(
+    rest: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
@@ -396,6 +398,19 @@ mod tests {
     }
 
     const ROOM: RoomId = RoomId(MessageId([1; 16]));
+
+    #[test]
+    fn a_file_that_is_a_reply_only_adds_to_the_bytes_of_one_that_is_not() {
+        let file = Box::new(File { name: "a".into(), pieces: Vec::new(), preview: None });
+        let released = codec::encode(&(4u32, &file, "text"));
+        let answered = (RecordId(MessageId([2; 16])), AccountId(NodeId([3; 32])));
+        for answers in [None, Some(answered)] {
+            let content = Content::File { file: file.clone(), text: "text".into(), answers };
+            let bytes = codec::encode(&content);
+            assert_eq!(bytes.strip_prefix(&released[..]).unwrap().is_empty(), answers.is_none());
+            assert_eq!(decode(&bytes), Some(content));
+        }
+    }
 
     fn later(variant: u32) -> Signed<Later> {
         let body = Later(None, variant, Ids::new(), "a new field".into());

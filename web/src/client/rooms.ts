@@ -195,7 +195,14 @@ export interface Calls {
   send: [In<{ text: string; key?: string; reply_to?: string }>, RoomMessage];
   upload: [In<{ size: number; data: string; name?: string }>, { piece: string }];
   send_file: [
-    In<{ name: string; pieces: string[]; preview?: string; text?: string; key?: string; reply_to?: string }>,
+    In<{
+      name: string;
+      pieces: string[];
+      preview?: string;
+      text?: string;
+      key?: string;
+      reply_to?: string;
+    }>,
     RoomMessage,
   ];
   download: [In<{ message: string; piece: number }>, { data: string }];

@@ -9,6 +9,7 @@ mod faults;
 mod files;
 mod http;
 mod irc;
+mod mentions;
 mod notifications;
 mod receiver;
 mod support;

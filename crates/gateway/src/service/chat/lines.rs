@@ -42,6 +42,8 @@ pub enum Origin {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Unfinished {
     pub message: RecordId,
+    /// The most lines that any of its texts takes.
+    most: usize,
     amendments: u64,
     /// The replies that remain stand below this position.
     replies: u64,
@@ -127,28 +129,23 @@ impl Engine {
     ) -> Result<(Vec<LineId>, Option<Unfinished>)> {
         let (message, content) = (kept.message.post.id, &kept.message.post.body.content);
         let from = from.filter(|it| it.message == message);
-        let mut next = from.unwrap_or(Unfinished { message, amendments: 0, replies: u64::MAX });
-        let is_plain = matches!(content, Content::Text(_));
-        let length = |it: &Content| Post::most_lines(it.text().unwrap_or_default(), is_plain);
-        let (mut texts, mut quotes, mut most) = (Vec::new(), Vec::new(), length(content));
+        let most = from.map_or_else(|| self.most_lines(kept), |it| Ok(it.most))?;
+        let mut next =
+            from.unwrap_or(Unfinished { message, most, amendments: 0, replies: u64::MAX });
+        let (mut texts, mut quotes) = (Vec::new(), Vec::new());
         if from.is_none() {
             texts.push(Origin::Message(message));
-            quotes
-                .extend(content.answers().map(|_| Origin::Quote(message)));
+            quotes.extend(content.answers().map(|_| Origin::Quote(message)));
         }
-        let has_room = |texts: &[_], quotes: &[_]| {
-            texts.len() * Post::MOST_LINES + quotes.len() < MAX_DELETED_LINES
-        };
+        let has_room =
+            |texts: &[_], quotes: &[_]| texts.len() * most + quotes.len() < MAX_DELETED_LINES;
         self.timeline.walk_amendments(kept, next.amendments, |it| {
             let (id, content) = (it.message.post.id, &it.message.post.body.content);
             match content {
                 Content::Reaction { is_on, .. } => {
                     quotes.extend(is_on.then_some(Origin::Reaction(id)))
                 }
-                _ => {
-                    texts.push(Origin::Edit { edit: id, message });
-                    most = most.max(length(content));
-                }
+                _ => texts.push(Origin::Edit { edit: id, message }),
             }
             next.amendments += 1;
             has_room(&texts, &quotes)
@@ -159,11 +156,24 @@ impl Engine {
             has_room(&texts, &quotes)
         })?;
         let next = (!has_room(&texts, &quotes)).then_some(next);
-        // A line has the text that its message had when it was shown, whichever record it is of.
-        let most = from.or(next).map_or(most, |_| Post::MOST_LINES);
         let texts =
             texts.into_iter().flat_map(|of| (0..most).map(move |index| LineId { of, index }));
         let quotes = quotes.into_iter().map(|of| LineId { of, index: 0 });
         Ok((texts.skip(usize::from(from.is_none())).chain(quotes).collect(), next))
+    }
+
+    /// A line has the text that its message had when it was shown, whichever record it is of.
+    fn most_lines(&self, kept: &Kept) -> Result<usize> {
+        let is_plain = matches!(kept.message.post.body.content, Content::Text(_));
+        let length =
+            |it: &Kept| Some(Post::most_lines(it.message.post.body.content.text()?, is_plain));
+        let (mut most, mut edits) = (length(kept).unwrap_or(Post::MOST_LINES), 0);
+        self.timeline.walk_amendments(kept, 0, |it| {
+            let Some(lines) = length(&it) else { return false };
+            edits += 1;
+            most = if edits < MAX_DELETED_LINES { most.max(lines) } else { Post::MOST_LINES };
+            most < Post::MOST_LINES
+        })?;
+        Ok(most)
     }
 }

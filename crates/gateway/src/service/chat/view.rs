@@ -45,7 +45,12 @@ impl Engine {
             position: kept.position.unwrap_or(0),
             late: kept.is_late,
             mentions_me: !mentions.is_empty() && post.author != asker.account && is_called(),
-            reply_to: post.body.content.answers().map(|it| self.quote(asker, room, it.0)).transpose()?,
+            reply_to: post
+                .body
+                .content
+                .answers()
+                .map(|it| self.quote(asker, room, it.0))
+                .transpose()?,
             reactions: self.reactions(asker, room, post.id)?,
             file: post.body.content.file().map(Into::into),
             text,

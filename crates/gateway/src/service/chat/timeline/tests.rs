@@ -504,3 +504,29 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
     while timeline.sweep().unwrap() {}
     assert_eq!((find(&timeline, "x"), rows(&timeline)), (1, (1, 1)));
 }
+
+#[test]
+fn a_reply_is_found_though_an_earlier_release_has_indexed_it() {
+    let (mut timeline, dir) = open();
+    let to = say(&mut timeline, "question".into());
+    let question = timeline.post(ROOM, to).unwrap().unwrap();
+    let (author, text) = (question.message.post.author, "answer".into());
+    let reply = post(2, Duration::ZERO, Content::Reply { to, author, text });
+    let (id, mut found) = (reply.post.id, Vec::new());
+    timeline.keep(ROOM, reply, true, true).unwrap();
+    timeline.place(ROOM).unwrap();
+    let old = "REPLACE INTO words (rowid, terms) SELECT position, '1i1f2e3d4c' FROM posts";
+    for sql in [old, "DROP TABLE knows_replies"] {
+        timeline.database.write(sql, []).unwrap();
+    }
+    timeline.database.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    while timeline.index_next().unwrap() {}
+    let take = |_, id| {
+        found.push(id);
+        true
+    };
+    timeline.walk_replies(&question, u64::MAX, take).unwrap();
+    assert_eq!(found, [id]);
+}

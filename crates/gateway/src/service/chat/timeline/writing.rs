@@ -151,10 +151,12 @@ impl Timeline {
         self.append(id, &rows)
     }
 
-    /// The same for one message, ahead of any others that wait.
+    /// The same for one message and its author's earlier ones, ahead of any others that wait.
     pub fn place_alone(&mut self, id: RoomId, message: RecordId) -> Result<Stamp> {
-        let sql = "SELECT rowid FROM posts INDEXED BY by_id
-            WHERE room = ? AND id = ? AND position IS NULL AND shown = 1 AND target IS NULL";
+        let sql = "SELECT own.rowid FROM posts AS last INDEXED BY by_id CROSS JOIN posts AS own INDEXED BY unplaced
+            WHERE last.room = ?1 AND last.id = ?2 AND last.position IS NULL AND last.target IS NULL
+                AND own.room = ?1 AND own.position IS NULL AND own.shown = 1 AND own.target IS NULL
+                AND own.author = last.author AND own.sent_at <= last.sent_at ORDER BY own.sent_at, own.id";
         let rows =
             self.database.all(sql, (self.room(id).key, message.0.0), |row| Ok(row.get(0)?))?;
         self.append(id, &rows)

@@ -1,0 +1,40 @@
+//! Whom a message mentions as names change.
+
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_message_mentions_the_nick_and_the_name_that_one_had_as_it_came_across_a_restart() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let texts = ["@Robert then", "@Robert now", "@bob"];
+    bob.call("rename", json!({ "name": "Robert" })).await;
+    ada.say(&room, texts[0]).await;
+    bob.call("rename", json!({ "name": "Bert" })).await;
+    ada.say(&room, texts[1]).await;
+    ada.say(&room, texts[2]).await;
+    for _ in 0..2 {
+        bob.sees(&room, &texts).await;
+        let page = bob.call("messages", json!({ "room": room })).await;
+        assert_eq!([0, 1, 2].map(|it| &page["messages"][it]["mentions_me"]), [true, false, true]);
+        assert_eq!(bob.me().await["rooms"][0]["mentions"], 2);
+        let found = bob.call("search", json!({ "mentions": true })).await;
+        assert_eq!(each(&found["messages"], "text"), [texts[2], texts[0]]);
+        cluster.kill(RELAYS[1]);
+        cluster.restart(RELAYS[1]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_nick_of_an_account_that_has_moved_counts_only_in_later_messages() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    ada.say(&room, "@cy then").await;
+    let cy = Person::new(&ada.node, "cy").await;
+    cy.call("import", bob.call("export", json!({})).await).await;
+    ada.say(&room, "@cy now").await;
+    cy.sees(&room, &["@cy then", "@cy now"]).await;
+    let found = cy.call("search", json!({ "mentions": true })).await;
+    assert_eq!(each(&found["messages"], "text"), ["@cy now"]);
+}
