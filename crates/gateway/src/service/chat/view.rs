@@ -1,7 +1,6 @@
 //! A message as one account is shown it: with its latest text, what it answers, and its reactions.
 
 use anyhow::Result;
-use rooms::record::Content;
 use rooms::text;
 use rooms::{RecordId, RoomId};
 
