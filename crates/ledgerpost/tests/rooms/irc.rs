@@ -114,6 +114,16 @@ async fn an_organiser_makes_and_moderates_a_room_from_irc_alone() {
 }
 
 #[tokio::test]
+async fn the_service_takes_a_command_in_capitals_and_a_thumb_that_points_down() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, _, room) = pair(&cluster, "public").await;
+    let (message, mut irc) = (ada.say(&room, "no").await, Irc::log_in(&ada, "message-tags").await);
+    irc.after(" JOIN ").await;
+    irc.ask("PRIVMSG RoomServ :HELP", "Invites an account").await;
+    irc.ask(&format!("PRIVMSG RoomServ :REACT {room} {message} -1"), "reacted 👎").await;
+}
+
+#[tokio::test]
 async fn replies_edits_and_reactions_show_as_lines_and_can_be_made_from_irc() {
     let (cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;
@@ -125,7 +135,7 @@ async fn replies_edits_and_reactions_show_as_lines_and_can_be_made_from_irc() {
     assert_eq!(irc.after(":(re ").await, "bob: “who has the key?”) I doo [bob]");
     ada.call("edit", json!({ "room": room, "message": reply["id"], "text": "I do" })).await;
     let edit = irc.after("@msgid=").await;
-    assert!(edit.ends_with(":(edited) (re bob: “who has the key?”) I do"), "{edit}");
+    assert!(edit.ends_with(":(edited) (re bob: “who has the key?”) I do [bob]"), "{edit}");
     ada.call("react", json!({ "room": room, "message": mine, "emoji": "+1" })).await;
     irc.after("ACTION reacted 👍 to bob: “who has the key?”").await;
 

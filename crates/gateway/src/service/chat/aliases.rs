@@ -25,7 +25,9 @@ impl Engine {
     }
 
     pub fn answers_to(&self, account: AccountId) -> Aliases {
-        self.aliases.get(&account).cloned().unwrap_or_else(|| always(self.names(account)))
+        let mut aliases = self.aliases.get(&account).cloned().unwrap_or_default();
+        aliases.extend(always(self.names(account)));
+        aliases
     }
 
     /// Those that count in any message.
@@ -36,10 +38,13 @@ impl Engine {
 
     /// Ends the aliases that the account has lost, and begins those that it has gained.
     pub fn follow_names(&mut self, id: AccountId) -> Result<()> {
-        let Some(account) = self.driver.account(id) else { return Ok(()) };
+        // Until its backup is read, it may have a name that it gave up long ago.
+        let Some(account) = self.driver.account(id).filter(|it| !it.is_catching_up) else {
+            return Ok(());
+        };
         let ends = account.rooms.keys().map(|it| self.timeline.room(*it).end);
         let now = ends.fold(clock::wall_clock().0, u64::max) + 1;
-        let old = self.answers_to(id);
+        let old = self.aliases.remove(&id).unwrap_or_else(|| always(self.names(id)));
         let new = follow(&old, self.names(id), Mention::name(self.user_name(id)), now);
         if new != old {
             ALIASES.put(&self.registry.0, &id, &Vec::from_iter(new.clone()))?;
