@@ -16,4 +16,4 @@ A deletion lists its lines from the timeline. Wrapping depends on nicks and quot
 **Tests.** In `ledgerpost/tests/rooms/irc.rs`, `a_deletion_takes_each_line_with_its_text_…` and `the_line_of_a_reaction_or_an_edit_stands_at_the_end_…`.
 
 **Cost.** One more index in `rooms.db`, which 0.3.0 ignores. Some `REDACT`s name lines that were never sent: about three for a reply or a file.
-Lines of edits that 0.3.0 showed are not redacted, nor those past 2,000 of one message, for which a notice comes.
+Lines of edits that 0.3.0 showed are not redacted. Those past 2,000 of one message were [mended later](a-deletion-takes-its-quotes.md).

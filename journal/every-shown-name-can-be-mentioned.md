@@ -14,4 +14,4 @@
 
 **What a tester of this fix found.** `@Jean-Luc` no longer reached Jean-Luc Picard (`hyphenated_first_name_is_not_mentioned`), so a name's first word counts too. A user who was named as another's digits got his invitation (`user_name_shadows_short_id`), so a name that fits both is refused.
 
-**Wrong guess.** That every user's name should count. The check of upgrades then found old messages with new mentions, which a move took away again. Only a sign-up's digits count now, so the IRC nick of a user whose account has another name still mentions nobody.
+**Wrong guess.** That every user's name should count. The check of upgrades then found old messages with new mentions, which a move took away again. Only a sign-up's digits count in every message. Other nicks [count in later ones](a-name-counts-for-a-time.md).

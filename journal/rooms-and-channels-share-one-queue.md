@@ -10,4 +10,4 @@
 
 **Tests.** `web/test/room-unsent.test.ts`.
 
-**Cost and limits.** A message now outlasts its tab, and the next tab sends it however late. A renaming that the page has yet to hear of can still double a retry. A file cannot be a reply, since `send_file` has no field for that.
+**Cost and limits.** A message now outlasts its tab, and the next tab sends it however late. A renaming that the page has yet to hear of can still double a retry. A file as a reply was [mended later](a-file-can-be-a-reply.md).
