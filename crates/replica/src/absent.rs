@@ -12,8 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::lives::{Lives, Term};
 
-/// Entries in each list of absent stores that is kept or sent.
-pub(crate) const MAX_ABSENT: usize = 64;
+/// Entries in each list of absent stores that is kept or sent. A store has up to 32 places, with about eight
+/// fellows at each.
+pub(crate) const MAX_ABSENT: usize = 320;
+/// Excuses within one span that are taken on the word of fellows. Our own have no limit but our spans.
+const MAX_HEARD: usize = 64;
 
 /// A store, and the term in which it fell silent.
 pub(crate) type Absence = (NodeId, Term);
@@ -39,9 +42,9 @@ impl Absent {
 
     /// Whether `id` is fenced still, and was cleared in all that the two spans have in common.
     pub fn is_cleared(&self, lives: &Lives, id: &NodeId, spans: [Span; 2]) -> bool {
-        let absence = lives.of(id).fenced().map(|term| (*id, term));
+        let Some(term) = lives.of(id).fenced() else { return false };
         let covers = |outer: &Span| spans.iter().any(|inner| outer.covers(inner));
-        self.cleared.iter().any(|(span, it)| Some(*it) == absence && covers(span))
+        self.cleared.iter().any(|(span, it)| *it == (*id, term) && covers(span))
     }
 
     pub fn is_given_up(&self, id: &NodeId) -> bool {
@@ -51,7 +54,19 @@ impl Absent {
     /// Returns whether that was news.
     pub fn clear(&mut self, lives: &Lives, span: Span, (id, term): Absence) -> bool {
         let news = lives.of(&id).fenced() == Some(term) && !self.is_cleared(lives, &id, [span; 2]);
-        news && push(&mut self.cleared, (span, (id, term)))
+        self.cleared.extend(news.then_some((span, (id, term))));
+        news
+    }
+
+    /// Takes what a fellow has `told` when it was asked about `span`.
+    pub fn hear(&mut self, lives: &Lives, span: Span, told: &[(Span, Absence)]) {
+        let known = self.cleared.iter().filter(|it| it.0.overlaps(&span)).count();
+        let most = self.cleared.len() + MAX_HEARD.saturating_sub(known);
+        for &(part, absence) in told.iter().filter(|it| it.0.overlaps(&span)).take(MAX_HEARD) {
+            if self.cleared.len() < most {
+                self.clear(lives, part, absence);
+            }
+        }
     }
 
     /// Returns whether that was news. It is not if we have met the store since.

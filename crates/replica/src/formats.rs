@@ -41,6 +41,12 @@ impl Unnumbered {
         let is_current = epoch == Epoch::of(directory.group(epoch.span.first), directory);
         let never = Generation::default();
         let generation = age.previous();
+        // A store that was ready under another epoch still knows the span, but stands for no other group.
+        let settled = match (stage, is_current) {
+            (Stage::Settled, true) => age,
+            (Stage::Settled, false) => never.next().min(age),
+            _ => never,
+        };
         let past = |(span, keepers)| Past {
             span,
             keepers,
@@ -56,7 +62,7 @@ impl Unnumbered {
             disk,
             entered: age,
             generation: age,
-            settled: if stage == Stage::Settled && is_current { age } else { never },
+            settled,
             unheard: Vec::new(),
             brings: false,
             ahead: Vec::new(),

@@ -30,11 +30,13 @@ pub(crate) struct Heart {
     news: News,
     /// Our disk saves nothing.
     pub failed: bool,
+    /// See [`News::restorations`].
+    pub restorations: u32,
 }
 
 impl Heart {
     pub fn new(arrival: Stamp) -> Self {
-        Self { arrival, news: News::default(), failed: false }
+        Self { arrival, news: News::default(), failed: false, restorations: 0 }
     }
 
     pub fn reached(&mut self, arrival: Stamp) {
@@ -68,6 +70,7 @@ impl Heart {
             plans: plans.own().cloned().collect(),
             bytes: if rehearsals.is_empty() { 0 } else { cx.bytes },
             rehearsals,
+            restorations: self.restorations,
         };
         // That somebody has stopped waiting for our word is no news to anyone.
         if self.news.relieved != news.relieved {

@@ -30,7 +30,8 @@ pub(crate) const MAX_RANGES: usize = 128;
 pub(crate) const MAX_FETCH: usize = 256;
 pub(crate) const MAX_FETCH_BYTES: usize = 256 << 10;
 pub(crate) const MAX_STATUSES: usize = 2048;
-pub(crate) const MAX_RELIEVED: usize = 512;
+/// A store with 32 places keeps about 160 spans, each with five earlier keepers.
+pub(crate) const MAX_RELIEVED: usize = 1024;
 pub(crate) const MAX_PLANS: usize = 8;
 pub(crate) const MAX_LIVES: usize = 256;
 const _: () = assert!(MAX_FETCH_BYTES >= base::MAX_RECORD);
@@ -163,6 +164,9 @@ pub(crate) struct News {
     pub rehearsals: Vec<(Epoch, bool)>,
     /// While there are any: about how much its log holds.
     pub bytes: u64,
+    /// How often this process has seen its log's damage end, as when files are put back.
+    #[serde(default)]
+    pub restorations: u32,
 }
 
 impl News {

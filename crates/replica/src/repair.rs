@@ -75,8 +75,8 @@ struct Retries {
     noted: Option<Instant>,
 }
 
-/// A keeper that is not silent: its id, its life, and whether its copies count.
-type Footing = (NodeId, Option<u64>, bool);
+/// A keeper that is not silent: its id, its life, whether its copies count, and how often its files came back.
+type Footing = (NodeId, Option<u64>, bool, u32);
 
 impl Repair {
     pub fn new(since: Instant) -> Self {
@@ -167,7 +167,8 @@ impl Home {
             self.compare_soon(now);
         }
         let live = memory.keepers.iter().filter(|id| !cx.is_silent(id));
-        let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id)));
+        let restorations = |id| cx.fellows.beat(id).map_or(0, |it| it.news.restorations);
+        let basis = live.map(|id| (*id, cx.fellows.life(id), cx.vouches(id), restorations(id)));
         let sparing = is_sparing(cx, memory);
         let moved = !basis.clone().eq(self.basis.iter().copied()) || sparing != self.sparing;
         self.sparing = sparing;

@@ -90,7 +90,7 @@ fn bereft(cx: &Context, share: &Share) -> Option<String> {
     (!stores.is_empty()).then(|| {
         format!(
             "refusing reads, since the stores {stores:?} have all lost messages or cannot read them. \
-             Put their files back, or accept that history may have holes with `ledgerpost give-up {}`",
+             Stop one and put its files back, or accept that history may have holes with `ledgerpost give-up {}`",
             cx.me
         )
     })

@@ -50,7 +50,9 @@ impl Core {
             hearsay: self.overlay.hearsay(),
             directory: self.gossip.directory(),
             links: &self.links,
-            linked: self.overlay.is_linked(&self.links),
+            linked: self.overlay.is_linked(&self.links, |id| {
+                self.keeper.as_ref().is_some_and(|it| it.replica().is_said_to_be_silent(id))
+            }),
             standstill: &self.standstill,
             twin: &self.twin,
             mismatches: &self.mismatches,

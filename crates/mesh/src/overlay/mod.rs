@@ -225,9 +225,9 @@ impl Overlay {
         self.round.unwrap_or(Instant::MAX).min(self.dialer.next_turn())
     }
 
-    /// Whether every keeper and a node in every other cell are ready for work.
-    pub fn is_linked(&self, links: &Links) -> bool {
-        self.plan.keepers().iter().all(|id| links.ready_to(id).is_some())
+    /// Whether every keeper that is not down, and a node in every other cell, are ready for work.
+    pub fn is_linked(&self, links: &Links, is_down: impl Fn(&NodeId) -> bool) -> bool {
+        self.plan.keepers().iter().all(|id| links.ready_to(id).is_some() || is_down(id))
             && self.plan.far_cells().all(|cell| links.seated_in(cell).any(|it| it.1.is_ready()))
     }
 

@@ -35,6 +35,7 @@ impl Replica {
         let carried = carried.filter(|_| same_life);
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
         recovery.outset.lossy |= intact == Intact::Refuted;
+        let is_other_log = intact == Intact::Refuted || condition.last_arrival == Stamp(0);
         let Saved {
             memories, seen, anchor, roll, generation, seals, heirs, watermark, away, ..
         } = saved.unwrap_or_default();
@@ -54,7 +55,7 @@ impl Replica {
                 memory.disk = memory.disk.min(recovery.disk(false));
             }
             memory.resuming = was_sound && memory.disk != Disk::Sound;
-            if !recovery.is_unmended(&condition) {
+            if is_other_log && !recovery.is_unmended(&condition) {
                 memory.losers.on_other_log(identity.id());
             }
             Share::new(memory, State::Dormant)

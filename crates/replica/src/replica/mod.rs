@@ -62,6 +62,12 @@ impl Replica {
         self.cx.fellows.wanted()
     }
 
+    /// Whether a fellow has found `id` silent, so that a link to it is not worth waiting for.
+    pub fn is_said_to_be_silent(&self, id: &NodeId) -> bool {
+        let mut beats = self.wanted().filter_map(|fellow| self.cx.fellows.beat(&fellow));
+        beats.any(|beat| beat.news.silent.iter().any(|it| it.0 == *id))
+    }
+
     pub fn poll(&mut self) -> Option<Action> {
         self.cx.port.actions.pop_front()
     }
@@ -119,6 +125,7 @@ impl Replica {
             self.cx.saves.request();
         }
         self.recovery.is_damage_fresh = false;
+        self.heart.restorations += u32::from(condition.last_lost < self.condition.last_lost);
         if std::mem::replace(&mut self.condition, condition).damage < condition.damage {
             self.doubt();
         }
@@ -365,6 +372,9 @@ impl Replica {
         cx.bytes = bytes.checked_next_power_of_two().unwrap_or(bytes);
         cx.has_unreadable = self.condition.unreadable > 0;
         cx.is_unmended = self.recovery.is_unmended(&self.condition);
+        if !cx.is_unmended && !cx.caught_up && cx.refutes(self.recovery.outset.mark) {
+            self.shares.iter_mut().for_each(|share| share.memory.losers.on_other_log(cx.me));
+        }
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
         let clock = self.clock.read(cx.now.instant).time;

@@ -1,6 +1,6 @@
 //! What fellows tell us, ask us and answer.
 
-use base::{COPIES, NodeId, Now, Stamp};
+use base::{COPIES, NodeId, Now, Span, Stamp};
 use store::in_range;
 
 use super::Replica;
@@ -202,14 +202,12 @@ impl Replica {
     }
 
     /// Our own memory of lives and fences may have gone back with the disk.
-    fn hear_of_lives(&mut self, peer: NodeId, standing: &Standing) {
+    fn hear_of_lives(&mut self, peer: NodeId, span: Span, standing: &Standing) {
         self.cx.learn(peer, standing.own);
         for &(id, known) in standing.lives.iter().take(MAX_LIVES) {
             if id == self.cx.me { self.hear_of_us(known) } else { self.cx.learn(id, known) }
         }
-        for &(span, absence) in standing.cleared.iter().take(MAX_ABSENT) {
-            self.cx.absent.clear(&self.cx.lives, span, absence);
-        }
+        self.cx.absent.hear(&self.cx.lives, span, &standing.cleared);
     }
 
     fn on_reply(&mut self, peer: NodeId, id: u64, losses: u64, mut reply: Reply) {
@@ -217,9 +215,9 @@ impl Replica {
         // A life that cannot be saved never serves, and must not end its store's excuse.
         if let Reply::Standing(standing) = &reply
             && standing.is_saved
-            && self.shares.iter().any(|share| share.awaits_standing(&peer, id))
+            && let Some(share) = self.shares.iter().find(|share| share.awaits_standing(&peer, id))
         {
-            self.hear_of_lives(peer, standing);
+            self.hear_of_lives(peer, share.memory.epoch.span, standing);
         }
         if let Reply::Records { records, clock, .. } = &mut reply
             && let Some(cap) = self.credible(&peer)

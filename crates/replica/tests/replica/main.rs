@@ -4,6 +4,7 @@ mod catch_up;
 mod chaos;
 mod handoff;
 mod heirs;
+mod large;
 mod layers;
 mod repair;
 mod wire;

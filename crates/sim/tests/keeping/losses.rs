@@ -149,3 +149,26 @@ fn a_damaged_log_that_is_moved_away_has_not_been_put_back() {
         assert_eq!(page_length(&mut world), None);
     }
 }
+
+#[test]
+fn a_whole_log_that_is_put_back_during_a_stop_ends_the_refusal() {
+    let (mut world, logs) = after_losses(3, 3);
+    let (home, log) = logs.into_iter().next().unwrap();
+    world.stop(home);
+    let mut disk = world.disk(home).snapshot();
+    disk.log = log;
+    world.restore_folder(home, disk);
+    world.start(home);
+    world.settle(30 * SECOND).unwrap();
+    assert_eq!(page_length(&mut world), Some(1));
+}
+
+#[test]
+fn files_that_come_back_after_they_were_given_up_get_three_copies() {
+    let (mut world, logs) = after_losses(3, 3);
+    logs.iter().for_each(|it| assert!(world.give_up(it.0, it.0)));
+    world.run_for(30 * SECOND);
+    put_back(&world, &logs[0]);
+    world.run_for(40 * SECOND);
+    assert_eq!(Vec::from_iter(logs.iter().map(|it| world.disk(it.0).messages().len())), [1; 3]);
+}

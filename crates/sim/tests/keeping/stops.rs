@@ -58,7 +58,6 @@ fn a_store_of_three_that_is_stopped_and_started_beside_a_dead_one_serves_pages()
 }
 
 #[test]
-#[should_panic(expected = "it is not ready")]
 fn a_store_that_is_restarted_beside_two_dead_ones_is_ready_within_a_second() {
     let mut world = World::running(Settings { stores: 5, relays: 0, ..Settings::default() });
     for dead in [Node(3), Node(4)] {

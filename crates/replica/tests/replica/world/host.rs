@@ -73,6 +73,28 @@ impl World {
         self.hosts.len() - 1
     }
 
+    /// Lists so many stores of 20 GB and of 1 TB, which take their places. None is started.
+    pub fn add_unequal(&mut self, small: usize, large: usize) {
+        let (charter, mut directory) = (Arc::new(self.mint.charter().clone()), self.directory());
+        for gigabytes in [vec![20; small], vec![1000; large]].concat() {
+            let host = self.add_host();
+            let Host { id, identity, credential, .. } = &mut self.hosts[host];
+            *credential = self.mint.operator().admit(id).unwrap();
+            let mut gossip = Gossip::new(charter.clone(), identity.clone(), directory, Vec::new());
+            gossip.join(self.instant, credential.clone(), ([127, 0, 0, 1], 1).into());
+            for now in (1..12).map(|minutes| self.instant + Duration::from_secs(60 * minutes)) {
+                gossip.tick(now);
+                gossip.offer(now, gigabytes * 1_000_000_000);
+                gossip
+                    .plan_growth(now, false, || true)
+                    .into_iter()
+                    .for_each(|it| gossip.make(now, it));
+            }
+            directory = gossip.directory().clone();
+        }
+        self.hosts.iter_mut().for_each(|host| host.data.directory = directory.clone());
+    }
+
     /// `directory`, once `host` has joined it or left it.
     pub(super) fn relist(&self, host: usize, directory: Directory, live: bool) -> Directory {
         let Host { identity, credential, .. } = &self.hosts[host];
