@@ -23,12 +23,15 @@ pub(crate) type Absence = (NodeId, Term);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Absent {
-    /// Spans in which three other keepers hold whatever a fenced store does.
+    /// Spans in which three other keepers hold whatever a fenced store does, or did until its present life.
     cleared: Vec<(Span, Absence)>,
     given_up: Vec<Absence>,
     /// Those of them that our own operator gave up. It is saved apart from the rest.
     #[serde(skip)]
     pub here: Vec<NodeId>,
+    /// Where we have fenced each store in its present life. After a restart that is everywhere.
+    #[serde(skip)]
+    fenced: Vec<(Span, NodeId)>,
 }
 
 impl Absent {
@@ -45,6 +48,16 @@ impl Absent {
         let Some(term) = lives.of(id).fenced() else { return false };
         let covers = |outer: &Span| spans.iter().any(|inner| outer.covers(inner));
         self.cleared.iter().any(|(span, it)| *it == (*id, term) && covers(span))
+    }
+
+    pub fn note_fence(&mut self, span: Span, id: NodeId) {
+        if !self.fenced.iter().any(|it| it.1 == id && it.0.covers(&span)) {
+            self.fenced.push((span, id));
+        }
+    }
+
+    pub fn fenced_in(&self, span: Span) -> Vec<NodeId> {
+        self.fenced.iter().filter(|it| it.0.overlaps(&span)).map(|it| it.1).collect()
     }
 
     pub fn is_given_up(&self, id: &NodeId) -> bool {
@@ -91,7 +104,11 @@ impl Absent {
 
     /// Forgets the stores that are back, or that `matter` no more. Returns whether any was given up.
     pub fn prune(&mut self, lives: &Lives, matter: impl Fn(&NodeId) -> bool) -> bool {
-        self.cleared.retain(|(_, (id, term))| lives.of(id).fenced() == Some(*term) && matter(id));
+        self.cleared.retain(|(_, (id, term))| {
+            let known = lives.of(id);
+            (known.fenced() == Some(*term) && matter(id)) || known.life.is_next_after(*term)
+        });
+        self.fenced.retain(|(_, id)| lives.of(id).floor > 0);
         let before = self.given_up.len();
         self.given_up.retain(|(id, term)| term.life >= lives.of(id).life.number && matter(id));
         self.here.retain(|id| self.given_up.iter().any(|it| it.0 == *id));

@@ -66,6 +66,10 @@ pub(crate) struct Sources {
     pub whole: usize,
     /// Those of them that cannot save. They give their messages, and promise nothing.
     pub unsaved: usize,
+    /// One of them is fenced, and too few fellows have saved its return.
+    pub has_fenced: bool,
+    /// One of them is in doubt, and all the whole ones say that it has proved nothing since it was excused.
+    pub has_idle: bool,
     /// Those that may yet have something to say.
     pub awaited: usize,
     /// The first of those is fenced, and others hold whatever it does.
@@ -96,16 +100,19 @@ impl Sources {
         (self.covers() && !has_lost && self.has_ended(access)) || self.is_everyone(has_lost)
     }
 
-    /// Three keepers acknowledged each message, so any majority holds it.
+    /// Three keepers acknowledged each message, so any majority holds it. Three besides an idle one hold
+    /// each too, but then it still takes three fellows to save our life.
     fn covers(&self) -> bool {
-        self.whole >= majority(self.keepers)
+        let is_idle = self.has_idle && self.answered - self.unsaved > COPIES;
+        self.whole + usize::from(is_idle) >= majority(self.keepers)
     }
 
     /// Of three copies we may have lost one, a liar may hide another, and the third may be on any
     /// other keeper.
     fn may_lack_a_copy(&self) -> bool {
         let Group::Current { has_lost_data, runners } = self.group else { return false };
-        has_lost_data && !(runners >= 2 && self.covers() && self.awaited == 1)
+        has_lost_data
+            && !(runners >= 2 && self.whole >= majority(self.keepers) && self.awaited == 1)
     }
 
     /// Whether an earlier group can do nothing behind our back.
@@ -113,7 +120,9 @@ impl Sources {
         let Group::Earlier { successors, newcomers } = self.group else { return true };
         // Three fenced keepers leave too few to answer a read under the old view, and meet
         // the three that any rival view has fenced. No silence, however long, stands for one.
-        let fenced = self.keepers - self.awaited - self.unsaved >= COPIES;
+        // Nor does a keeper that the others may do without, since two old disks would then hide the end.
+        let needed = COPIES + usize::from(self.has_fenced && self.keepers > COPIES);
+        let fenced = self.keepers - self.awaited - self.unsaved >= needed;
         // Neither a group of three nor any successor of it can write behind its keepers' backs,
         // and with few newcomers every read has two of those keepers.
         let frozen = self.keepers == COPIES && newcomers + 2 <= majority(successors);
@@ -213,7 +222,17 @@ mod tests {
             let pairs = (0..=keepers).flat_map(|all| (0..=all).map(move |whole| (all, whole)));
             pairs.map(move |(answered, whole)| {
                 let awaited = keepers - answered;
-                Sources { keepers, answered, whole, unsaved: 0, awaited, excuse, group }
+                Sources {
+                    keepers,
+                    answered,
+                    whole,
+                    unsaved: 0,
+                    has_fenced: false,
+                    has_idle: false,
+                    awaited,
+                    excuse,
+                    group,
+                }
             })
         })
     }

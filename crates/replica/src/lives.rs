@@ -51,6 +51,10 @@ impl Life {
         (Self { number, process, waited, signature: None }, waits)
     }
 
+    pub fn is_next_after(&self, term: Term) -> bool {
+        self.number.checked_sub(1) == Some(term.life)
+    }
+
     fn tag(&self) -> Tag {
         (self.process as u32).to_le_bytes()
     }

@@ -349,6 +349,12 @@ pub(crate) struct Standing {
     /// `None` from release 0.3.0, and from a store that has forgotten the span.
     #[serde(default)]
     pub losers: Option<Losers>,
+    /// The keepers that it has fenced in the span, in their present lives.
+    #[serde(default)]
+    pub fenced: Vec<NodeId>,
+    /// See [`recorded_in_history`](crate::terms::recorded_in_history). `None` as for `losers`.
+    #[serde(default)]
+    pub recorded: Option<u32>,
 }
 
 impl Standing {

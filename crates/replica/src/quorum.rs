@@ -15,6 +15,7 @@ use crate::heirs;
 use crate::memory::{Disk, MAX_HISTORY, Memory, Past};
 use crate::merge::Merge;
 use crate::note::{Integrity, Standing};
+use crate::terms::recorded_in_history;
 
 /// Whether we are known to lack what we may have acknowledged. An empty disk that no fellow has seen
 /// in use is only in doubt.
@@ -86,8 +87,7 @@ impl<'a> Quorum<'a> {
     fn add_heirs(&self, groups: &mut Vec<Cow<'a, Past>>, matter: impl Fn(&Past) -> bool) {
         let mut told = Map::<NodeId, Told>::default();
         let ask = |id: &NodeId| {
-            let standing = self.sources.iter().find(|it| it.0 == *id).map(|it| it.1);
-            let all = heirs::told_by(self.cx, id, standing);
+            let all = heirs::told_by(self.cx, id, self.standing(id));
             let named = all.iter().filter(|it| !it.are_forgotten());
             let unadded: Vec<_> = named.map(Past::of_heirs).filter(&matter).collect();
             Told { may_have_forgotten: !unadded.is_empty() || !self.counts(id), all, unadded }
@@ -194,6 +194,8 @@ impl<'a> Quorum<'a> {
                 answered: count(|all, id| all.integrity(id).is_some()),
                 whole: count(Self::counts),
                 unsaved: count(Self::is_unsaved),
+                has_fenced: past.is_some() && group.iter().any(|id| self.is_fenced(id)),
+                has_idle: past.is_none() && group.iter().any(|id| self.is_idle(id)),
                 awaited: awaited.len(),
                 excuse: Excuse {
                     is_known: awaited.first().is_some_and(is_cleared),
@@ -248,6 +250,40 @@ impl<'a> Quorum<'a> {
         self.sources.iter().filter(|it| clears(it.1)).count() >= 2
     }
 
+    /// See [`Sources::has_fenced`].
+    fn is_fenced(&self, id: &NodeId) -> bool {
+        let Self { cx, memory, sources, .. } = self;
+        let (known, recorded) = match *id == cx.me {
+            true => (cx.lives.own(), Some(recorded_in_history(cx, memory))),
+            false => (cx.lives.of(id), self.standing(id).and_then(|it| it.recorded)),
+        };
+        recorded.is_some_and(|it| it < known.round.max(known.floor))
+            && (sources.iter().any(|it| it.1.fenced.contains(id))
+                || cx.absent.fenced_in(memory.epoch.span).contains(id))
+    }
+
+    /// See [`Sources::has_idle`]. Three fellows save any return, so one of two whole ones would know of it.
+    /// In the life that followed, a keeper proves nothing here until its disk is out of doubt.
+    fn is_idle(&self, id: &NodeId) -> bool {
+        let was_ready = |it: Account| it.id == *id && it.settled > Generation::default();
+        if self.integrity(id) != Some(Integrity::Unknown) || !self.accounts().any(was_ready) {
+            return false;
+        }
+        let life = self.standing(id).map_or(self.cx.lives.own(), |it| it.own).life;
+        let says_so = |standing: &Standing| {
+            standing.lives.iter().any(|it| it.0 == *id && it.1.life == life)
+                && standing.cleared.iter().any(|(span, (store, term))| {
+                    store == id && life.is_next_after(*term) && span.covers(&self.memory.epoch.span)
+                })
+        };
+        let mut whole = self.memory.keepers.iter().filter(|it| self.counts(it));
+        whole.all(|it| self.standing(it).is_some_and(says_so))
+    }
+
+    fn standing(&self, id: &NodeId) -> Option<&'a Standing> {
+        self.sources.iter().find(|it| it.0 == *id).map(|it| it.1)
+    }
+
     /// The keepers of `group` that may yet have something to say.
     fn absent(&self, group: &[NodeId]) -> Vec<NodeId> {
         let cx = self.cx;
@@ -265,7 +301,7 @@ impl<'a> Quorum<'a> {
         if *id == self.cx.me {
             return Some(self.cx.integrity(self.memory));
         }
-        let (_, standing) = self.sources.iter().find(|(source, _)| source == id)?;
+        let standing = self.standing(id)?;
         let distrusted = self.cx.fellows.distrusted.contains(id);
         Some(match standing.integrity {
             _ if distrusted => Integrity::Lossy,

@@ -18,6 +18,7 @@ use crate::merge::{Memo, Merge};
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
 use crate::repair::{Repair, must_stay};
+use crate::terms::recorded_in_history;
 
 #[derive(Debug)]
 pub(crate) struct Share {
@@ -195,6 +196,8 @@ impl Share {
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
             away: away.into_iter().take(MAX_TOLD).collect(),
             losers: Some(Losers::known(cx, &self.memory)),
+            fenced: cx.absent.fenced_in(self.memory.epoch.span),
+            recorded: Some(recorded_in_history(cx, &self.memory)),
         }
     }
 
@@ -297,6 +300,7 @@ impl Share {
         if silent.is_some_and(|(id, _)| cx.lives.fence(id)) {
             cx.saves.request();
         }
+        silent.inspect(|(id, _)| cx.absent.note_fence(self.memory.epoch.span, *id));
         self.fences.follow(cx, &self.memory, silent.map(|it| it.0));
         let fenced = silent.and_then(|(id, term)| Some((id, term?)));
         repair.advance(cx, &self.memory, fenced);

@@ -71,6 +71,12 @@ pub(crate) fn recorded_round(cx: &Context, keepers: &[NodeId]) -> u32 {
     rounds[GROUP - savers(cx, keepers)].max(cx.lives.sure_round)
 }
 
+/// The least of those in the earlier groups of `memory` that we were in.
+pub(crate) fn recorded_in_history(cx: &Context, memory: &Memory) -> u32 {
+    let ours = memory.history.iter().filter(|past| past.keepers.contains(&cx.me));
+    ours.map(|past| recorded_round(cx, &past.keepers)).min().unwrap_or(u32::MAX)
+}
+
 fn savers(cx: &Context, keepers: &[NodeId]) -> usize {
     answering::savers(keepers.len(), keepers.iter().any(|id| cx.is_dead(id)))
 }

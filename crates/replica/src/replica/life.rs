@@ -1,6 +1,6 @@
 //! How a life begins, and what it leaves for the next.
 
-use base::{NodeId, Now, Stamp};
+use base::{NodeId, Now, Span, Stamp};
 use membership::Directory;
 
 use super::Replica;
@@ -112,6 +112,8 @@ impl Replica {
                 alone_at: now.instant,
             },
         };
+        let fenced = replica.cx.lives.others().into_iter().filter(|(_, (.., floor))| *floor > 0);
+        fenced.for_each(|(id, _)| replica.cx.absent.note_fence(Span::ALL, id));
         replica.follow(directory);
         replica.settling.resume(&replica.cx, watermark);
         replica.shares.iter_mut().for_each(|share| share.carry_on(now.instant));

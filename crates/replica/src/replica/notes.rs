@@ -189,6 +189,8 @@ impl Replica {
                 cleared: Vec::new(),
                 away: Vec::new(),
                 losers: None,
+                fenced: Vec::new(),
+                recorded: None,
             };
             let standing = share.map_or(blank, |share| {
                 cx.pledge(&mut share.memory);
