@@ -4,20 +4,26 @@ At the end one keeper is absent, any others have rebooted, and up to two of thos
 A hole is a catch-up that ends though no source has the message, or knows that the group has ended.
 """
 
+from collections.abc import Callable, Iterator, Sequence
 from itertools import combinations, product
 
 ALL, A = range(5), 0
 # What a fellow has saved of A. From AFTER on, A has begun a new life: straight after its excuse, or not.
 OPEN, EXCUSED, RETURNED, AFTER, LATER = range(5)
+# What a disk knows of A, and whether it would keep a reader from a hole.
+Content = tuple[int, bool]
+# Each is all that it has ever been.
+Disks = tuple[tuple[Content, ...], ...]
+State = tuple[Disks, int, bool]
 
 
-def save(disks, keepers, change):
-    """A disk is all that it has ever been: what it knew of A, and whether it would keep a reader from a hole."""
-    new = lambda it: it + (change(*it[-1]),) * (change(*it[-1]) != it[-1])
-    return tuple(new(it) if at in keepers else it for at, it in enumerate(disks))
+def save(disks: Disks, keepers: Sequence[int], change: Callable[[int, bool], Content]) -> Disks:
+    return tuple(
+        (*it, change(*it[-1])) if at in keepers and change(*it[-1]) != it[-1] else it for at, it in enumerate(disks)
+    )
 
 
-def steps(state, rules):
+def steps(state: State, rules: list[str]) -> Iterator[State]:
     disks, a, is_sent = state
     if a == OPEN:
         # Clearing leaves the message on three fellows. That the group has ended is no fellow's secret then.
@@ -35,7 +41,7 @@ def steps(state, rules):
             yield save(disks, three, lambda known, _: (known, True)), a, True
 
 
-def serves(sources, whole, rules):
+def serves(sources: dict[int, Content], whole: list[int], rules: list[str]) -> bool:
     if len(whole) >= 3:
         return True
     if A not in sources:
@@ -48,7 +54,7 @@ def serves(sources, whole, rules):
     return any(words) if "on one word" in rules else all(words)
 
 
-def holes(disks, rules):
+def holes(disks: Disks, rules: list[str]) -> Iterator[bool]:
     for four in combinations(ALL, 4):
         for old in combinations(four, 2):
             for earlier in product(*(disks[it] for it in old)):
@@ -65,7 +71,8 @@ for rules in [
     ["an excuse outlasts a restart", "on one word"],
     ["an excuse outlasts a restart", "or two"],
 ]:
-    seen, queue = set(), [((((OPEN, False),),) * 5, OPEN, False)]
+    seen: set[State] = set()
+    queue: list[State] = [((((OPEN, False),),) * 5, OPEN, False)]
     while queue:
         if (state := queue.pop()) not in seen:
             seen.add(state)
