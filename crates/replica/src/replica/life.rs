@@ -76,6 +76,7 @@ impl Replica {
             unable_until: now.instant,
             retiring: false,
             overtaken: false,
+            was_bereft: false,
             stopped_at: None,
             cx: Context {
                 intake: Throttle::new(config.repair_rate),

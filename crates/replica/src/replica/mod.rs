@@ -53,6 +53,8 @@ pub struct Replica {
     retiring: bool,
     /// We have met a life of our key that our disk knew nothing of.
     overtaken: bool,
+    /// This process has refused reads for a [loss](crate::losses).
+    was_bereft: bool,
     stopped_at: Option<Stamp>,
 }
 
@@ -178,7 +180,8 @@ impl Replica {
             cx.saves.request();
             self.advance();
         }
-        self.cx.is_dead(&store)
+        // Another operator's word may have ended the refusal a moment ago.
+        self.cx.is_dead(&store) || (store == self.cx.me && self.was_bereft)
     }
 
     /// The fellows that have been given up, here or elsewhere.
@@ -387,6 +390,7 @@ impl Replica {
                 heirs::add(&mut cx.heirs, &share.memory);
             }
             changed |= share.advance(cx) || over;
+            self.was_bereft |= !share.memory.losers.is_empty();
             whole::follow(cx, share, clock);
             !over
         });

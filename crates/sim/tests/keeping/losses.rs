@@ -119,6 +119,7 @@ fn stores_that_are_refilled_from_such_a_keeper_inherit_its_doubt() {
         }
         assert!(serves(&mut world, logs[0].0) && world.give_up(logs[0].0, logs[0].0));
         world.settle(10 * SECOND).unwrap();
+        assert!(world.give_up(logs[1].0, logs[1].0), "the second operator hears of a failure");
     }
 }
 
