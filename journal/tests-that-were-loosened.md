@@ -365,7 +365,7 @@ It was made by a model that wrote none of them, and ran the old forms unless a r
 | test | what had happened | outcome |
 |---|---|---|
 | `full_lines.rs` | A freeloader's bound went from 20,000 to 32,000, the line changed, and the honest relay's messages became smaller. | The three old tests are back beside the new ones, and pass. |
-| `aftermath.rs` | Recovery got six minutes for four. | Four are restored, and both tests pass. |
+| `aftermath.rs` | Recovery got six minutes for four. | Both passed with four at 4562bd86. Among later fixes, the pause left 139 streams interrupted by then. That form is expected to fail, and the one with six stays beside it. |
 | the lab's adversaries | They disregard a full line. | Right for cheats, whose load is thus what it was. But `full_lines.rs` took a taker for the unchanged core, which it then no longer ran. It now runs both. |
 | `publishes_that_wait_their_turn…` | Bursts of 50 became bursts of 20. | A later fix brought that bug back, in place of refusals. The old case stands unchanged as `…than_fit_one_bundle`, and is a known issue. |
 | `long_log_cannot_be_joined`, `refused_join_reads_for_free` | Their rows got more `seconds`. | No bound of a test: the scripts did not change, and run for longer when no bug ends them. |
@@ -375,6 +375,8 @@ It was made by a model that wrote none of them, and ran the old forms unless a r
 | `a_damaged_timeline_stops_only_rooms…` | It demanded the bug. | As strict: its assertions hold for a later release's file, and its fault must now be mended unaided. Read only. |
 | `a_revocation_is_confirmed_only_once…`, two of `new_stores_wait_for_revoked_ones…` | They relied on a cut-off node taking a revocation. | As strict: the same states are reached another way, with the same assertions. Read only. |
 | `one_who_has_left_a_private_room_after_his_removal…` | It demanded the bug. | Stricter. Read only. |
+| `replies_edits_and_reactions…` | It demanded that an edit which mentions its reader lack their nick. | As exact, with the nick. Read only. |
+| two tests of `room-unsent`, and one each of `unsent` and `reading` | They had gained waits for the other tab, a weaker precondition, and a check that passed at its first look. | Restored by another model, which ran them. |
 
 **Not restored.** `one_core_sends_a_long_train…` sends 23 kB in its first turn, where its first bound was 19: a link's last share may pass the quantum.
 The first answer of `what_keepers_have_copied…` may still repeat 20 s, and the trials keep their excuses. Three tests are too long to run whole each time.

@@ -54,7 +54,9 @@ impl Core {
             self.overlay(Overlay::vet);
         }
         self.overlay(Overlay::tick);
-        let stays = self.keeper.as_ref().is_some_and(|it| !it.is_leaving());
+        let stays = self.keeper.as_ref().is_some_and(|it| {
+            !it.is_leaving() && it.disk_fault().is_none_or(|fault| fault == store::DiskFault::Full)
+        });
         self.overlay(|overlay, cx| overlay.roll_call_tick(cx, stays));
         let serves = |link| self.standstill.of(link).is_empty();
         self.overlay.hearsay_tick(self.now.instant, (&self.links, self.gossip.directory()), serves);

@@ -446,8 +446,8 @@ impl Keeper {
 
     /// Why the log takes no writes, if somebody must act.
     pub fn trouble(&self) -> Option<String> {
-        let Condition { bytes, max_bytes, fault, .. } = self.condition;
-        let fault = fault.or(self.save_fault).or(self.writes.is_hung().then_some(DiskFault::Hung));
+        let Condition { bytes, max_bytes, .. } = self.condition;
+        let fault = self.disk_fault();
         let too_small = self.too_small.then(|| {
             "this store is under 1/32 of the usual size, and would leave some topics fewer than three larger keepers, so it is not listed; raise store.max_bytes, or run it as a relay".to_owned()
         });
@@ -486,6 +486,11 @@ impl Keeper {
     /// While saves fail, the replica soon cannot let it take writes.
     pub fn handle_save_fault(&mut self, fault: Option<DiskFault>) {
         self.save_fault = fault;
+    }
+
+    pub fn disk_fault(&self) -> Option<DiskFault> {
+        let hung = self.writes.is_hung().then_some(DiskFault::Hung);
+        self.condition.fault.or(self.save_fault).or(hung)
     }
 
     pub fn status(&self) -> StoreStatus {

@@ -24,7 +24,7 @@ const QUESTIONS: Rate = Rate::new(1.0, MAX_PENDING as f64);
 
 #[derive(Default)]
 pub struct RollCalls {
-    /// This node runs as a store, and is not leaving.
+    /// This node runs as a store whose disk has not failed, and is not leaving.
     stays: bool,
     open: Vec<RollCall>,
     count: u32,
@@ -83,7 +83,7 @@ impl Overlay {
         self.conclude_roll_calls(cx);
     }
 
-    /// Call at each tick, with whether this node runs as a store that is not leaving.
+    /// Call at each tick, with whether this node [stays](RollCalls::stays).
     pub fn roll_call_tick(&mut self, cx: &mut Context, stays: bool) {
         self.roll_calls.stays = stays;
         self.conclude_roll_calls(cx);
