@@ -21,7 +21,8 @@ A store that is leaving, or runs as a relay, does not count. Both of two revocat
 **Tests.** The script, `revocations_at_once_through_two_nodes_leave_three_stores`, which was expected to fail, and the three after it.
 
 Three tests had relied on the fault. `a_revocation_is_confirmed_only_once_it_is_on_disk` stopped all other stores first, and now does so at the power cut.
-The two `new_stores_wait_for_revoked_ones…` revoked through a relay that was cut off, which now starts with those records. Their assertions are the same.
+The two `new_stores_wait_for_revoked_ones…` revoked through a relay that was cut off, which now starts with those records.
+They also wait for the other relay's answers before the heal: without that, one seed had a revocation rightly refused. Their assertions are the same.
 
 **Cost.** Three new notes, which 0.3.0 skips. Its stores count by a ping, and tell of no other revocation. `revoke` takes a round trip more, and 3 s beside a silent store or one on 0.3.0.
 A modified store hears of its revocation that much sooner, and could spread one that was signed and then refused.

@@ -13,7 +13,7 @@ Asking every keeper once more just before the switch was only reasoned about. It
 **Wrong at first.** The rule lacked the life. [The model](models/copy-first.rs) then found a voucher that lost its disk after the rehearsal, caught up without the message since others held it, and fell silent.
 A keeper that has caught up in a new life has told three fellows, so some source knows.
 
-With that the model has no fault in 96,842,725 states for its first subject, a newcomer.
+With that the model has no fault in 96,842,725 states for the first of its four subjects, a newcomer. The second ran out of 24 GB with no fault found, and the other two were not run. So the check is partial.
 
 **Test.** `nothing_is_refused_though_a_future_keeper_dies_just_before_the_switch`, which was expected to fail.
 

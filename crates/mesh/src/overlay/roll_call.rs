@@ -1,7 +1,8 @@
 //! The check, before a revocation is made, that three stores would be left.
 //!
 //! A revocation cannot be taken back, and an idle link outlives its peer. So the node first asks every
-//! store that it is linked to. Each remembers the question for a while, and names the earlier ones in
+//! store that it is linked to, and dials others if few of those would be left.
+//! Each remembers the question for a while, and names the earlier ones in
 //! its answer. Of two revocations at once, at least one therefore counts on none of the other's stores.
 
 use std::time::Duration;
@@ -9,15 +10,18 @@ use std::time::Duration;
 use base::{Bucket, COPIES, Instant, Map, NodeId, Rate, Set};
 use membership::{Error, Revocation};
 
+use super::dialer::Dial;
 use super::{Action, Context, Overlay};
 use crate::api::Call;
 use crate::machine::LinkId;
-use crate::wire::meeting::Note;
+use crate::wire::meeting::{Contact, Note};
 
 /// A store answers by then, or its link ends.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// By then the revocation has spread, or its node has died.
 const REMEMBERED: Duration = Duration::from_secs(30);
+/// So many of the stores that would be left are asked, if there are that many.
+const ENOUGH: usize = 16;
 const MAX_PENDING: usize = 32;
 /// Each costs a pass over the directory. Beyond this a store only answers the ping.
 const QUESTIONS: Rate = Rate::new(1.0, MAX_PENDING as f64);
@@ -39,6 +43,8 @@ struct RollCall {
     began: Instant,
     revocation: Revocation,
     asked: Vec<LinkId>,
+    /// The stores to ask, once they are linked.
+    sought: Vec<NodeId>,
     /// Whether each store that has answered stays.
     answers: Map<NodeId, bool>,
     /// The stores that other revocations are about to take.
@@ -70,15 +76,9 @@ impl Overlay {
         let (number, answers) = (calls.count, Map::default());
         let earlier = calls.remember(now, (self.id, number), revocation.clone());
         let contested = earlier.iter().flat_map(|it| cx.gossip.taken_by(it)).collect();
-        let is_store = |id| cx.gossip.directory().live_store(id).is_some();
-        let asked: Vec<_> =
-            cx.links.iter().filter(|(_, it)| is_store(&it.peer)).map(|(id, _)| id).collect();
-        for &link in &asked {
-            self.send(link, Note::RollCall(number, Box::new(revocation.clone())));
-            // Release 0.3.0 answers only this.
-            self.send(link, Note::Ping);
-        }
-        let it = RollCall { call, number, began: now, revocation, asked, answers, contested };
+        let (asked, sought) = (Vec::new(), self.seek_stores(cx, &cx.gossip.taken_by(&revocation)));
+        let it =
+            RollCall { call, number, began: now, revocation, asked, sought, answers, contested };
         self.roll_calls.open.push(it);
         self.conclude_roll_calls(cx);
     }
@@ -121,16 +121,38 @@ impl Overlay {
         self.roll_calls.pending.shift_remove(&(peer, number));
     }
 
+    /// The stores to ask, of which it dials those of other cells. The overlay dials our own cell's.
+    fn seek_stores(&mut self, cx: &Context, taken: &Set<NodeId>) -> Vec<NodeId> {
+        let (linked, mut far): (Vec<_>, Vec<_>) =
+            cx.gossip.directory().stores().partition(|it| cx.links.to(&it.id).is_some());
+        let left = linked.iter().filter(|it| !taken.contains(&it.id)).count();
+        far.retain(|it| {
+            it.id != self.id && !taken.contains(&it.id) && !cx.links.keepers().contains(&it.id)
+        });
+        far.truncate(ENOUGH.saturating_sub(left));
+        let contacts = far.iter().map(|it| Contact { id: it.id, address: it.address });
+        self.dial(cx, contacts.map(|it| Dial { pressing: true, ..Dial::to(it) }).collect());
+        linked.iter().chain(&far).map(|it| it.id).collect()
+    }
+
     fn stays(&self, cx: &Context) -> bool {
         self.roll_calls.stays && cx.gossip.directory().live_store(&self.id).is_some()
     }
 
     fn conclude_roll_calls(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
-        for it in std::mem::take(&mut self.roll_calls.open) {
+        for mut it in std::mem::take(&mut self.roll_calls.open) {
+            it.sought.retain(|store| {
+                let Some((link, _)) = cx.links.to(store) else { return true };
+                self.send(link, Note::RollCall(it.number, Box::new(it.revocation.clone())));
+                // Release 0.3.0 answers only this.
+                self.send(link, Note::Ping);
+                it.asked.push(link);
+                false
+            });
             let mut linked = it.asked.iter().filter_map(|id| cx.links.get(*id));
-            if now - it.began < PATIENCE && linked.any(|link| !it.answers.contains_key(&link.peer))
-            {
+            let is_awaited = linked.any(|link| !it.answers.contains_key(&link.peer));
+            if now - it.began < PATIENCE && (is_awaited || !it.sought.is_empty()) {
                 self.roll_calls.open.push(it);
                 continue;
             }
@@ -152,8 +174,6 @@ impl Overlay {
         let stays = |id: &NodeId| match it.answers.get(id) {
             Some(&stays) => stays,
             None if *id == self.id => self.stays(cx),
-            // Only a network of several cells has stores that we do not link to.
-            None if !cx.links.keepers().contains(id) => is_connected,
             None => is_heard(id) || is_connected && self.hearsay.has(id),
         };
         let taken = cx.gossip.taken_by(&it.revocation);

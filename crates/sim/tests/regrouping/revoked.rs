@@ -256,7 +256,9 @@ fn a_store_imports_old_messages_of_its_own_too_and_a_relay_imports_nothing() {
 fn revoke_half_through_each_relay(world: &mut World, seed: u64) {
     let (relays, (mint, invitations)) = (world.relays(), invitations(seed));
     let revoke = |n: usize| mint.founder(n % 5).revoke(invitations[n].chain()).unwrap();
-    (0..3).for_each(|n| _ = world.command(relays[0], Command::Revoke(Box::new(revoke(n)))));
+    for call in [0, 1, 2].map(|n| world.command(relays[0], Command::Revoke(Box::new(revoke(n))))) {
+        assert!(matches!(world.wait(call), Reply::Revoked(Ok(()))));
+    }
     world.stop(relays[1]);
     let setup = world.setup_mut(relays[1]);
     setup.directory = setup.directory.and(&Directory::with((3..6).map(|n| revoke(n).into())));

@@ -191,6 +191,32 @@ fn a_revocation_counts_on_no_store_that_is_leaving() {
 }
 
 #[test]
+fn a_revocation_counts_on_no_store_of_another_cell_that_it_has_not_heard() {
+    let mut world =
+        World::running(Settings { stores: 3, relays: 0, cells: Some(8), ..Settings::default() });
+    let mut founder = invite(0, 1).0;
+    let (key, all) = (|n| mint::identity(0, "op", n), Allowance { operators: 40, nodes: 40 });
+    let mut partner = founder.invite(key(0), all, Vec::new()).unwrap();
+    for number in 1..=33 {
+        let operator =
+            partner.invite(key(number), Allowance { operators: 1, nodes: 1 }, Vec::new());
+        add_stores(&mut world, &mut operator.unwrap(), 1);
+    }
+    let relays = [(); 6].map(|()| world.add(Role::Relay));
+    relays.into_iter().for_each(|relay| world.start(relay));
+    world.run_for(120 * SECOND);
+    let mut pairs = relays.into_iter().flat_map(|node| (0..3).map(move |far| (node, Node(far))));
+    let (node, far) = pairs.find(|(node, far)| !world.neighbours(*node).contains(far)).unwrap();
+    let revoke = Command::Revoke(Box::new(founder.revoke(partner.chain()).unwrap()));
+    world.kill(far);
+    assert_eq!(outcome(&mut world, node, &revoke), Err(Error::OutOfReach));
+    world.start(far);
+    world.run_for(120 * SECOND);
+    assert!(!world.neighbours(node).contains(&far));
+    assert_eq!(outcome(&mut world, node, &revoke), Ok(()));
+}
+
+#[test]
 fn revocations_that_refused_each_other_can_be_made_one_at_a_time() {
     let (mut world, [one, other]) = revocable(3);
     world.command(Node(2), Command::Leave);
