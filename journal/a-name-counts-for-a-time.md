@@ -8,7 +8,7 @@
 
 **Fix.** Each way to mention an account has a range of positions. A former name's ends at the change, and a nick's begins when the node first has the account. The present name counts everywhere, as released. Pages, counts, searches and notifications use the same ranges.
 
-**Tests.** `rename_drops_due_mention`, and both in `ledgerpost/tests/rooms/mentions.rs`.
+**Tests.** `rename_drops_due_mention`, `irc_nick_mentions_nobody`, and both in `ledgerpost/tests/rooms/mentions.rs`.
 
 **Cost.** The table `aliases` in `accounts.db`, which 0.3.0 ignores. It holds at least the last eight names, and stays behind at a move. A count takes one query for each range.
 
