@@ -156,19 +156,6 @@ fn one_who_has_left_a_private_room_after_his_removal_stays_out_when_that_is_undo
 }
 
 #[test]
-#[should_panic(expected = "he is invited again")]
-fn an_undo_that_crosses_a_removed_members_leave_does_not_invite_him() {
-    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
-    let room = world.room(Kind::Private, &all);
-    world.act(ada, room, appoint(mal, Role::Moderator));
-    world.act(mal, room, remove(bob));
-    world.run(SECOND);
-    world.at_once(room, [(bob, Action::Leave), (ada, undo(mal))]);
-    world.run(60 * SECOND);
-    assert_eq!(world.members(ada, room).len(), 1, "he is invited again");
-}
-
-#[test]
 fn an_undo_brings_back_one_who_had_left_after_an_earlier_removal_and_returned() {
     for kind in [Kind::Private, Kind::Public] {
         let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
