@@ -31,7 +31,7 @@ one join each would build its own, and check the same three signatures. So snaps
 from one seed share a table of versions and a set of good signatures. Both are pure caches, so a run
 replays the same. A real node uses the same set to check each shared link of a chain once.
 
-**Still open.** Versions and bucket digests have 64 bits. A member who spends about 2³² signatures can
+**Left open then, and [mended since](colliding-digests.md).** Versions and bucket digests have 64 bits. A member who spends about 2³² signatures can
 make two of its own listings collide, so that nodes hold different ones without noticing, until
 something else in that bucket changes.
 
