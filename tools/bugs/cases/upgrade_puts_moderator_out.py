@@ -1,0 +1,35 @@
+"""An upgrade must put nobody out of a room.
+
+Under 0.3.0 Ada removes Bob from a private room, invites him again, and makes him an owner. He is back and writes there, and she
+leaves the room to him. After the upgrade he is out of it. With --control he accepts the invitation before he gets the role.
+"""
+
+import time
+
+from founded import network, ready
+from leads_net import CONTROL, Person, finish, old_relay, start
+
+with network() as net:
+    start(net, 3)
+    home = old_relay(net)
+    ada, bob = Person(home, "ada"), Person(home, "bob")
+    room = ada.room("Garden", bob)
+    ada.do("remove", room=room, who=bob.id)
+    ada.do("invite", room=room, who=bob.id)
+    invitation = bob.invitation(room)
+    if CONTROL:
+        bob.do("accept", invitation=invitation)
+    ada.do("set_role", room=room, who=bob.id, role="owner")
+    time.sleep(3)
+    bob.do("send", room=room, text="I am back")
+    ada.do("leave", room=room)
+    home.stop()
+    home.program = None
+    home.start()
+    ready(home)
+    time.sleep(4)
+    status, me = bob.insist("send", room=room, text="still here")[0], bob.do("me")
+    roles = [it["role"] for it in me["rooms"]]
+    finish(
+        status == 200, f"after the upgrade his send gets {status}; roles {roles}, {len(me['invitations'])} invitations"
+    )
