@@ -375,6 +375,8 @@ It was made by a model that wrote none of them, and ran the old forms unless a r
 | `a_damaged_timeline_stops_only_rooms…` | It demanded the bug. | As strict: its assertions hold for a later release's file, and its fault must now be mended unaided. Read only. |
 | `a_revocation_is_confirmed_only_once…`, two of `new_stores_wait_for_revoked_ones…` | They relied on a cut-off node taking a revocation. | As strict: the same states are reached another way, with the same assertions. Read only. |
 | `one_who_has_left_a_private_room_after_his_removal…` | It demanded the bug. | Stricter. Read only. |
+| `revoke_half_through_each_relay` | It waits for three confirmations. | It had assumed them, and now asserts them. Read only. |
+| `on_a_full_line_uploads_yield_to_a_proof…` | After its first run, this new test's proof moved from 1 s to 5 s. | Easier than its first form: it does not cover a link's first window, which is already in flight. Not run. |
 | `replies_edits_and_reactions…` | It demanded that an edit which mentions its reader lack their nick. | As exact, with the nick. Read only. |
 | two tests of `room-unsent`, and one each of `unsent` and `reading` | They had gained waits for the other tab, a weaker precondition, and a check that passed at its first look. | Restored by another model, which ran them. |
 
