@@ -5,10 +5,10 @@ use serde_json::json;
 use crate::support::*;
 
 #[tokio::test]
-async fn a_message_mentions_the_nick_and_the_name_that_one_had_as_it_came_across_a_restart() {
+async fn a_nick_keeps_its_mentions_across_a_new_name_and_a_restart() {
     let (mut cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;
-    let texts = ["@Robert then", "@Robert now", "@bob"];
+    let texts = ["@bob then", "@Robert now", "@bob"];
     bob.call("rename", json!({ "name": "Robert" })).await;
     ada.say(&room, texts[0]).await;
     bob.call("rename", json!({ "name": "Bert" })).await;

@@ -1,5 +1,4 @@
-//! What an account is mentioned by. A new name takes no mention from an earlier message, and a nick on
-//! this node adds none to one.
+//! What an account is mentioned by. Its nick on this node adds no mention to an earlier message.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +10,6 @@ use super::engine::Engine;
 use super::notifications::ALIASES;
 use super::timeline::{ALWAYS, Aliases};
 use crate::service::clock;
-
-/// Of one account. A name makes up to three.
-const MAX_FORMER: usize = 24;
 
 impl Engine {
     pub fn load_aliases(&mut self) -> Result<()> {
@@ -36,7 +32,7 @@ impl Engine {
         &Mention::of(id, name) | &Mention::of_user(self.user_name(id))
     }
 
-    /// Ends the aliases that the account has lost, and begins those that it has gained.
+    /// The nick begins to count by itself once it is none of the account's names.
     pub fn follow_names(&mut self, id: AccountId) -> Result<()> {
         // Until its backup is read, it may have a name that it gave up long ago.
         let Some(account) = self.driver.account(id).filter(|it| !it.is_catching_up) else {
@@ -61,12 +57,8 @@ fn always(names: BTreeSet<Mention>) -> Aliases {
 fn follow(old: &Aliases, names: BTreeSet<Mention>, nick: Option<Mention>, now: u64) -> Aliases {
     let mut new = always(names);
     if let Some(nick) = nick {
-        let start = old.get(&nick).map_or(now, |it| it.start);
+        let start = old.get(&nick).filter(|it| **it != ALWAYS).map_or(now, |it| it.start);
         new.entry(nick).or_insert(start..ALWAYS.end);
     }
-    let mut former = Vec::from_iter(old.clone().into_iter().filter(|it| !new.contains_key(&it.0)));
-    former.sort_by_key(|it| std::cmp::Reverse(it.1.end));
-    former.iter_mut().filter(|it| it.1.end == ALWAYS.end).for_each(|it| it.1.end = now);
-    new.extend(former.into_iter().take(MAX_FORMER));
     new
 }
