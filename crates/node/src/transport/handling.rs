@@ -33,6 +33,8 @@ pub struct Handling {
     pub purpose: Purpose,
     /// It only confirms deliveries, so it may leave with their acknowledgement.
     pub is_receipt: bool,
+    /// It is a publish of this node's own, which a full line [puts last, and may drop](super::channel).
+    pub is_upload: bool,
     /// For a live message: when it is as old as the usual one that this node sends.
     pub usual: Option<Instant>,
 }
@@ -45,6 +47,7 @@ impl From<Urgency> for Handling {
             answer: Answer::None,
             purpose: Purpose::Publish,
             is_receipt: false,
+            is_upload: false,
             usual: None,
         }
     }
@@ -64,6 +67,7 @@ impl Handling {
             answer,
             purpose: frame.purpose(),
             is_receipt: matches!(frame, Frame::Receipts(_)),
+            is_upload: false,
             usual,
         }
     }

@@ -496,6 +496,7 @@ impl Transport {
     }
 
     /// Queues the frame that `encode` appends to its argument. The frame arrives, or the link ends.
+    /// Only an [upload](Handling::is_upload) may expire instead.
     pub fn send(
         &mut self,
         now: Instant,
@@ -533,7 +534,9 @@ impl Transport {
                 let encode = |batch: &mut _| codec::encode_into(&frame, batch);
                 let age = frame.live_messages().next().map(|record| wall - record.sent_at());
                 let usual = age.and_then(|age| self.usual_age.reached(now, age));
-                self.send(now, link, Handling::of(&frame, usual), encode);
+                let is_upload = matches!(&frame, mesh::Frame::Request(it)
+                    if !it.work.is_read() && it.work.origin() == self.id && it.credential.is_none());
+                self.send(now, link, Handling { is_upload, ..Handling::of(&frame, usual) }, encode);
             }
             Output::Fare { link, urgency, fare } => {
                 self.links.touch(link).into_iter().for_each(|it| it.channel.add_fare(urgency, fare))

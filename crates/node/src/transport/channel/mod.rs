@@ -1,5 +1,6 @@
 //! One link's reliable delivery, without IO or keys. While it lasts, each frame arrives exactly
-//! once, in any order.
+//! once, in any order. But the node's own publishes yield to its answers and to what it relays,
+//! and are dropped if they have not begun to leave by their deadline.
 //!
 //! A packet costs far more than what is in it, so a quiet link sends none, and a request with its
 //! answer takes two. The answer carries the acknowledgement, and needs none of its own: if it is
@@ -156,6 +157,7 @@ impl Channel {
             request: handling.is_request(),
             copy: handling.purpose == Purpose::Publish,
             purpose: handling.purpose,
+            is_upload: handling.is_upload,
         };
         let small = self.is_lossy() && self.outbox.bytes() < most;
         let most = if small { LOSSY_BATCH } else { most.max(LOSSY_BATCH) };
@@ -202,6 +204,7 @@ impl Channel {
     /// Makes segments of about `most` bytes in all, for [`Channel::poll`]. Returns their bytes.
     /// One that `defers` [gives way](deference) to better links.
     pub fn cut(&mut self, now: Instant, most: usize, defers: bool) -> usize {
+        self.outbox.expire(now);
         let mut total = 0;
         while total < most
             && self.can_cut(now)
@@ -232,7 +235,13 @@ impl Channel {
     /// Sends what waits, and asks the peer to acknowledge all that it has.
     pub fn ping(&mut self) {
         let ack_within = Delay::default();
-        let needs = Needs { ack_within, request: true, copy: false, purpose: Purpose::Overlay };
+        let needs = Needs {
+            ack_within,
+            request: true,
+            copy: false,
+            purpose: Purpose::Overlay,
+            is_upload: false,
+        };
         self.release = None;
         if !self.flight.is_full() {
             self.flight.push(Vec::new(), needs, SEGMENT_OVERHEAD);

@@ -6,20 +6,25 @@ use std::time::Duration;
 use base::Instant;
 use bytes::Bytes;
 use mesh::frame::Purpose;
-use mesh::{Price, Urgency};
+use mesh::{DEADLINE, Price, Urgency};
 
 use super::contents::{CHUNK_OVERHEAD, Chunk, Delay, Flow, Part};
 use super::{BATCH_COST, WINDOW};
 use crate::transport::handling::ACK_DELAY;
 
 /// In order, each with how often the window is halved for it, to leave room for those before.
-const URGENCIES: [(Urgency, u8); 5] = [
+const URGENCIES: [(Urgency, u8); 6] = [
     (Urgency::First, 0),
+    (Urgency::Urgent, 0),
     (Urgency::Urgent, 0),
     (Urgency::Normal, 1),
     (Urgency::Hot, 2),
     (Urgency::Bulk, 2),
 ];
+/// The second urgent class. It has the node's own publishes, so that no proof or probe waits behind those.
+const UPLOADS: usize = 2;
+/// A batch takes uploads for so long, since they expire with it.
+const GATHERING: Duration = Duration::from_secs(1);
 
 /// What the frames of a batch, or of a segment, need between them.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +36,8 @@ pub struct Needs {
     pub copy: bool,
     /// The first of theirs in the order of the variants, so that one which only rides along is not counted.
     pub purpose: Purpose,
+    /// All are this node's own publishes.
+    pub is_upload: bool,
 }
 
 impl Needs {
@@ -45,6 +52,7 @@ impl Needs {
             request: self.request || other.request,
             copy: self.copy || other.copy,
             purpose: std::cmp::min_by_key(self.purpose, other.purpose, |&it| it as u8),
+            is_upload: self.is_upload && other.is_upload,
         }
     }
 }
@@ -77,6 +85,16 @@ impl Batch {
     fn new(body: Body, needs: Needs, since: Instant) -> Self {
         Self { body, needs, since, fare: Price::default() }
     }
+
+    fn takes(&self, now: Instant, needs: Needs, most: usize) -> bool {
+        matches!(&self.body, Body::Open(it) if it.len() < most)
+            && self.needs.is_upload == needs.is_upload
+            && (!needs.is_upload || now - self.since < GATHERING)
+    }
+
+    fn has_expired(&self, now: Instant) -> bool {
+        self.needs.is_upload && matches!(self.body, Body::Open(_)) && now - self.since > DEADLINE
+    }
 }
 
 fn class_of(urgency: Urgency) -> usize {
@@ -98,8 +116,9 @@ impl Outbox {
         most: usize,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let queue = &mut self.queues[class_of(urgency)];
-        if !matches!(queue.back(), Some(Batch { body: Body::Open(it), .. }) if it.len() < most) {
+        let is_urgent_upload = needs.is_upload && urgency == Urgency::Urgent;
+        let queue = &mut self.queues[if is_urgent_upload { UPLOADS } else { class_of(urgency) }];
+        if !queue.back().is_some_and(|it| it.takes(since, needs, most)) {
             let body = Body::Open(Vec::with_capacity(self.usual.min(most) + 128));
             queue.reserve_exact(usize::from(queue.capacity() == 0));
             queue.push_back(Batch::new(body, needs, since));
@@ -118,6 +137,17 @@ impl Outbox {
         }
         self.queued += length;
         length
+    }
+
+    /// Drops the uploads that nobody waits for any more.
+    pub fn expire(&mut self, now: Instant) {
+        for queue in &mut self.queues {
+            while let Some(Batch { body: Body::Open(bytes), .. }) =
+                queue.pop_front_if(|it| it.has_expired(now))
+            {
+                self.queued -= bytes.len();
+            }
+        }
     }
 
     pub fn add_fare(&mut self, urgency: Urgency, fare: Price) {

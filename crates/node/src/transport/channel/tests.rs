@@ -321,6 +321,23 @@ fn a_peer_that_reads_nothing_is_sent_no_more_than_the_window_and_is_not_overdue(
 }
 
 #[test]
+fn on_a_full_line_uploads_yield_to_a_proof_and_expire() {
+    let line = Some((base::Bucket::default(), base::Rate::new(40_000.0, 4000.0)));
+    let mut pair = Pair { line, ..Pair::new(|_| false) };
+    let (start, upload) = (pair.now, Handling { is_upload: true, ..request() });
+    (1..100).for_each(|number| pair.send(0, upload, number, 20_000));
+    pair.run(1000 * MS);
+    pair.send(0, Urgency::Urgent.into(), 0, 100);
+    pair.run(11_000 * MS);
+    pair.send(0, upload, 100, 100);
+    pair.run(100_000 * MS);
+    let frames = &pair.ends[1].frames;
+    let arrival = |number| frames.iter().find(|it| it.0 == number).unwrap().1 - start;
+    assert!(arrival(0) < 2000 * MS && arrival(100) < 14_000 * MS, "{frames:?}");
+    assert!(pair.ends[0].channel.is_flushed());
+}
+
+#[test]
 fn every_frame_arrives_once_and_then_the_link_falls_silent() {
     for seed in 0..60 {
         let (mut rng, percent) = (fastrand::Rng::with_seed(seed), seed % 10);
@@ -586,6 +603,7 @@ fn a_node_that_waits_for_its_own_cpu_keeps_a_silent_link_for_eight_seconds() {
 fn a_fare_is_due_once_its_frame_begins_to_leave() {
     let (mut outbox, fare) = (Outbox::default(), |send| mesh::Price { send, ..<_>::default() });
     let needs = Needs {
+        is_upload: false,
         ack_within: <_>::default(),
         request: false,
         copy: false,

@@ -1,0 +1,17 @@
+# On a full line, a node's own publishes yield and expire
+
+**Found by** models, testing [the excuse for a full line](a-full-line-is-no-refusal.md).
+
+**How it showed.** An honest relay's users filled its line of 40 kB/s, whose router dropped what would wait over 50 ms. It failed the ratio check at 1 to 3 of 7 stores.
+And a relay behind a long queue refused publishes for over a minute after its load had ended.
+
+**Cause.** Each link had one queue for publishes, proofs and refusals, and nothing ever left it unsent. So a probe waited behind every copy and retry of the users' large messages, most of them long given up.
+That wait is in the relay, so no round trip showed it to the store, which had no excuse to give.
+
+**Fix.** A node's own publishes have a class of their own, behind the other urgent frames. One that has not begun to leave after 8 s is dropped. Its job ended after 5 s, and its user has been answered or has another attempt.
+
+**Options not built.** Letting loss excuse a probe would give cheats another way to feign. Putting only large publishes last would let a small one pass them. Relayed requests are not dropped, since the first may carry its origin's credential.
+
+**Tests.** `on_a_full_line_uploads_yield_to_a_proof_and_expire`, `short_queue_fails_ratio_check` and `full_line_outlasts_its_load`.
+
+**Cost.** A packet with both kinds of frame has one more chunk header. On a full link a node's own users wait behind its neighbours'. The wire is unchanged.
