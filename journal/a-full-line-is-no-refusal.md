@@ -17,8 +17,7 @@ In the first version probes grew rare during the excuse, so a cheat took 28,210 
 
 **Cost.** A member that feigns a slow link gets up to 16,000 more units on it before it is judged, and again after each request that it serves. Its hard limit, probation and allowance are as before.
 
-**Left.** The tests showed an older fault. A probe waits for as long as its link is slow, so at 4 s its errand ends with no evidence, and a freeloader is never judged (`…however_slow_its_link_seems`).
-A shorter wait would mend that, but would also hold honest relays on such lines.
+The tests also showed [an older fault](a-probe-outlasts-a-slow-link.md).
 
 ## A relay that reaches only one store
 

@@ -75,7 +75,9 @@ pub fn plan(
     let mut noise = vec![0; rng.usize(DECOY_BYTES)];
     rng.fill(&mut noise);
     let decoy = Record::decoy(topic, cx.id, cx.wall, rng.u32(..), &noise);
-    let patience = if nothing_to_lose { Duration::ZERO } else { PATIENCE };
+    // The first try waits that much longer, and there is no evidence without a second.
+    let slowness = cx.transfer.slowness(cx.net.now, id);
+    let patience = if nothing_to_lose { Duration::ZERO } else { PATIENCE + slowness };
     Some((Work::Store(decoy.into()), Whom::Any, patience))
 }
 

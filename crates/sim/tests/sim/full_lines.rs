@@ -183,9 +183,12 @@ fn a_freeloader_is_found_out_as_soon_as_its_excuse_ends() {
     assert!(matches!(taken, Some(..20_000)), "it is judged after {taken:?}");
 }
 
-/// A probe waits for as long as the link is slow, and its errand ends before that with no evidence.
 #[test]
-#[should_panic(expected = "it is never judged")]
+fn a_relay_keeps_its_standing_however_slow_its_link_seems() {
+    assert_keeps_its_standing(Line { seen: LONG.delay, ..LONG });
+}
+
+#[test]
 fn a_freeloader_is_found_out_however_slow_its_link_seems() {
     let taken = taken_until_distrusted(FREELOADER, Line { seen: LONG.delay, ..LONG });
     assert!(taken.is_some(), "it is never judged");
