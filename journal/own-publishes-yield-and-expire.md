@@ -12,6 +12,8 @@ That wait is in the relay, so no round trip showed it to the store, which had no
 
 **Options not built.** Letting loss excuse a probe would give cheats another way to feign. Putting only large publishes last would let a small one pass them. Relayed requests are not dropped, since the first may carry its origin's credential.
 
-**Tests.** `on_a_full_line_uploads_yield_to_a_proof_and_expire`, `short_queue_fails_ratio_check` and `full_line_outlasts_its_load`.
+**Tests.** `on_a_full_line_uploads_yield_to_a_proof_and_expire`, `short_queue_fails_ratio_check` and `full_line_outlasts_its_load`. The last showed its bug only sometimes, and passed in four runs with this change and four without.
+
+**Wrong guesses.** The first version looked only at the front of a queue. On a full line that batch is always half sent, so nothing expired. Both scripts passed all the same, and only the unit test showed it.
 
 **Cost.** A packet with both kinds of frame has one more chunk header. On a full link a node's own users wait behind its neighbours'. The wire is unchanged.

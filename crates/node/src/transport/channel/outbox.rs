@@ -142,8 +142,11 @@ impl Outbox {
     /// Drops the uploads that nobody waits for any more.
     pub fn expire(&mut self, now: Instant) {
         for queue in &mut self.queues {
-            while let Some(Batch { body: Body::Open(bytes), .. }) =
-                queue.pop_front_if(|it| it.has_expired(now))
+            // The peer has a part of the one that is leaving.
+            let next =
+                usize::from(queue.front().is_some_and(|it| matches!(it.body, Body::Leaving(..))));
+            while queue.get(next).is_some_and(|it| it.has_expired(now))
+                && let Some(Batch { body: Body::Open(bytes), .. }) = queue.remove(next)
             {
                 self.queued -= bytes.len();
             }

@@ -326,14 +326,15 @@ fn on_a_full_line_uploads_yield_to_a_proof_and_expire() {
     let mut pair = Pair { line, ..Pair::new(|_| false) };
     let (start, upload) = (pair.now, Handling { is_upload: true, ..request() });
     (1..100).for_each(|number| pair.send(0, upload, number, 20_000));
-    pair.run(1000 * MS);
+    // A new link's first window alone is over 3 s of this line.
+    pair.run(5000 * MS);
     pair.send(0, Urgency::Urgent.into(), 0, 100);
-    pair.run(11_000 * MS);
+    pair.run(7000 * MS);
     pair.send(0, upload, 100, 100);
     pair.run(100_000 * MS);
     let frames = &pair.ends[1].frames;
     let arrival = |number| frames.iter().find(|it| it.0 == number).unwrap().1 - start;
-    assert!(arrival(0) < 2000 * MS && arrival(100) < 14_000 * MS, "{frames:?}");
+    assert!(arrival(0) < 6000 * MS && arrival(100) < 14_000 * MS, "{frames:?}");
     assert!(pair.ends[0].channel.is_flushed());
 }
 
