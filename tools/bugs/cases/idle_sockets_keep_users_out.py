@@ -2,7 +2,7 @@
 the node closes. A user's publish on a new connection must still take under 300 ms. The node lets in 2,048 guests
 each half second, in the order of the kernel's queue, so the user waits behind them, or finds that queue full.
 
-With --few-files the node may open only 1,024 files. --control keeps 500 sockets."""
+With --few-files the node may open only 1,024 files. --control keeps 1,000 sockets, or 500 with that."""
 
 import multiprocessing
 import resource
@@ -16,7 +16,8 @@ import time
 from harness import binary, cluster, each, need, within
 from suspects_drivers import CONTROL, Person
 
-SOCKETS, SECONDS = 500 if CONTROL else 9000, 20
+FEW_FILES = "--few-files" in sys.argv
+SOCKETS, SECONDS = (500 if FEW_FILES else 1000) if CONTROL else 9000, 20
 resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
 need(resource.getrlimit(resource.RLIMIT_NOFILE)[0] > SOCKETS + 100, "set-up: too few files are allowed")
 
@@ -37,7 +38,7 @@ def crowd(address):
 
 with cluster("--nodes 4 --stores 3") as net:
     node = net.relays[0]
-    if "--few-files" in sys.argv:
+    if FEW_FILES:
         node.kill()
         command = ["prlimit", "--nofile=1024", binary(), "node", "--config", node.config]
         node.child = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

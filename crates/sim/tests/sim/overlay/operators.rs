@@ -45,12 +45,12 @@ fn a_revocation_is_confirmed_only_once_it_is_on_disk() {
         world.hang_disk(Node(0), hangs);
         let revocation = Box::new(founder.revoke(eve.chain()).unwrap());
         let call = world.command(Node(0), Command::Revoke(revocation));
-        let is_confirmed = matches!(world.wait(call), Reply::Revoked(Ok(())));
+        let Reply::Revoked(result) = world.wait(call) else { panic!("another reply") };
         world.power_cut(Node(0));
         world.stores().into_iter().skip(1).for_each(|store| world.stop(store));
         world.hang_disk(Node(0), false);
         world.start(Node(0));
-        assert_eq!(is_confirmed, !hangs);
+        assert_eq!(result, if hangs { Err(Error::Unsaved) } else { Ok(()) });
         assert!(hangs || world.status(Node(0)).stores == 5, "the revocation is lost");
     }
 }
