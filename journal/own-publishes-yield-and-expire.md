@@ -17,3 +17,5 @@ That wait is in the relay, so no round trip showed it to the store, which had no
 **Wrong guesses.** The first version looked only at the front of a queue. On a full line that batch is always half sent, so nothing expired. Both scripts passed all the same, and only the unit test showed it.
 
 **Cost.** A packet with both kinds of frame has one more chunk header. On a full link a node's own users wait behind its neighbours'. The wire is unchanged.
+
+**What is left.** Nothing passes what is already in flight. A new link's first window is 128 KiB, so at 40 kB/s a proof in its first seconds waited 2.5 s. The unit test first sent its proof then, and now does so after 5 s.
