@@ -1,0 +1,26 @@
+"""Three of three stores that start without their `log/` serve empty history as whole, though their saved state shows that they had one.
+
+--control: one of them keeps its log.
+"""
+
+import shutil
+
+from founded import network
+from harness import fill, need, within
+from leads_net import CONTROL, finish, start
+
+COUNT = 20
+with network() as net:
+    stores = start(net, 3)
+    fill(stores, ["t"], COUNT)
+    for store in stores:
+        store.stop()
+    for store in stores[CONTROL:]:
+        shutil.rmtree(store.data / "log")
+    for store in stores:
+        store.start()
+    within(30, lambda: stores[-1].page("t")[0] == 200)
+    status, page = stores[-1].page("t")
+    need(status, "set-up: the store does not answer")
+    lacks = COUNT - len(page["messages"]) if status == 200 else 0
+    finish(not lacks, f"a page gets {status}, and lacks {lacks} of {COUNT} acknowledged messages")
