@@ -467,7 +467,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An acknowledged message is not published again](an-acknowledged-message-is-not-published-again.md)
 - [An import does not go by its own machine's clock](an-import-trusts-no-clock-of-its-own.md)
 - [An import ends, whatever keepers count as expired](an-import-ends.md)
-- [An undo only invites one who has left](an-undo-only-invites-one-who-has-left.md)
+- [An undo brings back nobody who has left](an-undo-only-invites-one-who-has-left.md)
 - [Every door gets seeded changes of valid input](seeded-input-at-every-door.md)
 - [Notes that clear more cursors](notes-that-clear-more.md)
 - [Open bugs run in CI, and cannot make it flicker](a-runner-for-open-bugs.md)
@@ -565,6 +565,82 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A round is as large as the line carries](a-round-is-as-large-as-the-line-carries.md)
 - [Large publishes take turns on a slow line](large-publishes-take-turns-on-a-slow-line.md)
 - [Mending keeps to a pace](mending-keeps-to-a-pace.md)
+- [A backup that is copied into `users.json` begins a new era](a-backup-copied-into-the-original.md)
+- [A call waits only for the reviews that it found](a-call-waits-only-for-earlier-reviews.md)
+- [A chapter outlasted its keepers' room](a-chapter-that-outlasted-its-room.md)
+- [A config's error quotes no value](a-config-error-quotes-no-value.md)
+- [A damaged `rooms.db` is made anew](a-damaged-timeline-is-made-anew.md)
+- [A deletion, an edit and a leave last as long as what they end (K41)](a-deletion-lasts-as-long-as-its-message.md)
+- [In IRC, a deletion takes its quotes and any number of lines](a-deletion-takes-its-quotes.md)
+- [A file that is attached to a reply is that reply](a-file-can-be-a-reply.md)
+- [After a gap, only what the network lacks is dropped](a-gap-drops-only-what-the-network-lacks.md)
+- [A join takes a cursor](a-join-takes-a-cursor.md)
+- [A join waits for what its node has yet to read](a-join-waits-for-the-backlog.md)
+- [A large store outran its gossip](a-large-store-outran-its-gossip.md)
+- [SQLite's log fits only the states of its file that it follows](a-log-fits-one-state-of-its-file.md)
+- [A loss on three keepers is inherited, and ends when one has its files back](a-loss-is-inherited-and-ends-with-one-copy.md)
+- [A lost cursor may have seen what was undone](a-lost-cursor-may-have-seen-what-was-undone.md)
+- [A message gets its own millisecond though the room's end is ahead of the clock](a-millisecond-after-a-fast-clock.md)
+- [A room's new topic is shown once the old one has been read](a-move-waits-for-the-old-topic.md)
+- [A move with one observer](a-move-with-one-observer.md)
+- [A nick counts in the messages of its time](a-name-counts-for-a-time.md)
+- [A store with a new address keeps its disk's standing](a-new-address-is-no-old-disk.md)
+- [An edited or answering notice stays a notice](a-notice-stays-a-notice.md)
+- [A node orders no certificate in the first third of the last one's life](a-pause-between-certificates.md)
+- [A probe outlasts a slow link](a-probe-outlasts-a-slow-link.md)
+- [A removal withdraws its invitation, and a lifted ban is seen (N104)](a-removal-withdraws-its-invitation.md)
+- [A retry arrives anew though repair has just copied the failed try](a-retry-after-a-copy.md)
+- [A retry keeps its name and its time](a-retry-keeps-its-name-and-time.md)
+- [A revocation counts on no store whose disk has failed](a-revocation-counts-no-failed-disk.md)
+- [A role joins nobody to a room](a-role-joins-nobody.md)
+- [A revocation counted a dead store of another cell](a-roll-call-across-cells.md)
+- [A revocation counted on stores that nobody had asked](a-roll-call-before-a-revocation.md)
+- [A search knows when its node is behind](a-search-knows-when-its-node-is-behind.md)
+- [A store acknowledges nothing into a file that has lost its name](a-segment-moved-under-the-store.md)
+- [A small publish keeps its place](a-small-publish-keeps-its-place.md)
+- [A user carries the account that they took over](a-user-carries-the-account-they-took-over.md)
+- [A user's token is refused as the admin token](a-users-token-as-the-admins.md)
+- [A voiced kana is one word (N90)](a-voiced-kana-is-one-word.md)
+- [A keeper that died just before the switch](a-voucher-that-died-before-the-switch.md)
+- [An `accounts.db` that is deleted under the node is written again](accounts-db-deleted-under-the-node.md)
+- [An excuse outlasts a restart (K50), and an excused keeper ends no group](an-excuse-outlasts-a-restart.md)
+- [A restored invitation gave serials out again](an-invitation-keeps-notes-of-its-uses.md)
+- [`invite` takes its file's name before it counts the invitation](an-invitation-takes-its-name-first.md)
+- [Upgraded stores waited for a store that does not exist (N73)](an-upgraded-keeper-remembers-that-it-was-ready.md)
+- [Dead keepers slow no other streams](dead-keepers-slow-no-other-streams.md)
+- [`doctor` reads the files that a start reads](doctor-reads-what-a-start-reads.md)
+- [A segment that was put back got no copies](files-that-come-back-are-compared.md)
+- [The health check pings when no neighbour has been heard](health-pings-when-all-is-silent.md)
+- [IRC refuses a list that would lack the rooms](irc-lists-without-rooms.md)
+- [Jitter is no overload](jitter-is-no-overload.md)
+- [`join` writes its files before it uses the invitation](join-writes-before-it-spends.md)
+- [Known issues that had no test](known-issues-that-had-no-test.md)
+- [Large rooms are placed and dropped in parts](large-rooms-are-placed-and-dropped-in-parts.md)
+- [A dead large store was never excused (N71)](limits-that-were-sized-for-small-stores.md)
+- [Links that took punctuation along, and three slips in IRC](links-edits-and-commands.md)
+- [Sign-up links of 0.3.0 end with their admin token](links-of-0-3-0-end-with-their-token.md)
+- [IRC's colours and a slash hide no mention](mentions-after-colours-and-slashes.md)
+- [Operators' use lapses over a stop only as far as the neighbours' clocks say](meters-lapse-by-the-neighbours-clocks.md)
+- [A restart beside dead stores took 4 s to be healthy (K145)](no-link-to-the-dead-is-awaited.md)
+- [Nothing passes a closed room for good](nothing-passes-a-closed-room-for-good.md)
+- [Old topics are read unasked](old-topics-are-read-unasked.md)
+- [One user's uploads still get another refused](one-users-uploads.md)
+- [On a full line, a node's own publishes yield and expire](own-publishes-yield-and-expire.md)
+- [Reaching a prefix does not count as loading it](reaching-a-prefix-is-not-loading-it.md)
+- [Retries crowded out the catch-up that they waited for](retries-at-a-switch.md)
+- [A revocation refused its store's topics](serving-while-a-revoked-store-is-copied.md)
+- [One member could hold up a group that was catching up](slow-claimants-beside-a-catch-up.md)
+- [Slow keepers are no slow line](slow-keepers-are-no-slow-line.md)
+- [A stranger's request goes to a spare only within its part of the budget](spares-within-a-strangers-part.md)
+- [`status` exits with 1 while the node is not ready](status-fails-while-not-ready.md)
+- [Two swaps while a node catches up](two-swaps-while-catching-up.md)
+- [A change after `users.json` was deleted writes all users](users-json-deleted-under-the-node.md)
+- [Votes that came together with their voter's revocation](votes-that-came-with-a-revocation.md)
+- [Waits for a dead keeper that stay](waits-that-must-stay.md)
+- [What an upgrade from 0.3.0 finds in the accounts](what-an-upgrade-finds-in-accounts.md)
+- [Five open bugs, and the attempts to refute that they must stay](what-irc-cannot-tell.md)
+- [What the rules of rooms cannot mend](what-rooms-cannot-mend.md)
+- [`peers --operators` shows the node's own use, and keeps all over a stop](who-filled-the-disk.md)
 
 ## Tried or weighed, and not kept
 

@@ -14,10 +14,12 @@ Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight 
 | 289ffe54, with the fixes of strangers, blame and new streams | all | 170, 181, 184 | 113 to 114 | 336 to 350 |
 | 3d626c98, a fifth time | all | 166, 170, 174 | 114 to 115 | 316 to 321 |
 | 6759dec3, with those of overload and slow lines | all | 159, 176, 182 | 113 to 114 | 337 to 357 |
+| 3d626c98, a sixth time | all | 149, 164, 177 | 114 | 311 to 330 |
+| 355a2746, with those of windows, paces and changes of group | all | 168, 188, 192 | 113 to 114 | 338 to 348 |
 | 3d626c98, with `--burst` | all | 234, 332, 352 | 103 to 104 | 365 to 376 |
 | e663e257, with `--burst` | all, but for one publish | 179, 342, 434 | 102 to 104 | 384 to 403 |
 
 One plain run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
-In the last three it was 1.07, 1.08 and 1.06 times, and the ranges lie apart. That cost is not traced. One burst took e663e257 4 s to recover from, and the other five took none.
+In the next four it was 1.07, 1.08, 1.09 and 1.06 times, and the ranges lie apart. That cost is not traced. One burst took e663e257 4 s to recover from, and the other five took none.
 
 **Wrong guess:** that the working machine would do. While builds filled the same cores, a run of the socket's fix acknowledged 69%, and 712 deliveries had not come when it ended. That is the known [overload](an-overload-that-feeds-itself.md), as far as we can tell: 3d626c98 was not run under that load.
