@@ -365,7 +365,7 @@ It was made by a model that wrote none of them, and ran the old forms unless a r
 | test | what had happened | outcome |
 |---|---|---|
 | `full_lines.rs` | A freeloader's bound went from 20,000 to 32,000, the line changed, and the honest relay's messages became smaller. | The three old tests are back beside the new ones, and pass. |
-| `aftermath.rs` | Recovery got six minutes for four. | Both passed with four at 4562bd86. Among later fixes, the pause left 139 streams interrupted by then. That form is expected to fail, and the one with six stays beside it. |
+| `aftermath.rs` | Recovery got six minutes for four. | Both passed with four at 4562bd86. Among later fixes, the pause left 139 streams interrupted by then. At c3a61e8f it passes again, so both have four. Neither change was traced, and the margin is thin. |
 | the lab's adversaries | They disregard a full line. | Right for cheats, whose load is thus what it was. But `full_lines.rs` took a taker for the unchanged core, which it then no longer ran. It now runs both. |
 | `publishes_that_wait_their_turn…` | Bursts of 50 became bursts of 20. | A later fix brought that bug back, in place of refusals. The old case stands unchanged as `…than_fit_one_bundle`, and is a known issue. |
 | `long_log_cannot_be_joined`, `refused_join_reads_for_free` | Their rows got more `seconds`. | No bound of a test: the scripts did not change, and run for longer when no bug ends them. |

@@ -104,8 +104,8 @@ impl Scene {
         fleet.end(began..self.world.now())["machine_0_busy_percent"]
     }
 
-    /// A minute after the `trouble` has ended, requests must be served. After `minutes`, all must be as before.
-    fn assert_recovers_from(mut self, minutes: u32, trouble: impl FnOnce(&mut Self)) {
+    /// A minute after the `trouble` has ended, requests must be served. After four, all must be as before.
+    fn assert_recovers_from(mut self, trouble: impl FnOnce(&mut Self)) {
         let before = self.offer(15, 1);
         assert_eq!(self.refused, 0);
         trouble(&mut self);
@@ -113,7 +113,7 @@ impl Scene {
         self.refused = 0;
         self.offer(30, 1);
         assert!(self.refused <= 3, "the overload goes on: {} of 60 are refused", self.refused);
-        self.offer(60 * minutes - 90, 1);
+        self.offer(150, 1);
         self.refused = 0;
         let owed = std::mem::take(&mut self.owed);
         let after = self.offer(15, 1);
@@ -126,25 +126,15 @@ impl Scene {
 
 #[test]
 fn an_overload_ends_after_a_step_of_load() {
-    Scene::new(2).assert_recovers_from(4, |scene| _ = scene.offer(20, 100));
+    Scene::new(2).assert_recovers_from(|scene| _ = scene.offer(20, 100));
 }
 
-fn assert_recovers_from_a_pause(minutes: u32) {
-    Scene::new(2).assert_recovers_from(minutes, |scene| {
+#[test]
+fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
+    Scene::new(2).assert_recovers_from(|scene| {
         let paused = &scene.world.stores()[..STORES / 4];
         paused.iter().for_each(|&store| scene.world.pause(store));
         scene.offer(20, 1);
         paused.iter().for_each(|&store| scene.world.resume(store));
     });
-}
-
-#[test]
-fn an_overload_ends_after_a_pause_of_a_quarter_of_the_stores() {
-    assert_recovers_from_a_pause(6);
-}
-
-#[test]
-#[should_panic(expected = "streams are still interrupted")]
-fn all_streams_are_live_four_minutes_after_such_a_pause() {
-    assert_recovers_from_a_pause(4);
 }
