@@ -641,6 +641,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Five open bugs, and the attempts to refute that they must stay](what-irc-cannot-tell.md)
 - [What the rules of rooms cannot mend](what-rooms-cannot-mend.md)
 - [`peers --operators` shows the node's own use, and keeps all over a stop](who-filled-the-disk.md)
+- [Revoking a namesake leaves a lost user's token good](a-revocation-ends-only-the-succession.md)
+- [An `undo` goes by each person's latest answer](an-undo-heeds-the-latest-answer.md)
 
 ## Tried or weighed, and not kept
 

@@ -22,7 +22,7 @@ pub struct Invited {
     pub origin: NodeId,
     pub sent_at: Stamp,
     pub(crate) is_answered: bool,
-    /// As it was signed, since an [`Invitation`] may grow. Empty once it is answered and shed.
+    /// As it was signed, since an [`Invitation`] may grow. Empty once it is withdrawn, or answered and shed.
     bytes: Bytes,
 }
 
@@ -62,15 +62,25 @@ impl Account {
                 && (address.kind != Kind::Direct
                     || Address::direct(&self.key, it.author) == Some(*address))
         };
-        let Some(Signed { id, author: from, bytes, .. }) = self.open(message).filter(is_sound)
+        let Some(Signed { id, author: from, bytes, body, .. }) =
+            self.open(message).filter(is_sound)
         else {
             return self.open(message).is_some_and(|it| self.withdraw(it));
         };
-        self.inbox.insert(id, Invited { from, origin, sent_at, is_answered: false, bytes });
+        let is_answered = self.renews_answered(&body);
+        self.inbox.insert(id, Invited { from, origin, sent_at, is_answered, bytes });
         if self.inbox.values().filter(|it| it.is_whole()).count() > MAX_INVITATIONS {
             self.shed_invitation(sent_at - 2 * network.retention, id);
         }
         self.inbox.contains_key(&id)
+    }
+
+    /// The author of an `undo` cannot know who has declined.
+    fn renews_answered(&self, new: &Invitation) -> bool {
+        let answered = self.inbox.iter().filter(|(_, it)| it.is_answered);
+        let mut answered = answered.filter_map(|(id, _)| self.invitation(*id));
+        new.is_renewal()
+            && answered.any(|it| it.address == new.address && it.salt[..4] == new.salt[..4])
     }
 
     fn open<T: Body<Context = (AccountId, NodeId)>>(
@@ -96,9 +106,7 @@ impl Account {
         if meant.is_empty() || !has_moderated() {
             return false;
         }
-        meant
-            .into_iter()
-            .for_each(|id| _ = self.inbox.entry(id).and_modify(|it| it.is_answered = true));
+        meant.into_iter().for_each(|id| self.close_invitation(id));
         true
     }
 
@@ -115,9 +123,15 @@ impl Account {
             let counts @ [_, own] = senders(it).map(|sender| sent[&sender]);
             (is_spent, counts, own == 1 && **id == new, !it.sent_at.0)
         });
-        let id = *worst.expect("it is full").0;
-        let answered = self.inbox.remove(&id).filter(|it| it.is_answered);
-        self.inbox.extend(answered.map(|it| (id, Invited { bytes: Bytes::new(), ..it })));
+        match worst.expect("it is full") {
+            (&id, it) if it.is_answered => self.close_invitation(id),
+            (&id, _) => _ = self.inbox.remove(&id),
+        }
+    }
+
+    /// Keeps only enough of it to know it again.
+    fn close_invitation(&mut self, id: RecordId) {
+        self.inbox.entry(id).and_modify(|it| (it.is_answered, it.bytes) = (true, Bytes::new()));
         if self.inbox.len() > MAX_INVITATIONS + MAX_ANSWERED {
             let shed = self.inbox.iter().filter(|(_, it)| !it.is_whole());
             let oldest = *shed.min_by_key(|(_, it)| it.sent_at).expect("most are shed").0;
@@ -155,10 +169,23 @@ impl AccountId {
 }
 
 impl Invitation {
+    /// Four bytes name the grant, and the next one's lowest bit marks a renewal.
     pub(crate) fn salt(grant: Option<RecordId>, rng: &mut Rng) -> [u8; 8] {
-        let mut salt = rng.bytes();
+        let mut salt: [u8; 8] = rng.bytes();
         grant.into_iter().for_each(|id| salt[..4].copy_from_slice(&Mark::tag(id)));
+        salt[4] &= !1;
         salt
+    }
+
+    /// For one that an `undo` sends in place of a withdrawn one.
+    pub(crate) fn renewal_salt(grant: Option<RecordId>, rng: &mut Rng) -> [u8; 8] {
+        let mut salt = Self::salt(grant, rng);
+        salt[4] |= 1;
+        salt
+    }
+
+    fn is_renewal(&self) -> bool {
+        self.salt[4] & 1 == 1
     }
 
     pub(crate) fn comes_with(&self, grant: RecordId) -> bool {

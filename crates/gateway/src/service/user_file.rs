@@ -50,7 +50,7 @@ pub struct Account {
     /// The account in rooms that it has taken over, which an older `accounts.db` files under another user.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub took_over: Option<rooms::AccountId>,
-    /// The hashes of the lost tokens that have had that. They are revoked with it.
+    /// The hashes of the lost tokens that have had that. Its revocation ends their [succession].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_tokens: Vec<String>,
 }
@@ -65,6 +65,11 @@ impl Account {
     pub fn key(&self) -> &str {
         if self.has_own_keys { &self.token_hash } else { &self.profile.name }
     }
+}
+
+/// What is listed as revoked once no namesake may take over a lost token's account. The token itself stays good.
+pub fn succession(token_hash: &str) -> String {
+    hex::encode(blake3::derive_key("ledgerpost 3 succession", token_hash.as_bytes()))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -308,7 +313,8 @@ impl UserFile {
 
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
-        self.revoked_tokens.revoke(&[account.lost_tokens, vec![account.token_hash]].concat())?;
+        let successions = account.lost_tokens.iter().map(|it| succession(it));
+        self.revoked_tokens.revoke(&Vec::from_iter(successions.chain([account.token_hash])))?;
         if let Err(error) = self.tidy()
             && !fs::read(&self.path)?.ends_with(b"\n")
         {

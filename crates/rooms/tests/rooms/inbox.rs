@@ -21,6 +21,38 @@ fn a_withdrawn_invitation_is_not_listed_until_that_is_undone() {
 }
 
 #[test]
+fn a_former_members_invitation_is_withdrawn_and_renewed_too() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    for action in [appoint(mal, Role::Moderator), remove(bob), Action::Invite(bob.id)] {
+        world.act(ada, room, action);
+    }
+    world.act(mal, room, remove(bob));
+    world.run(SECOND);
+    assert_eq!(world.nodes[bob.node].driver.account(bob.id).unwrap().unanswered().count(), 0);
+    world.act(ada, room, undo(mal));
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn one_who_has_declined_is_asked_again_by_a_member_and_not_by_an_undo() {
+    let (mut world, [ada, bob, cy, mal]) = World::of(["Ada", "Bob", "Cy", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, cy, mal]);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(ada, room, Action::Invite(bob.id));
+    world.run(SECOND);
+    let driver = &mut world.nodes[bob.node].driver;
+    let id = driver.invitations(bob.id).next().unwrap().0.id;
+    driver.decline(bob.id, id).unwrap();
+    world.act(mal, room, remove(bob));
+    world.act(ada, room, undo(mal));
+    world.run(SECOND);
+    assert_eq!(world.invitations(bob), []);
+    world.act(cy, room, Action::Invite(bob.id));
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
 fn a_ban_brings_up_no_invitation_that_came_while_one_was_in_the_room() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
     let room = world.room(Kind::Private, &all);

@@ -37,7 +37,7 @@ impl Engine {
     /// Gives a user who was lost with `users.json`, and added again, the account that they had.
     pub fn hand_back(&mut self, user: &Arc<User>) -> Result<()> {
         // A key that is a name does not show whether its user was revoked.
-        let was_missing = |it: &Owner| it.key != it.name && !self.service.users.is_revoked(&it.key);
+        let was_missing = |it: &Owner| it.key != it.name && self.service.users.may_succeed(&it.key);
         let last = self.registry.last_named(&user.name)?.filter(|(_, owner)| was_missing(owner));
         last.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
     }

@@ -4,7 +4,7 @@ use rooms::AccountId;
 
 use super::Users;
 use crate::service::User;
-use crate::service::user_file::{Account, FILE, UserFile};
+use crate::service::user_file::{Account, FILE, UserFile, succession};
 
 impl Users {
     /// Whether the operator has chosen their name. May wait for the disk.
@@ -15,6 +15,12 @@ impl Users {
     /// May wait for the disk.
     pub fn taken_over(&self, user: &User) -> Option<AccountId> {
         row(&self.state.lock().file, user)?.took_over
+    }
+
+    /// Whether neither this token nor a user who took its account over was revoked. May wait for the disk.
+    pub fn may_succeed(&self, token_hash: &str) -> bool {
+        let file = &self.state.lock().file;
+        !file.is_revoked(token_hash) && !file.is_revoked(&succession(token_hash))
     }
 
     /// They have an `account` that the users with these `keys` had before. Waits for the disk.

@@ -76,13 +76,18 @@ impl<E> Draft<'_, E> {
     }
 
     /// Withdraws the invitations that the removal of `target` ends, and renews those that it gives back.
-    /// One who has yet to join does not read the log.
+    /// One who has yet to join, or to come back, does not read the log.
     pub fn update_inboxes(&mut self, target: AccountId) {
         if self.room.address.kind != Kind::Private {
             return;
         }
         let (room, after) = (self.room, self.roster_after());
-        let reads_log = |who| room.presences(who).next().is_some_and(|(_, it, _)| it.is_in);
+        let reads_log = |who| {
+            let person =
+                if after.has_member(who) { after.person(who) } else { room.roster.person(who) };
+            let latest = room.presences(who).next();
+            latest.is_some_and(|(_, it, _)| it.is_in && person.expulsions().is_subset(&it.after))
+        };
         if !reads_log(target) {
             self.withdraw(target);
         }
@@ -91,7 +96,7 @@ impl<E> Draft<'_, E> {
         for who in moved.filter(|it| *it != target && !reads_log(*it)).take(MAX_INBOXES) {
             match after.person(who).grant() {
                 Some(grant) => {
-                    let salt = Invitation::salt(grant.id, &mut self.cx.rng);
+                    let salt = Invitation::renewal_salt(grant.id, &mut self.cx.rng);
                     let invitation = self.invitation(who, salt);
                     self.last.extend(invitation);
                 }

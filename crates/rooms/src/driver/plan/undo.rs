@@ -87,10 +87,11 @@ impl<E> Draft<'_, E> {
 }
 
 impl Room {
-    /// Those who have left after their removal and are not back, with the grants that they have waived.
+    /// Those who have left after their removal and have not been back since, with the grants that they have waived.
     pub(crate) fn leavers(&self) -> impl Iterator<Item = (AccountId, &Ids)> {
         let all = self.roster.waived.iter().map(|(who, grants)| (*who, grants));
-        all.filter(|(who, _)| self.member(*who).is_none())
+        let came_back = |who| self.presences(who).next().is_some_and(|(_, it, _)| it.is_in);
+        all.filter(move |(who, _)| self.member(*who).is_none() && !came_back(*who))
     }
 }
 
