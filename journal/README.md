@@ -643,6 +643,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`peers --operators` shows the node's own use, and keeps all over a stop](who-filled-the-disk.md)
 - [Revoking a namesake leaves a lost user's token good](a-revocation-ends-only-the-succession.md)
 - [An `undo` goes by each person's latest answer](an-undo-heeds-the-latest-answer.md)
+- [What a loss on three keepers still breaks](what-a-loss-on-three-still-breaks.md)
 
 ## Tried or weighed, and not kept
 

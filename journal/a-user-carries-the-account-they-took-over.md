@@ -6,7 +6,7 @@
 
 **Cause.** Only `accounts.db` knew that the account had gone to another token, and it looked for a namesake's only as a user was added.
 
-**Fix.** A user's row in `users.json` names the account that they took over or imported, and the lost tokens that had it. Those are revoked with the user.
+**Fix.** A user's row in `users.json` names the account that they took over or imported, and the lost tokens that had it. Revoking the user [keeps namesakes from their account](a-revocation-ends-only-the-succession.md).
 Before a user gets a new account the node looks for that one, and for a missing namesake's unless they came by a sign-up link.
 
 **Tests.** Both scripts, which failed before.

@@ -18,6 +18,8 @@ Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight 
 | 355a2746, with those of windows, paces and changes of group | all | 168, 188, 192 | 113 to 114 | 338 to 348 |
 | 3d626c98, with `--burst` | all | 234, 332, 352 | 103 to 104 | 365 to 376 |
 | e663e257, with `--burst` | all, but for one publish | 179, 342, 434 | 102 to 104 | 384 to 403 |
+| 3d626c98, with `--burst` again | all | 232, 290, 498 | 102 to 104 | 380 to 395 |
+| 54d31b4e, with `--burst` | all | 260, 266, 324 | 102 to 103 | 379 to 398 |
 
 One plain run missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
 In the next four it was 1.07, 1.08, 1.09 and 1.06 times, and the ranges lie apart. That cost is not traced. One burst took e663e257 4 s to recover from, and the other five took none.
