@@ -19,3 +19,5 @@ That wait is in the relay, so no round trip showed it to the store, which had no
 **Cost.** A packet with both kinds of frame has one more chunk header. On a full link a node's own users wait behind its neighbours'. The wire is unchanged.
 
 **What is left.** Nothing passes what is already in flight. A new link's first window is 128 KiB, so at 40 kB/s a proof in its first seconds waited 2.5 s. The unit test first sent its proof then, and now does so after 5 s.
+
+**Not wholly mended.** `short_queue_fails_ratio_check` showed in all of seven runs before. It then passed three, and showed at one store of seven in the fourth, on a busy host.
