@@ -6,7 +6,6 @@ The client keeps each line until a REDACT names it.
 
 import re
 import sys
-import time
 
 from founded import network
 from harness import need, within
@@ -35,7 +34,8 @@ with network() as net:
         bob.do("edit", room=room, message=message, text="\n".join([f"swordfish {turn}"] * 10))
         hear(f"swordfish {turn}")
     bob.do("delete", room=room, message=message)
-    time.sleep(6)
+    # It reads meanwhile. With a full socket the node holds the last lines back, and may answer a PING before them.
+    within(6, lambda: lines.extend(irc.ask("LIST")))
     hear(" REDACT ")
     print(*(it for it in lines if " PRIVMSG " in it or " REDACT " in it or " BATCH " in it), sep="\n")
     redacted = {word.lstrip(":") for it in lines if " REDACT " in it for word in it.split()}
