@@ -10,7 +10,6 @@ import datetime
 import glob
 import json
 import os
-import socket
 import subprocess
 import sys
 import time
@@ -21,20 +20,16 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives import serialization as pem
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from founded import free_port
 from operator_rooms import need, verdict
 from ops import network, within
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")
 need(FAKETIME, "libfaketime is not installed")
 
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as it:
-        return f"127.0.0.1:{it.getsockname()[1]}"
-
-
 with network() as net, ExitStack() as running:
-    node, (authority, management, dns, dns_management) = net.join("a", "founder"), [free_address() for _ in range(4)]
+    node = net.join("a", "founder")
+    authority, management, dns, dns_management = (f"127.0.0.1:{free_port()}" for _ in range(4))
     key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=localhost")
     now, year = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=365)
     own = x509.CertificateBuilder(name, name, key.public_key(), 1, now - year, now + year)

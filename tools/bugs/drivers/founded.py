@@ -12,10 +12,12 @@ from pathlib import Path
 
 from harness import Node, ledgerpost, need, within
 
+PORTS = iter(random.sample(range(10_000, 32_000), 22_000))
+
 
 def free_port():
-    while True:
-        port = random.randrange(10_000, 32_000)
+    """Never the same twice: a port looks free until its node has started, and whenever that is stopped."""
+    for port in PORTS:
         try:
             for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                 with socket.socket(socket.AF_INET, kind) as probe:
@@ -23,6 +25,7 @@ def free_port():
             return port
         except OSError:
             continue
+    sys.exit("set-up: no port is free")
 
 
 def run(*args):
