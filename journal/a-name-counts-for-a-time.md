@@ -13,4 +13,13 @@
 **Cost.** The table `aliases` in `accounts.db`, which 0.3.0 ignores. It stays behind at a move, as the nick does. A count takes one query for each range.
 
 **A failed attempt.** A former name got a range too, up to the change, and `rename_drops_due_mention` passed. But the check of rolling upgrades demands that an account keep its mentions at a move, and the ranges stayed behind.
-Taking an export's name for a former one fails the check of 0.3.0's files, and a later export has no such name. So that part is undone, and the case is open. Former names and their times must be part of the account, in its backup and its export.
+Taking an export's name for a former one fails the check of 0.3.0's files, and a later export has no such name. So that part was undone.
+
+## Former names are part of the account
+
+**Fix.** `rename` adds the old name, and the position at which it ends, to the account's entry for its name. So they are in its backup and its export. Positions are close to times, and mean the same on any node.
+Former names add up whatever the entries' versions, since 0.3.0 renews an entry without them. An export has the nick as one more.
+
+**Tests.** `rename_drops_due_mention`, which failed before, and `former_names_and_a_nick_keep_their_mentions…`.
+
+**Cost.** A field at the end of that entry, which 0.3.0 skips. It holds the last eight names. A change of name through 0.3.0 leaves none.

@@ -19,4 +19,6 @@ An answer that was lost on its way still spent the use (`lost_sign_up_burns_link
 **Test.** `lost_sign_up_is_retried`.
 
 **What is left.** Without the header, a retry has the same bytes as the request of anybody else who has the link and knows the name. To answer it would give them the account, or end a token that its owner may have got.
-The command line sends none.
+So `lost_sign_up_burns_link` stays open.
+
+The command line sent no header and made one try. It now numbers its tries, and repeats one that is in doubt for a minute (`a_sign_up_whose_answer_is_lost_still_gives_its_token`).

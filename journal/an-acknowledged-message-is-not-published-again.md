@@ -10,6 +10,6 @@ It also outlived the list by which a removal had let it stay, so a newcomer lack
 **Cost.** About 40 B of memory for each.
 
 That left a repeat after a restart, after a failed first try, or in the last tenth of the retention. So the gateway follows each repeat of an edited message with its edit, before it answers.
-Clients hear of that edit again. Others' reactions can still expire before a repeat.
+Clients hear of that edit again. [Others' reactions follow later](a-reaction-outlasts-a-repeat.md).
 
 **Tests.** The last two of `moderation.rs`, and the script with `--restart`. That replaces a test of the driver alone, which has no timeline to find the edit in.

@@ -20,4 +20,20 @@
 
 **Cost.** A new kind of record, which 3d626c98 skips. An `undo` lists the messages of all who have waived.
 
-**What is left.** An `undo` that crosses the leave (`one_whose_leave_crosses…`), or a call through 3d626c98, still invites her.
+## An undo that crosses the leave
+
+**Cause.** Neither had seen the other, so she held a waived grant. An `undo` through 3d626c98 has the same effect.
+
+**Fix.** A moderator's node that finds somebody with only waived grants, whose last presence is a leave, adds the same removal unasked. A second round in each call would have cost every leave and `undo` a read, and would miss a crash between the rounds.
+
+**Found beside it,** by reading: a waiver that came while an `undo` was listing messages got its author a removal that named none of hers, and so voided them. A job now lists again if its scopes have grown.
+
+**Tests.** The two `one_whose_leave_crosses…`. The first was an expected failure.
+
+**Cost.** She has the room's key until that removal, a few round trips later. Several moderators may each publish one.
+
+## A leave through 3d626c98 cannot be heeded
+
+That release writes the leave of one who is out only to her sealed backup, and forgets the room. One who stays on its list publishes nothing either while she is out.
+So all that the room's members can read is the same for both, and an `undo` must treat them alike. To keep both out would leave a rogue's victims removed, and to invite both gives both the keys.
+`undo_brings_back_old_nodes_leaver` stays open, and ends when her node is upgraded before she leaves.

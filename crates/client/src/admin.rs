@@ -247,19 +247,18 @@ impl Endpoint {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Bytes, Error> {
-        self.call_or(method, path, body, |lost| lost).await
+        self.call_or(Request::builder().method(method), path, body, |lost| lost).await
     }
 
     /// `lost` rewords a failure that came after the request may have left, and is not the node's answer.
     pub(crate) async fn call_or(
         &self,
-        method: Method,
+        request: hyper::http::request::Builder,
         path: &str,
         body: Vec<u8>,
         lost: impl FnOnce(Error) -> Error,
     ) -> Result<Bytes, Error> {
-        let request = Request::builder()
-            .method(method)
+        let request = request
             .uri([&self.prefix, path].concat())
             .header(HOST, &self.authority)
             .header(AUTHORIZATION, &self.authorization)

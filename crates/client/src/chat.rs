@@ -1,12 +1,14 @@
 //! Accounts and rooms.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use hyper::Method;
+use hyper::http::request::Builder;
+use hyper::{Method, Request};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -35,7 +37,7 @@ const HARMLESS: &[&str] = &[
     "export",
     "recover",
 ];
-/// How long a file's calls are retried while none of them succeeds.
+/// How long a sign-up, or a file's calls, are retried while none of them succeeds.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 impl Endpoint {
@@ -43,11 +45,41 @@ impl Endpoint {
     /// After an error a write has had no effect, unless [`Error::may_have_stored`].
     pub async fn chat<T: DeserializeOwned>(&self, call: &impl Serialize) -> Result<T, Error> {
         let call = serde_json::to_value(call).map_err(Error::protocol)?;
+        self.try_chat(Request::builder(), &call).await
+    }
+
+    /// Returns the new `user` and their `token`. A try that may have spent the link is retried.
+    pub async fn sign_up(&self, code: &str, name: &str) -> Result<Value, Error> {
+        let call = &json!({ "type": "sign_up", "code": code, "name": name });
+        // It gets all tries the same token, so it is a secret. This hasher has its key from the system.
+        let id = RandomState::new().hash_one(code);
+        let (start, mut backoff, mut number) = (Instant::now(), Backoff::default(), 0);
+        loop {
+            number += 1;
+            let head = Request::builder().header("ledgerpost-try", format!("{id:016x}/{number}"));
+            match self.try_chat(head, call).await {
+                Err(error) if error.may_have_stored() || (number > 1 && error.is_temporary()) => {
+                    if start.elapsed() >= PATIENCE {
+                        return Err(if error.may_have_stored() {
+                            error
+                        } else {
+                            error.unconfirmed()
+                        });
+                    }
+                    backoff.pause().await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn try_chat<T: DeserializeOwned>(&self, head: Builder, call: &Value) -> Result<T, Error> {
         let name = call["type"].as_str().unwrap_or_default();
         let lost =
             |error: Error| if HARMLESS.contains(&name) { error } else { error.unconfirmed() };
         let path = format!("/v1/chat/{name}");
-        let body = self.call_or(Method::POST, &path, call.to_string().into(), lost).await?;
+        let body =
+            self.call_or(head.method(Method::POST), &path, call.to_string().into(), lost).await?;
         serde_json::from_slice(&body).map_err(Error::protocol).map_err(lost)
     }
 

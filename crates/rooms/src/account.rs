@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::{Identity, NetworkId, Stamp};
+use base::{Identity, NetworkId, Stamp, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::address::{from_text, to_text};
 use crate::backup::{MAX_SUBJECTS, Subject, Version};
 use crate::inbox::{Invited, MAX_INVITATIONS};
-use crate::record::{Ids, is_name};
-use crate::{AccountId, Address, Kind, MAX_ROOMS, Network, RecordId, RoomId};
+use crate::record::{Ids, decode, is_name};
+use crate::{AccountId, Address, FormerNames, Kind, MAX_ROOMS, Network, RecordId, RoomId};
 
 const EXPORT: &str = "account1.";
 /// Of rooms, levels or ignored people. Each node keeps to [`MAX_ROOMS`], but those of two can cross.
@@ -75,6 +75,12 @@ pub struct Account {
     /// Only those that its user has chosen.
     #[serde(deserialize_with = "read_if_there")]
     pub(crate) levels: Levels,
+    #[serde(skip)]
+    pub former_names: FormerNames,
+    /// The rooms that it had under release 0.3.0, and that this one has yet to read. There a moderator's role
+    /// brought back one who had been removed, and no record says so.
+    #[serde(skip)]
+    pub(crate) inherited: BTreeSet<RoomId>,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
     pub is_catching_up: bool,
@@ -94,6 +100,16 @@ pub struct Joined {
     pub(crate) after: Ids,
 }
 
+/// What comes last in an account's row and in its export, past all that earlier releases read.
+#[derive(Serialize, Deserialize)]
+struct Annex {
+    former_names: FormerNames,
+    inherited: BTreeSet<RoomId>,
+}
+
+#[derive(Deserialize)]
+struct Row(Account, #[serde(deserialize_with = "read_if_there")] Option<Annex>);
+
 #[derive(Serialize, Deserialize)]
 struct Export {
     network: NetworkId,
@@ -101,12 +117,14 @@ struct Export {
     /// 0.3.0 knows no such subjects, and stops reading before these.
     #[serde(deserialize_with = "read_if_there")]
     level_versions: BTreeMap<Subject, Version>,
+    #[serde(deserialize_with = "read_if_there")]
+    annex: Option<Annex>,
 }
 
 impl Export {
     fn open(mut self) -> (NetworkId, Account) {
         self.account.versions.append(&mut self.level_versions);
-        (self.network, self.account)
+        (self.network, self.account.with(self.annex))
     }
 }
 
@@ -128,9 +146,33 @@ impl Account {
             marks,
             versions,
             levels,
+            former_names: FormerNames::default(),
+            inherited: BTreeSet::new(),
             is_catching_up: false,
             is_out_of_touch: false,
         }
+    }
+
+    pub(crate) fn save(&self) -> Vec<u8> {
+        codec::encode(&(self, self.annex()))
+    }
+
+    pub(crate) fn load(row: &[u8]) -> Option<Self> {
+        decode(row).map(|Row(account, annex)| account.with(annex))
+    }
+
+    fn annex(&self) -> Option<Annex> {
+        Some(Annex { former_names: self.former_names.clone(), inherited: self.inherited.clone() })
+    }
+
+    /// One that an earlier release has written has no annex.
+    fn with(mut self, annex: Option<Annex>) -> Self {
+        self.inherited = self.rooms.keys().copied().collect();
+        if let Some(Annex { former_names, inherited }) = annex {
+            self.former_names.merge(&former_names);
+            self.inherited.retain(|it| inherited.contains(it));
+        }
+        self
     }
 
     pub fn id(&self) -> AccountId {
@@ -168,10 +210,8 @@ impl Account {
         copy.inbox.retain(|_, it| it.is_whole());
         let is_level = |subject: &Subject, _: &mut _| matches!(subject, Subject::Level(_));
         let level_versions = copy.versions.extract_if(.., is_level).collect();
-        to_text(
-            EXPORT,
-            &Export { network: network.charter.network(), account: copy, level_versions },
-        )
+        let (network, annex) = (network.charter.network(), self.annex());
+        to_text(EXPORT, &Export { network, account: copy, level_versions, annex })
     }
 
     /// Whether it is from an export of 0.3.0 or before, all of which any entry of the backup outranks.
@@ -220,8 +260,8 @@ fn is_loaded() -> bool {
     true
 }
 
-/// An account that was saved before accounts had levels ends here.
-fn read_if_there<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+/// What an earlier release has written ends here.
+pub(crate) fn read_if_there<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(Deserialize::deserialize(deserializer).unwrap_or_default())

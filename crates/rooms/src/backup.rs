@@ -10,9 +10,12 @@ use base::{MAX_PAYLOAD, Stamp, Topic, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::account::read_if_there;
 use crate::crypto::{self, Rng, Secret};
 use crate::record::{decode, is_name};
-use crate::{Account, AccountId, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId};
+use crate::{
+    Account, AccountId, FormerNames, Joined, Level, MAX_POSITION, MAX_ROOMS, Network, RoomId,
+};
 
 /// Past this many subjects, the oldest room that was left or person who was unignored is forgotten.
 pub(crate) const MAX_SUBJECTS: usize = 6 * MAX_ROOMS;
@@ -27,7 +30,8 @@ pub(crate) enum Subject {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Fact {
-    Name(String),
+    /// Former names add up, whatever the versions, since release 0.3.0 renews an entry without them.
+    Name(String, #[serde(deserialize_with = "read_if_there")] FormerNames),
     /// `None` if the account has left it.
     Room(RoomId, Option<Box<Joined>>),
     Ignores(AccountId, bool),
@@ -53,7 +57,7 @@ impl Fact {
     /// Whoever has an account's key can write anything to its backup.
     fn is_sound(&self) -> bool {
         match self {
-            Self::Name(name) => is_name(name),
+            Self::Name(name, _) => is_name(name),
             Self::Room(id, Some(joined)) => joined.is_sound(*id),
             _ => true,
         }
@@ -61,7 +65,7 @@ impl Fact {
 
     fn subject(&self) -> Subject {
         match *self {
-            Self::Name(_) => Subject::Name,
+            Self::Name(..) => Subject::Name,
             Self::Room(room, _) => Subject::Room(room),
             Self::Ignores(person, _) => Subject::Person(person),
             Self::Level(room, _) => Subject::Level(room),
@@ -87,15 +91,16 @@ impl Account {
 
     /// Takes in an entry whose latest copy is of that time. Returns whether it is news.
     pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
+        let has_names = matches!(&fact, Fact::Name(_, former) if self.former_names.merge(former));
         let known = self.versions.entry(fact.subject()).or_default();
         if version <= known.number {
             known.copied =
                 if version == known.number { copied } else { Stamp(0) }.max(known.copied);
-            return false;
+            return has_names;
         }
         *known = Version { number: version, copied };
         match fact {
-            Fact::Name(name) => self.name = name,
+            Fact::Name(name, _) => self.name = name,
             Fact::Room(room, Some(joined)) => {
                 let at = joined.at;
                 // All from before a new join counts as read.
@@ -103,7 +108,13 @@ impl Account {
                     self.marks.retain(|id, mark| *id != room || mark.position >= at.0);
                 }
             }
-            Fact::Room(room, None) => _ = (self.rooms.remove(&room), self.marks.remove(&room)),
+            Fact::Room(room, None) => {
+                _ = (
+                    self.rooms.remove(&room),
+                    self.marks.remove(&room),
+                    self.inherited.remove(&room),
+                )
+            }
             Fact::Ignores(person, true) => _ = self.ignored.insert(person),
             Fact::Ignores(person, false) => _ = self.ignored.remove(&person),
             Fact::Level(room, Some(level)) => _ = self.levels.insert(room, level),
@@ -174,7 +185,7 @@ impl Account {
 
     fn fact(&self, subject: Subject) -> Fact {
         match subject {
-            Subject::Name => Fact::Name(self.name.clone()),
+            Subject::Name => Fact::Name(self.name.clone(), self.former_names.clone()),
             Subject::Room(room) => Fact::Room(room, self.rooms.get(&room).cloned().map(Box::new)),
             Subject::Person(person) => Fact::Ignores(person, self.ignored.contains(&person)),
             Subject::Level(room) => Fact::Level(room, self.levels.get(&room).copied()),

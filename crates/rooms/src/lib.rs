@@ -13,7 +13,7 @@
 //! | `room` | one room's records, and what they show |
 //! | [`text`] | the words of a message, whom it mentions, and emoji |
 //! | [`file`](mod@file) | a file's pieces, and where they lie |
-//! | `account`, `inbox` | an account's rooms and invitations, and its export |
+//! | `account`, `inbox`, `former_names` | an account's rooms, invitations and names, and its export |
 //! | `backup` | the copy of those that the network keeps |
 //! | `driver` | tells a node what to publish, read, follow and save |
 
@@ -24,6 +24,7 @@ pub mod crypto;
 mod driver;
 mod error;
 pub mod file;
+mod former_names;
 mod ids;
 mod inbox;
 mod keyring;
@@ -41,6 +42,7 @@ pub use driver::{
     Subject, Ticket,
 };
 pub use error::Error;
+pub use former_names::FormerNames;
 pub use ids::{AccountId, KeyId, RecordId, RoomId};
 pub use inbox::Invited;
 pub use network::Network;

@@ -1,4 +1,4 @@
-"""A message that its sender repeats after a restart is kept for a retention from then, and others' reactions to it are not.
+"""A message that its sender repeats after a restart is kept for a retention from then, and so are others' reactions to it.
 
 The retention is 30 s. --control: there is no repeat.
 """
@@ -22,6 +22,7 @@ with cluster("--nodes 6 --stores 3 --set store.retention=30s") as net:
     time.sleep(max(0, began + 25 - time.monotonic()))
     if not CONTROL:
         send()
+        need(time.monotonic() < began + 29, "set-up: the repeat came as the reaction expired")
     time.sleep(20)
     cy.do("join", link=link)
     bare = [it for it in cy.history(room) if not it.get("reactions")]

@@ -59,9 +59,10 @@ pub async fn run(Args { action, format, target }: Args) -> Result<()> {
         io::stdin().read_to_end(&mut bytes)?;
         *account = durable::decode_text(&bytes).context("cannot read the export")?;
     }
-    let endpoint =
-        if matches!(call, Call::SignUp { .. }) { target.guest()? } else { target.endpoint()? };
-    let answer: serde_json::Value = endpoint.chat(&call).await?;
+    let answer = match &call {
+        Call::SignUp { code, name } => target.guest()?.sign_up(code, name).await?,
+        _ => target.endpoint()?.chat(&call).await?,
+    };
     if format.json {
         return print::json(&answer);
     }

@@ -2,7 +2,8 @@
 
 use std::process::Stdio;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::receiver::{LOOPBACK, Receiver};
@@ -23,6 +24,33 @@ async fn run(person: &Person, words: &[&str]) -> String {
     let output = command(person, words).output().await.unwrap();
     assert!(output.status.success(), "{words:?}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+#[tokio::test]
+async fn a_sign_up_whose_answer_is_lost_still_gives_its_token() {
+    let (cluster, _dir) = network(&[]).await;
+    let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
+    let code = run(&admin, &["sign-up-link"]).await;
+    let (line, mut guest) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.clone());
+    guest.node.api = format!("http://{}", line.local_addr().unwrap());
+    let api = admin.node.api.trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        for number in 0.. {
+            let (mut near, _) = line.accept().await.unwrap();
+            let mut far = TcpStream::connect(&api).await.unwrap();
+            if number > 0 {
+                _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+                continue;
+            }
+            let (mut answer, mut request) = far.split();
+            tokio::select! {
+                _ = tokio::io::copy(&mut near, &mut request) => {}
+                _ = answer.read_u8() => {}
+            }
+        }
+    });
+    let token = run(&guest, &["sign-up", &code, "Grace"]).await;
+    assert_eq!(Person { token, ..admin }.me().await["name"], "Grace");
 }
 
 #[tokio::test]

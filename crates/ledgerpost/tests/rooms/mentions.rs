@@ -27,6 +27,35 @@ async fn a_nick_keeps_its_mentions_across_a_new_name_and_a_restart() {
 }
 
 #[tokio::test]
+async fn former_names_and_a_nick_keep_their_mentions_at_a_move_by_an_old_export_or_a_new_one() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let old = bob.call("export", json!({})).await;
+    let texts = ["@Robert then", "@bob", "@Robert now"];
+    bob.call("rename", json!({ "name": "Robert" })).await;
+    ada.say(&room, texts[0]).await;
+    bob.sees(&room, &texts[..1]).await;
+    bob.call("rename", json!({ "name": "Bert" })).await;
+    ada.say(&room, texts[1]).await;
+    bob.sees(&room, &texts[..2]).await;
+    ada.say(&room, texts[2]).await;
+    let cy = Person::new(&ada.node, "cy").await;
+    cy.call("import", old).await;
+    let mentions = async |it: &Person| {
+        let found = it.call("search", json!({ "mentions": true })).await;
+        each(&found["messages"], "text")
+    };
+    cy.sees(&room, &texts).await;
+    eventually([texts[0]], async || mentions(&cy).await).await;
+    cy.call("import", bob.call("export", json!({})).await).await;
+    bob.sees(&room, &texts).await;
+    for it in [&bob, &cy] {
+        assert_eq!(mentions(it).await, [texts[1], texts[0]]);
+        assert_eq!(it.me().await["rooms"][0]["mentions"], 2);
+    }
+}
+
+#[tokio::test]
 async fn the_nick_of_an_account_that_has_moved_counts_only_in_later_messages() {
     let (cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;

@@ -12,10 +12,10 @@ use super::plan::Outcome;
 use super::space::Space;
 use super::{Done, Driver, Slot};
 use crate::backup::Fact;
-use crate::record::{Invitation, Signed, is_name};
+use crate::record::{Invitation, Role, Signed, is_name};
 use crate::{
-    Account, AccountId, Address, Error, Invited, Kind, Level, MAX_ROOMS, Mark, Network, RecordId,
-    Room, RoomId,
+    Account, AccountId, Address, Error, Invited, Joined, Kind, Level, MAX_ROOMS, Mark, Network,
+    RecordId, Room, RoomId,
 };
 
 impl Account {
@@ -29,7 +29,8 @@ impl Account {
     /// `None` if the room is not on its list.
     pub(super) fn standing(&self, room: &Room) -> Option<Standing> {
         let (joined, person) = (self.rooms.get(&room.id)?, room.roster.person(self.id()));
-        let is_back = person.expulsions().is_subset(&joined.after);
+        let is_back = person.expulsions().is_subset(&joined.after)
+            || (self.inherited.contains(&room.id) && person.role() >= Some(Role::Moderator));
         let out = if person.is_banned() { Standing::Banned } else { Standing::Removed };
         Some(room.role(self.id()).filter(|_| is_back).map_or(out, Standing::In))
     }
@@ -112,10 +113,44 @@ impl<E: Clone> Driver<E> {
         self.announce_change(id);
     }
 
-    pub fn rename(&mut self, id: AccountId, name: String) -> Result<(), Error<E>> {
-        self.account(id).ok_or(Error::NoAccount)?;
-        self.change(id, Fact::Name(Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?));
+    /// Its present name goes on counting below the position `until`.
+    pub fn rename(&mut self, id: AccountId, name: String, until: u64) -> Result<(), Error<E>> {
+        let account = self.account(id).ok_or(Error::NoAccount)?;
+        let name = Some(name).filter(|it| is_name(it)).ok_or(Error::Name)?;
+        let mut former = account.former_names.clone();
+        if name != account.name && (account.is_catching_up || !account.rooms.is_empty()) {
+            former.add(&account.name, 0..until);
+        }
+        self.change(id, Fact::Name(name, former));
         Ok(())
+    }
+
+    /// Once an [inherited](Account::inherited) room is read, one whom only their role has brought back names
+    /// their removals, as a join would.
+    pub(super) fn settle_inherited(&mut self) {
+        let is_read = |account: &Account, room| !account.is_catching_up && self.has_read(room);
+        let due = self.accounts.iter().flat_map(|(id, account)| {
+            account.inherited.iter().filter(|it| is_read(account, **it)).map(|room| (*id, *room))
+        });
+        for (id, room) in Vec::from_iter(due) {
+            let (account, room) =
+                (self.accounts.get_mut(&id).expect("it is due"), &self.spaces[&room].room);
+            let was_in = account.is_in(room);
+            account.inherited.remove(&room.id);
+            self.marked.insert(id);
+            if account.is_in(room) {
+                continue;
+            }
+            if was_in {
+                let after = room.roster.person(id).expulsions();
+                let joined = Joined { after, ..account.rooms[&room.id].clone() };
+                self.change(id, Fact::Room(room.id, Some(joined.into())));
+                self.announce(id);
+            } else {
+                // A role that comes later must find this saved.
+                self.save_account(id);
+            }
+        }
     }
 
     /// Nobody else learns of it.
@@ -332,6 +367,6 @@ impl<E: Clone> Driver<E> {
     }
 
     pub(super) fn save_account(&mut self, id: AccountId) {
-        self.cx.save(Slot::Account(id), self.accounts.get(&id).map(base::codec::encode));
+        self.cx.save(Slot::Account(id), self.accounts.get(&id).map(Account::save));
     }
 }

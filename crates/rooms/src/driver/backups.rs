@@ -80,7 +80,7 @@ impl<E: Clone> Driver<E> {
             }
             has_news = true;
             match fact {
-                Fact::Name(_) => self.announce(id),
+                Fact::Name(..) => self.announce(id),
                 Fact::Room(_, Some(joined)) => self.seat_in(joined.address, id),
                 Fact::Room(room, None) => {
                     self.spaces

@@ -38,6 +38,8 @@ pub(super) enum Task {
     Direct(AccountId),
     Act(Action),
     Upkeep,
+    /// Removes the [strays](Room::strays).
+    Dismiss,
     /// Sees to it that these records are stored, and then gives this answer.
     Confirm(Ids, Done),
     /// Answers a published message, once the log shows whether it stands.
@@ -53,6 +55,8 @@ pub(super) struct Job<E> {
     since: u64,
     first_round: Option<FirstRound>,
     deadline: Instant,
+    /// Those of its last listing.
+    scopes: BTreeSet<Scope>,
     stage: Stage<E>,
 }
 
@@ -165,9 +169,9 @@ impl<E> Job<E> {
         let is_undo = matches!(self.task, Task::Act(Action::Remove { undo: true, .. }));
         let may_act = room.roster.person(self.account).role() >= Some(Role::Moderator);
         let leavers = (is_undo && may_act).then(|| room.leavers()).into_iter().flatten();
-        self.scope(room, account, may_act)
-            .into_iter()
-            .chain(leavers.map(|(who, _)| Scope::Author(who)))
+        let strays = matches!(self.task, Task::Dismiss).then(|| room.strays(self.account));
+        let others = leavers.map(|(who, _)| who).chain(strays.into_iter().flatten());
+        self.scope(room, account, may_act).into_iter().chain(others.map(Scope::Author))
     }
 
     /// Those of its target.
@@ -208,8 +212,18 @@ impl<E: Clone> Space<E> {
             return Err(Error::Busy);
         }
         let (number, deadline) = (cx.number(), cx.now.instant + PATIENCE);
-        let (since, first_round, stage) = (number, None, Stage::Waiting);
-        self.jobs.push(Job { call, account, task, number, since, first_round, deadline, stage });
+        let (since, first_round, scopes, stage) = (number, None, BTreeSet::new(), Stage::Waiting);
+        self.jobs.push(Job {
+            call,
+            account,
+            task,
+            number,
+            since,
+            first_round,
+            deadline,
+            scopes,
+            stage,
+        });
         Ok(())
     }
 
@@ -331,6 +345,12 @@ impl<E: Clone> Space<E> {
     ) -> Result<(), Error<E>> {
         let log = Source::Log(self.room.id);
         loop {
+            // The log has grown meanwhile, and a removal would void the messages that were not listed.
+            if matches!(job.stage, Stage::Listed(_))
+                && job.scopes(&self.room, account).any(|it| !job.scopes.contains(&it))
+            {
+                job.stage = Stage::Waiting;
+            }
             job.stage = match &mut job.stage {
                 Stage::Waiting => {
                     let is_in_doubt = job.is_half_joined() && self.room.is_in_doubt(job.account);
@@ -345,15 +365,15 @@ impl<E: Clone> Space<E> {
                         return Ok(());
                     }
                     let (ticket, room) = (cx.ticket(log), self.room.id);
-                    let scopes = Vec::from_iter(job.scopes(&self.room, account));
-                    cx.outputs.extend(scopes.iter().map(|it| Output::List(ticket, room, *it)));
-                    if scopes.is_empty() {
+                    job.scopes = job.scopes(&self.room, account).collect();
+                    cx.outputs.extend(job.scopes.iter().map(|it| Output::List(ticket, room, *it)));
+                    if job.scopes.is_empty() {
                         Stage::Listed(Listed::new())
                     } else {
                         if job.is_waiting_send() {
                             self.room.list_own(account);
                         }
-                        Stage::Listing(ticket, scopes.len(), Listed::new())
+                        Stage::Listing(ticket, job.scopes.len(), Listed::new())
                     }
                 }
                 Stage::Listed(listed) => {
@@ -470,7 +490,8 @@ impl<E: Clone> Space<E> {
         {
             // These would miss messages, or void them.
             if let Some(flooder) = self.room.keyring.flooder.filter(|_| is_read)
-                && let Task::Act(
+                && let Task::Dismiss
+                | Task::Act(
                     Action::CatchUp | Action::Refresh | Action::Remove { .. } | Action::SetRole(..),
                 ) = job.task
             {

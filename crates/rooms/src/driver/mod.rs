@@ -63,7 +63,7 @@ pub struct Driver<E> {
     /// The feeds whose cursors have moved since then.
     moved: BTreeSet<Source>,
     next_tick: Instant,
-    /// The accounts that have not been saved since their read marks moved, and when they will be.
+    /// The accounts with changes that can wait to be saved, such as read marks, and when they will be.
     marked: BTreeSet<AccountId>,
     next_save: Instant,
 }
@@ -219,8 +219,7 @@ impl<E: Clone> Driver<E> {
             }
             Slot::Room(id, part) => self.spaces.get_mut(&id)?.room.load(part, &value)?,
             Slot::Account(id) => {
-                let mut account =
-                    crate::record::decode(&value).filter(|it: &Account| it.id() == id)?;
+                let mut account = Account::load(&value).filter(|it| it.id() == id)?;
                 account.drop_unsound_times();
                 self.seat(account)
             }
@@ -504,6 +503,7 @@ impl<E: Clone> Driver<E> {
             for (id, account) in &mut self.accounts {
                 self.backups.entry(*id).and_modify(|it| it.drive(&mut self.cx, account));
             }
+            self.settle_inherited();
             self.touched.extend(self.spaces.keys());
         }
         if now.instant >= self.next_save {

@@ -109,6 +109,11 @@ impl<'a, E> Draft<'a, E> {
                 self.upkeep(true);
                 Outcome::Done(Done::Ok)
             }
+            Task::Dismiss => {
+                self.check_heard(self.room.is_open())?;
+                self.dismiss_strays(listed);
+                Outcome::Done(Done::Ok)
+            }
             Task::Act(action) => return self.act(action, listed),
         }))
     }

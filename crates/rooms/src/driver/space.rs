@@ -219,6 +219,12 @@ impl<E: Clone> Space<E> {
         let settled = self.room.settle(&cx.network, readers);
         cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
         cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
+        // They have the room's key meanwhile.
+        if settled.has_changed
+            && self.accounts.iter().any(|it| self.room.strays(*it).next().is_some())
+        {
+            self.hasten_upkeep();
+        }
         if settled.must_reread {
             self.log.reset(cx);
         }
@@ -295,6 +301,7 @@ impl<E: Clone> Space<E> {
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
         // A node whose members were all removed may be the only one that has read so.
         let witness = members.get(payer).map(|it| it.id()).or(self.accounts.first().copied());
+        let remover = members.iter().map(|it| it.id()).find(|it| room.strays(*it).next().is_some());
         let needy = members.into_iter().enumerate().filter(|(index, account)| {
             let mut draft = Draft::new(cx, room, account, due);
             draft.upkeep(*index == payer);
@@ -303,6 +310,7 @@ impl<E: Clone> Space<E> {
         for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
             _ = self.enqueue(cx, None, account, Task::Upkeep);
         }
+        remover.into_iter().for_each(|it| _ = self.enqueue(cx, None, it, Task::Dismiss));
         if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
             let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
             _ = self.enqueue(cx, None, account, task);

@@ -46,7 +46,7 @@ impl Message {
 }
 
 /// Some of a room's messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scope {
     All,
     Author(AccountId),

@@ -299,7 +299,7 @@ fn a_retry_is_the_same_message_though_its_author_was_renamed() {
     let room = world.room(Kind::Private, &all);
     let first = world.act(ada, room, keyed("once"));
     for name in ["Lovelace", "Byron", "Ada"] {
-        world.nodes[ada.node].driver.rename(ada.id, name.into()).unwrap();
+        world.nodes[ada.node].driver.rename(ada.id, name.into(), 0).unwrap();
         assert_eq!(world.act(ada, room, keyed("once")), first);
         world.restart(ada.node);
         assert_eq!(world.act(ada, room, keyed("once")), first);
@@ -315,7 +315,7 @@ fn a_renamed_retry_is_the_same_message_as_a_first_try_that_is_stored_after_it() 
     world.nodes[ada.node].stall = 20 * SECOND;
     let first = world.start(ada, Request::In(room, keyed("once")));
     world.run(SECOND);
-    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into()).unwrap();
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), 0).unwrap();
     assert_eq!(world.try_to(ada, room, keyed("once")), world.finish(first));
     world.all_see(&all, room, &["once"]);
 }

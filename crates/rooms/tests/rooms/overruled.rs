@@ -171,7 +171,6 @@ fn an_undo_brings_back_one_who_had_left_after_an_earlier_removal_and_returned() 
 }
 
 #[test]
-#[should_panic(expected = "he is invited again")]
 fn one_whose_leave_crosses_the_undoing_of_his_removal_stays_out() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);
@@ -180,6 +179,65 @@ fn one_whose_leave_crosses_the_undoing_of_his_removal_stays_out() {
     world.at_once(room, [(bob, Action::Leave), (ada, undo(mal))]);
     world.run(60 * SECOND);
     assert_eq!(world.members(ada, room).len(), 1, "he is invited again");
+}
+
+#[test]
+fn one_whose_leave_crosses_an_undo_keeps_his_messages_loses_the_key_and_can_be_invited() {
+    let (mut world, all @ [ada, bob, mal, mo]) = World::of(["Ada", "Bob", "Mal", "Mo"]);
+    let room = world.room(Kind::Private, &all);
+    world.at_once(room, [mal, mo].map(|it| (ada, appoint(it, Role::Moderator))));
+    world.say(bob, room, "his");
+    world.act(mal, room, Action::Remove { who: bob.id, ban: true, purge: true, undo: false });
+    let mut former = Modified::of(&world, bob, room);
+    world.at_once(room, [(bob, Action::Leave), (ada, undo(mal))]);
+    world.all_see(&[ada, mo], room, &["his"]);
+    let secret = world.say(mo, room, "secret");
+    assert!(!former.can_read(&world).contains(&secret));
+    world.act(ada, room, Action::Invite(bob.id));
+    world.run(60 * SECOND);
+    world.accept(bob).unwrap();
+    assert_eq!(world.names(ada, room), ["Ada", "Bob", "Mo"]);
+}
+
+/// Restarts his node with his account as release 0.3.0 would have saved it.
+fn upgrade(world: &mut World, who: Who) {
+    world.restart(who.node);
+    for row in world.nodes[who.node].disk.values_mut() {
+        if let Ok((account, _)) = base::codec::decode_prefix::<Account>(row)
+            && account.id() == who.id
+        {
+            *row = base::codec::encode(&account);
+        }
+    }
+    world.restart(who.node);
+}
+
+#[test]
+fn one_whom_a_role_brought_back_before_an_upgrade_stays_in_and_no_later_role_does_that() {
+    for loses_rooms in [false, true] {
+        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+        let room = world.room(Kind::Private, &all);
+        for action in [bob, cy].into_iter().flat_map(|it| [remove(it), Action::Invite(it.id)]) {
+            world.act(ada, room, action);
+        }
+        world.act(ada, room, appoint(bob, Role::Owner));
+        world.run(SECOND);
+        for who in [bob, cy] {
+            world.nodes[who.node].is_cut_off = true;
+            upgrade(&mut world, who);
+            if loses_rooms {
+                world.lose_rooms(who.node);
+            }
+            world.nodes[who.node].is_cut_off = false;
+        }
+        world.run(20 * SECOND);
+        world.restart(cy.node);
+        world.act(ada, room, appoint(cy, Role::Owner));
+        world.say(bob, room, "still here");
+        world.all_see(&[ada, bob], room, &["still here"]);
+        assert_eq!(world.names(ada, room), ["Ada", "Bob"]);
+        assert_eq!(world.standing(cy, room), Some(Standing::Removed));
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
-//! What an account is mentioned by. Its nick on this node adds no mention to an earlier message.
+//! What an account is mentioned by. A new name takes no mention from an earlier message, and its nick on
+//! this node adds none to one.
 
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use rooms::AccountId;
 use rooms::text::Mention;
+use rooms::{Account, AccountId};
 
 use super::engine::Engine;
 use super::notifications::ALIASES;
@@ -23,7 +24,34 @@ impl Engine {
     pub fn answers_to(&self, account: AccountId) -> Aliases {
         let mut aliases = self.aliases.get(&account).cloned().unwrap_or_default();
         aliases.extend(always(self.names(account)));
+        for (name, positions) in
+            self.driver.account(account).iter().flat_map(|it| it.former_names.iter())
+        {
+            for mention in Mention::of(account, name) {
+                let known = aliases.entry(mention).or_insert(positions.clone());
+                *known = known.start.min(positions.start)..known.end.max(positions.end);
+            }
+        }
         aliases
+    }
+
+    /// Its nick stays behind, and so is a former name wherever this is imported.
+    pub fn export(&self, account: &Account) -> String {
+        let mut copy = account.clone();
+        for (mention, positions) in self.aliases.get(&account.id()).into_iter().flatten() {
+            if let Mention::Name(nick) = mention
+                && *positions != ALWAYS
+            {
+                copy.former_names.add(nick, positions.start..self.next_position(account));
+            }
+        }
+        copy.export(self.driver.network())
+    }
+
+    /// One that is above all that its rooms have, and all that is dated before now.
+    pub fn next_position(&self, account: &Account) -> u64 {
+        let ends = account.rooms.keys().map(|it| self.timeline.room(*it).end);
+        ends.fold(clock::wall_clock().0, u64::max) + 1
     }
 
     /// Those that count in any message.
@@ -38,8 +66,7 @@ impl Engine {
         let Some(account) = self.driver.account(id).filter(|it| !it.is_catching_up) else {
             return Ok(());
         };
-        let ends = account.rooms.keys().map(|it| self.timeline.room(*it).end);
-        let now = ends.fold(clock::wall_clock().0, u64::max) + 1;
+        let now = self.next_position(account);
         let old = self.aliases.remove(&id).unwrap_or_else(|| always(self.names(id)));
         let new = follow(&old, self.names(id), Mention::name(self.user_name(id)), now);
         if new != old {

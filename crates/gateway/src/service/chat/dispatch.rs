@@ -392,9 +392,7 @@ impl Engine {
             Call::Subscribe(target) => return answer(self.subscribe(asker, target)?),
             Call::Subscriptions {} => return answer(json!(self.subscriptions(asker))),
             Call::Export {} => {
-                return answer(
-                    json!({ "account": self.account(asker).export(self.driver.network()) }),
-                );
+                return answer(json!({ "account": self.export(self.account(asker)) }));
             }
             Call::AddDevice { name, read_only, rooms, expires_in } => {
                 let rooms = rooms.map(|names| self.find_rooms(asker, &names)).transpose()?;
@@ -477,7 +475,9 @@ impl Engine {
             Call::Unban { room, who } => return to(&room, &who, &Action::Unban),
             Call::Purge { room, who } => return to(&room, &who, &Action::Purge),
 
-            Call::Rename { name } => self.driver.rename(me, name)?,
+            Call::Rename { name } => {
+                self.driver.rename(me, name, self.next_position(self.account(asker)))?
+            }
             Call::Decline { invitation: name } => {
                 let invitation = invitation(&name)?;
                 self.driver.decline(me, invitation)?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{Listed, MAX_VOID};
 use crate::driver::draft::Draft;
 use crate::record::{About, Act, Ids, Role, Sanction};
+use crate::roster::{Person, Rank, Roster};
 use crate::{AccountId, Error, Room};
 
 impl<E> Draft<'_, E> {
@@ -40,17 +41,24 @@ impl<E> Draft<'_, E> {
         let own = self.person(self.account.id()).grant().map(|it| it.rank);
         let last = self.records.pop();
         for (who, waived) in room.leavers() {
-            let person = after.person(who);
-            if person.grant().is_some_and(|it| Some(it.rank) < own)
-                && person.held().all(|it| it.id.is_some_and(|id| waived.contains(&id)))
-            {
-                let valid = after.valid.iter().filter_map(|id| room.record(*id));
-                let changes = valid.filter(|it| it.author == who).map(|it| it.id);
-                let changes = Vec::from_iter(changes.chain(self.keys_of(who)));
-                self.sanction(who, Sanction::Remove, changes.into_iter(), messages);
+            if after.person(who).holds_only(waived, own) {
+                self.dismiss(who, &after, messages);
             }
         }
         self.records.extend(last);
+    }
+
+    /// The same for those whom an `undo` has brought back without having seen them leave.
+    pub fn dismiss_strays(&mut self, messages: &Listed) {
+        let room = self.room;
+        room.strays(self.account.id()).for_each(|who| self.dismiss(who, &room.roster, messages));
+    }
+
+    fn dismiss(&mut self, who: AccountId, roster: &Roster, messages: &Listed) {
+        let valid = roster.valid.iter().filter_map(|id| self.room.record(*id));
+        let changes = valid.filter(|it| it.author == who).map(|it| it.id);
+        let changes = Vec::from_iter(changes.chain(self.keys_of(who)));
+        self.sanction(who, Sanction::Remove, changes.into_iter(), messages);
     }
 
     /// Each description repeats the fields that it leaves alone, even those of one that the last record
@@ -92,6 +100,26 @@ impl Room {
         let all = self.roster.waived.iter().map(|(who, grants)| (*who, grants));
         let came_back = |who| self.presences(who).next().is_some_and(|(_, it, _)| it.is_in);
         all.filter(move |(who, _)| self.member(*who).is_none() && !came_back(*who))
+    }
+
+    /// Those whose last word is that they have left, who hold waived grants even so, and whom `by` can remove.
+    pub(crate) fn strays(&self, by: AccountId) -> impl Iterator<Item = AccountId> {
+        let rank = self.roster.person(by).grant().map(|it| it.rank);
+        let rank = rank.filter(|it| it.role >= Role::Moderator);
+        let has_left = |who| self.presences(who).next().is_some_and(|(_, it, _)| !it.is_in);
+        let all = rank.into_iter().flat_map(|_| &self.roster.waived);
+        all.filter(move |(who, waived)| {
+            self.roster.person(**who).holds_only(waived, rank) && has_left(**who)
+        })
+        .map(|(who, _)| *who)
+    }
+}
+
+impl Person {
+    /// Whether they hold some of these grants and no other, all `below` that rank.
+    fn holds_only(&self, grants: &Ids, below: Option<Rank>) -> bool {
+        self.grant().is_some_and(|it| Some(it.rank) < below)
+            && self.held().all(|it| it.id.is_some_and(|id| grants.contains(&id)))
     }
 }
 

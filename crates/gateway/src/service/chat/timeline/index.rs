@@ -128,6 +128,8 @@ impl Timeline {
         let next = self.rows(room).all(sql, [key], |row| number(row, 0))?;
         if next.len() < 2 {
             self.unindexed.remove(&room);
+            // After an upgrade its mentions may be others.
+            self.rooms.entry(room).and_modify(|it| it.revision += 1);
         }
         let Some(&position) = next.first() else { return Ok(true) };
         let sql = "DELETE FROM unindexed WHERE room = ? AND position = ?";

@@ -108,6 +108,15 @@ const SCHEMA: &str = "
     INSERT OR IGNORE INTO unindexed SELECT key, words.rowid FROM rooms CROSS JOIN words
         WHERE 'knows_replies' NOT IN (SELECT name FROM sqlite_schema) AND words MATCH format('%di*', key);
     CREATE TABLE IF NOT EXISTS knows_replies (unused INTEGER);
+    -- Without this one, it has mentions by the rules of 0.3.0, and none of a file that is a reply. Such a
+    -- record ends with a 1 and two ids. The first 104 bytes of any record are no text.
+    INSERT OR IGNORE INTO unindexed SELECT it.room, it.position FROM
+        (SELECT 1 WHERE 'knows_mentions' NOT IN (SELECT name FROM sqlite_schema)) CROSS JOIN posts part
+        CROSS JOIN posts it INDEXED BY by_id ON it.room = part.room AND it.id = ifnull(part.target, part.id)
+        WHERE it.position IS NOT NULL AND it.shown = 1 AND part.emoji IS NULL AND (
+            instr(substr(part.record, 105), CAST('@' AS BLOB)) OR instr(substr(part.record, 105), CAST('|' AS BLOB))
+            OR instr(part.record, CAST('＠' AS BLOB)) OR substr(part.record, -49, 1) = x'01');
+    CREATE TABLE IF NOT EXISTS knows_mentions (unused INTEGER);
 ";
 /// A later time counts as this one, in the year 2184, so that there is always a position above it.
 const LATEST: u64 = rooms::MAX_POSITION / 4 * 3;
@@ -147,6 +156,8 @@ pub struct Timeline {
     pub born: u64,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
+    /// Those that have had another copy of a post, since this was last emptied.
+    pub repeated: BTreeSet<RoomId>,
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
     indexing: index::Progress,
@@ -280,6 +291,7 @@ impl Timeline {
             first: 0,
             born: 0,
             unplaced: BTreeSet::new(),
+            repeated: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             indexing: index::Progress::default(),
             forgotten: BTreeSet::new(),

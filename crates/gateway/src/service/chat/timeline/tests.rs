@@ -530,3 +530,36 @@ fn a_reply_is_found_though_an_earlier_release_has_indexed_it() {
     timeline.walk_replies(&question, u64::MAX, take).unwrap();
     assert_eq!(found, [id]);
 }
+
+#[test]
+fn mentions_that_an_earlier_release_did_not_index_are_counted() {
+    let (mut timeline, dir) = open();
+    let (to, edited) =
+        (say(&mut timeline, "question".into()), post(2, HOUR, Content::Text("a".into())));
+    let asker = timeline.post(ROOM, to).unwrap().unwrap().message.post.author;
+    let file = Box::new(rooms::file::File { name: "a".into(), pieces: Vec::new(), preview: None });
+    let reply = Content::File { file, text: String::new(), answers: Some((to, asker)) };
+    let all = [reply, Content::Text("@ada/@bob".into())].map(|it| post(2, Duration::ZERO, it));
+    for message in all.into_iter().chain([edit(2, edited.post.id, 1, "＠bob"), edited]) {
+        timeline.keep(ROOM, message, true, true).unwrap();
+    }
+    timeline.place(ROOM).unwrap();
+    let old =
+        "REPLACE INTO words (rowid, terms) SELECT position, '1wa' FROM posts WHERE target IS NULL";
+    for sql in [old, "DROP TABLE knows_mentions"] {
+        timeline.database.write(sql, []).unwrap();
+    }
+    timeline.database.commit().unwrap();
+    drop(timeline);
+    let mut timeline = Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap();
+    let (revision, mut count) = (timeline.room(ROOM).revision, 0);
+    while timeline.index_next().unwrap() {}
+    let aliases = rooms::text::Mention::of(asker, "Bob").into_iter().map(|it| (it, ALWAYS));
+    let take = |_, _| {
+        count += 1;
+        true
+    };
+    timeline.search(ROOM, &Query::mentioning(aliases.collect()), 0..u64::MAX, take).unwrap();
+    assert_eq!(count, 3);
+    assert!(timeline.room(ROOM).revision > revision, "a count from before is kept");
+}

@@ -35,6 +35,7 @@ impl Timeline {
         self.forget_digests(id, other.min(*published)..=other.max(*published));
         if let Some(known) = known {
             if other != *published {
+                self.repeated.insert(id);
                 let sql = "INSERT INTO copies VALUES (?, ?, ?3)
                     ON CONFLICT DO UPDATE SET published = max(published, ?3)";
                 self.database.write(sql, (key.0, key.1, integer(other.max(*published).0)))?;
