@@ -1,6 +1,6 @@
 # What a loss on three keepers still breaks
 
-**Found by** a tester, a model, that attacked b2ca42b5 and 523e3b2b. All are open. The causes are from reading, and none was verified.
+**Found by** a tester, a model, that attacked b2ca42b5 and 523e3b2b. The causes are from reading. The holes in pages have [since been mended](only-who-remembers-a-loss-can-end-it.md).
 
 | case | before b2ca42b5 | cause |
 |---|---|---|

@@ -102,6 +102,11 @@ pub(crate) struct Watermark {
 impl Watermark {
     /// For a log from a release that settled nothing.
     pub const ALL: Self = Self { until: Stamp::MAX, exceptions: Vec::new() };
+
+    /// Whether it shows that the log has had a later `arrival`.
+    pub fn is_past(&self, arrival: Stamp) -> bool {
+        self.until > arrival && self.until != Self::ALL.until
+    }
 }
 
 impl Default for Watermark {

@@ -9,7 +9,7 @@ use crate::generation::Generation;
 use crate::losers::Losers;
 use crate::memory::{Disk, Epoch, Memory, Past, Roll, Saved, Stage, forget_oldest_heirs};
 
-/// Only a store that is bereft writes this one, in which the [`Losers`] of each memory come first.
+/// Only a store that knows of [`Losers`] writes this one. Those of each memory come first, and then [`Saved::awaited`].
 const WITH_LOSERS: u8 = 6;
 const FORMAT: u8 = 5;
 /// The same layout, but a store that came from the third has not noted that it may lack heirs.
@@ -93,7 +93,7 @@ impl Saved {
         let losers: Vec<_> = self.memories.iter().map(|it| &it.losers).collect();
         match losers.iter().all(|it| it.is_empty()) {
             true => codec::encode(&(FORMAT, body)),
-            false => codec::encode(&(WITH_LOSERS, losers, body)),
+            false => codec::encode(&(WITH_LOSERS, losers, self.awaited, body)),
         }
     }
 
@@ -136,8 +136,8 @@ impl Saved {
     }
 
     fn decode_with_losers(body: &[u8]) -> Option<Self> {
-        let (losers, rest) = codec::decode_prefix::<Vec<Losers>>(body).ok()?;
-        let mut saved = Self::decode_fourth(rest)?;
+        let ((losers, awaited), rest) = codec::decode_prefix::<(Vec<Losers>, _)>(body).ok()?;
+        let mut saved = Self { awaited, ..Self::decode_fourth(rest)? };
         saved.memories.iter_mut().zip(losers).for_each(|(memory, losers)| memory.losers = losers);
         Some(saved)
     }

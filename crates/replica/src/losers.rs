@@ -53,11 +53,15 @@ impl Losers {
         self.0.iter().filter(|it| it.0 == *id).map(|it| it.1).eq([Cause::Damage])
     }
 
-    /// The damaged log of `id` has been exchanged for another, which may lack as much.
-    pub fn on_other_log(&mut self, id: NodeId) {
-        if self.0.remove(&(id, Cause::Damage)) {
-            self.0.insert((id, Cause::Disk));
-        }
+    /// `id` lacks more than its log has counted, so the end of that damage will prove nothing.
+    pub fn on_uncounted_loss(&mut self, id: NodeId) {
+        self.0.remove(&(id, Cause::Damage));
+        self.0.insert((id, Cause::Disk));
+    }
+
+    /// Whether they name `id` for more than what it fails to read.
+    pub fn has_lost(&self, id: &NodeId) -> bool {
+        [Cause::Disk, Cause::Untold].iter().any(|cause| self.0.contains(&(*id, *cause)))
     }
 
     /// `id` lacks nothing any more, and we have merged from it since.

@@ -6,16 +6,19 @@
 //!
 //! That ends once fewer than three are left. A loser drops out when its files are back or its operator gives
 //! them up, and the others have [merged from it again](Recheck).
+//!
+//! Only one that remembers a loss can say that it is over. A log from a backup, or a store that has handed the
+//! span over, shows none because it has forgotten.
 
 mod recheck;
 
-use base::{NodeId, Stamp};
+use base::{NodeId, Span, Stamp};
 
 pub(crate) use self::recheck::Recheck;
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::losers::{Cause, Losers, Unread};
-use crate::memory::{Disk, Memory};
+use crate::memory::{Disk, Memory, has_served};
 use crate::note::{Integrity, Standing};
 
 /// With more unreadable topics than these in a span, a store counts as a loser in all.
@@ -47,11 +50,20 @@ impl Losers {
         if has_lost_data && !all.has(&cx.me) {
             all.0.insert((cx.me, Cause::Disk));
         }
+        let span = memory.epoch.span;
+        let is_new = !has_served(span, memory.settled, &memory.history);
+        let veterans = || sources.iter().filter(|it| has_served(span, it.1.settled, &it.1.history));
         for (teller, named) in told() {
             let is_loser = named.has(teller);
+            // One liar must not be able to make three losers up, unless nobody else can know.
+            let is_alone = is_new && veterans().all(|it| it.0 == *teller);
+            // We forget a span that we hand over, and with it what we have lost there.
+            let is_seconded = || told().any(|it| it.0 != teller && it.1.has(&cx.me));
+            if is_new && named.has_lost(&cx.me) && (is_alone || is_seconded()) {
+                all.on_uncounted_loss(cx.me);
+            }
             for &(id, cause) in named.0.iter().filter(|it| it.0 != cx.me) {
-                // One liar must not be able to make three losers up.
-                if told().any(|it| it.0 != teller && it.1.0.contains(&(id, cause))) {
+                if is_alone || told().any(|it| it.0 != teller && it.1.0.contains(&(id, cause))) {
                     all.0.insert((id, cause));
                 } else if told().any(|it| it.0 != teller && it.1.has(&id))
                     || (is_loser
@@ -71,7 +83,7 @@ impl Losers {
             if standing.integrity == Integrity::Lossy && was_used {
                 all.remove(&id);
                 all.0.insert((id, standing.losers.as_ref().map_or(Cause::Untold, |_| Cause::Disk)));
-            } else if all.is_restored(&id, standing) {
+            } else if all.is_restored(span, &id, standing) {
                 all.remove(&id);
             }
         }
@@ -82,7 +94,11 @@ impl Losers {
         all
     }
 
-    fn is_restored(&self, id: &NodeId, standing: &Standing) -> bool {
-        standing.integrity == Integrity::Whole && standing.losers.is_some() && self.believes(id)
+    /// A store that is new to `span` calls itself whole before it has heard what it once lost there.
+    fn is_restored(&self, span: Span, id: &NodeId, standing: &Standing) -> bool {
+        standing.integrity == Integrity::Whole
+            && standing.losers.is_some()
+            && has_served(span, standing.settled, &standing.history)
+            && self.believes(id)
     }
 }

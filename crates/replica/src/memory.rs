@@ -68,12 +68,24 @@ impl Past {
 
     /// Whether later groups have been ready in all that it has in common with `span`.
     pub fn is_superseded(&self, span: Span, settled: &[(Span, Generation)]) -> bool {
-        let later = || settled.iter().filter(|it| it.1 > self.generation).map(|it| it.0);
-        // A gap would begin at one of these.
-        let edges = later().map(|it| it.last.wrapping_add(1)).chain([span.first, self.span.first]);
-        let mut common = edges.filter(|at| span.contains(*at) && self.span.contains(*at));
-        common.all(|at| later().any(|it| it.contains(at)))
+        let later = settled.iter().filter(|it| it.1 > self.generation).map(|it| it.0);
+        cover_common_part(later, [span, self.span])
     }
+}
+
+fn cover_common_part(parts: impl Iterator<Item = Span> + Clone, [a, b]: [Span; 2]) -> bool {
+    // A gap would begin at one of these.
+    let edges = parts.clone().map(|it| it.last.wrapping_add(1)).chain([a.first, b.first]);
+    let mut common = edges.filter(|at| a.contains(*at) && b.contains(*at));
+    common.all(|at| parts.clone().any(|it| it.contains(at)))
+}
+
+/// Whether a store has been ready in all of `span`, under today's group or those of its `history`, and has not
+/// forgotten that since.
+pub(crate) fn has_served(span: Span, settled: Generation, history: &[Past]) -> bool {
+    let never = Generation::default();
+    let served = history.iter().filter(|past| past.settled > never).map(|past| past.span);
+    settled > never || cover_common_part(served, [span; 2])
 }
 
 /// How far this store has come in an epoch.
@@ -281,6 +293,9 @@ pub(crate) struct Saved {
     pub can_vouch: bool,
     /// The log's damage when we last caught up.
     pub mended: Damage,
+    /// While the log has other damage, its [`Condition::full_len`]. It is saved with the [`Losers`].
+    #[serde(skip)]
+    pub awaited: Option<u64>,
     pub anchor: Option<Anchor>,
     pub roll: Roll,
     /// The highest of any span, those that were handed over included.

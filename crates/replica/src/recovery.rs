@@ -4,7 +4,7 @@ use base::Stamp;
 use store::Condition;
 
 use crate::context::Context;
-use crate::memory::{Damage, Disk, Fork, Outset, Saved};
+use crate::memory::{Damage, Disk, Fork, Memory, Outset, Saved};
 
 #[derive(Debug)]
 pub(crate) struct Recovery {
@@ -15,6 +15,10 @@ pub(crate) struct Recovery {
     pub fork: Fork,
     /// A query has met damage, which the log's condition may not show yet.
     pub is_damage_fresh: bool,
+    /// The disk has gone back, or our key has run on another.
+    pub is_behind: bool,
+    /// The log has gone back further than the saved state, as when it is emptied or alone restored.
+    is_log_behind: bool,
 }
 
 impl Recovery {
@@ -30,12 +34,17 @@ impl Recovery {
             |saved| saved.roll.outset,
         );
         outset.lossy |= condition.damage > 0 && Damage::of(condition) != mended;
+        let can_vouch = saved.is_some_and(|saved| saved.can_vouch);
+        let is_empty = condition.last_arrival == Stamp(0);
+        let was_longer = saved.is_some_and(|it| it.watermark.is_past(condition.last_arrival));
         Self {
             outset,
-            can_vouch: saved.is_some_and(|saved| saved.can_vouch),
+            can_vouch,
             mended,
             fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
             is_damage_fresh: false,
+            is_behind: is_empty && was_longer,
+            is_log_behind: was_longer || (is_empty && can_vouch),
         }
     }
 
@@ -60,6 +69,25 @@ impl Recovery {
     /// Our key has had a life that this disk knows nothing of.
     pub fn overtaken(&mut self, caught_up: bool) {
         self.fork.open |= caught_up || self.outset.mark > Stamp(0);
+        self.is_behind = true;
+    }
+
+    /// Whether the log may have another count of damage than the one that saved `awaited`. Nothing then shows what
+    /// it lacks, unless it is whole and of exactly the length that it should have had.
+    pub fn is_other_log(&self, condition: &Condition, awaited: u64) -> bool {
+        match self.is_unmended(condition) {
+            true => condition.full_len < awaited,
+            false => condition.full_len != awaited || condition.last_lost > Stamp(0),
+        }
+    }
+
+    /// Makes us a loser in the span of `memory` for good, if files are missing and the log cannot say which.
+    pub fn note_uncounted_loss(&self, cx: &Context, memory: &mut Memory) {
+        let is_behind = self.is_behind || (!cx.caught_up && cx.refutes(self.outset.mark));
+        let lacks_files = (cx.is_unmended || self.is_log_behind) && memory.disk == Disk::Damaged;
+        if is_behind && (lacks_files || memory.losers.has(&cx.me)) {
+            memory.losers.on_uncounted_loss(cx.me);
+        }
     }
 
     /// See [`Context::is_unmended`].
@@ -71,6 +99,7 @@ impl Recovery {
     /// Every span that we keep is ready. While one `awaits_files`, the damage is not made good.
     pub fn complete(&mut self, condition: &Condition, awaits_files: bool) {
         (self.outset.lossy, self.can_vouch, self.fork.open) = (false, true, false);
+        (self.is_behind, self.is_log_behind) = (false, false);
         if !awaits_files {
             self.mended = Damage::of(condition);
         }

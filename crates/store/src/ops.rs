@@ -315,6 +315,9 @@ pub struct Condition {
     /// Those of them that the device has failed to read, and that have not been copied again.
     pub unreadable: u64,
     pub bytes: u64,
+    /// What its segments would hold if none had been cut short or removed.
+    #[serde(skip)]
+    pub full_len: u64,
     pub max_bytes: u64,
     /// The cap leaves so little room that publishes are refused, or soon will be.
     pub full: bool,

@@ -11,7 +11,7 @@ use crate::disk::{Chore, Owing, read_bytes};
 use crate::index::FileIndex;
 use crate::manifest::{History, Saved};
 use crate::row::Row;
-use crate::segment::{Index, Segment};
+use crate::segment::{Facts, Index, Segment};
 use crate::{Config, Disk, FileName, frame};
 
 pub struct Recovered {
@@ -66,14 +66,22 @@ impl Survey {
         segment
     }
 
-    /// Cuts the file at the first hole past what is known to have been synced, and syncs the rest.
+    /// Ends it at the first hole past what is known to have been `synced`. Returns whether there is one.
+    pub fn drop_torn_tail(&mut self, synced: u32) -> bool {
+        let Some(torn) = self.holes.iter().position(|hole| hole.start >= synced) else {
+            return false;
+        };
+        self.len = self.holes[torn].start;
+        self.holes.truncate(torn);
+        self.rows.retain(|row| row.offset() < self.len);
+        true
+    }
+
+    /// Cuts the file there, and syncs the rest.
     fn settle_tail(&mut self, disk: &Owing, promised: u32) -> io::Result<()> {
         let name = FileName::Segment(self.number);
         let synced = promised.max(self.last_batch).min(self.len);
-        if let Some(torn) = self.holes.iter().position(|hole| hole.start >= synced) {
-            self.len = self.holes[torn].start;
-            self.holes.truncate(torn);
-            self.rows.retain(|row| row.offset() < self.len);
+        if self.drop_torn_tail(synced) {
             disk.owe(Chore::Truncate(name, self.len.into()))?;
         }
         // After a failed sync the kernel still serves the bytes, but will never write them.
@@ -112,7 +120,13 @@ pub fn recover(disk: &Owing, config: &Config, now: Stamp) -> io::Result<Recovere
 
         resumes = false;
         let (segment, lost) = match sealed {
-            Some(segment) if u64::from(segment.facts.len) <= len => (segment, 0),
+            Some(segment) if u64::from(segment.facts.len) <= len => {
+                // A manifest from a backup does not know of the holes, and only the scrub can close them.
+                let Facts { holes, stored, .. } = &segment.facts;
+                let is_uncounted = !holes.is_empty() && history.last_lost < stored.last;
+                history.count_damage(is_uncounted.into(), stored.last);
+                (segment, 0)
+            }
             outdated => {
                 let mut survey = Survey::take(disk, number, len)?;
                 if lengths.keys().next_back() == Some(&number) {

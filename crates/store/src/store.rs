@@ -210,6 +210,7 @@ impl Store {
             messages: state.messages(),
             unreadable: state.unreadable.len() as u64,
             bytes,
+            full_len: state.segments.iter().map(|it| u64::from(it.facts.full_len())).sum(),
             max_bytes: self.config.max_bytes,
             full: room < self.config.max_bytes / NEARLY_FULL,
             fault: state.fault,

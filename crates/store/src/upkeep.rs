@@ -131,8 +131,13 @@ impl Store {
 
         let files = self.disk.list()?;
         let file = files.iter().find(|(name, _)| *name == FileName::Segment(number));
-        let len = file.map_or(0, |(_, len)| *len).min(old.facts.full_len().into());
-        let mut new = Survey::take(&*self.disk, number, len)?.into_segment(&self.config);
+        // The end of a file that was short at a start is known only from the manifest, which trails the appends.
+        let full_len = old.facts.full_len();
+        let most = if old.facts.len < full_len { u32::MAX } else { full_len };
+        let len = file.map_or(0, |(_, len)| *len).min(most.into());
+        let mut survey = Survey::take(&*self.disk, number, len)?;
+        survey.drop_torn_tail(full_len);
+        let mut new = survey.into_segment(&self.config);
         new.edition = old.edition + 1;
         new.facts.recall(old.facts.full_extent());
         // The rows alone do not tell, since some that were unreadable may be back.
@@ -142,6 +147,7 @@ impl Store {
         {
             let mut state = self.state.write();
             state.history.count_damage(lost.into(), old.facts.stored.last);
+            state.history.last_arrival = state.history.last_arrival.max(new.facts.arrived.last);
             state.replace(new);
             let is_whole = state.segments.iter().all(|it| it.facts.holes.is_empty());
             if is_whole && lost == 0 && !old.facts.holes.is_empty() {

@@ -197,7 +197,7 @@ impl Disk {
         let [found, own] = versions.map(|it| Position::of(it, log));
         let (marker, intact) = Marker::open(data, found, own);
         self.marker.get_or_init(|| marker);
-        if self.is_doubtful { Intact::Unknown } else { intact }
+        if self.is_doubtful && intact != Intact::Refuted { Intact::Unknown } else { intact }
     }
 
     /// For other threads whose results are to come with the disk's.

@@ -31,7 +31,7 @@ impl Recheck {
     /// Takes the reply that [`Recheck::awaits`].
     pub fn on_standing(&mut self, cx: &Context, memory: &Memory, losses: u64, reply: Reply) {
         if let (Some((id, _)), Reply::Standing(standing)) = (self.asked.take(), reply)
-            && memory.losers.is_restored(&id, &standing)
+            && memory.losers.is_restored(memory.epoch.span, &id, &standing)
         {
             self.pass = Some((id, merge_from(cx, memory, &[id]).with_losses(&id, losses)));
         }

@@ -34,8 +34,10 @@ impl Replica {
         let carried = if let Intact::ByMemory { clock } = intact { clock } else { None };
         let carried = carried.filter(|_| same_life);
         let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
-        recovery.outset.lossy |= intact == Intact::Refuted;
-        let is_other_log = intact == Intact::Refuted || condition.last_arrival == Stamp(0);
+        recovery.is_behind |= intact == Intact::Refuted;
+        recovery.outset.lossy |= recovery.is_behind;
+        let awaited = saved.as_ref().and_then(|it| it.awaited);
+        let is_other_log = awaited.is_some_and(|it| recovery.is_other_log(&condition, it));
         let Saved {
             memories, seen, anchor, roll, generation, seals, heirs, watermark, away, ..
         } = saved.unwrap_or_default();
@@ -55,8 +57,8 @@ impl Replica {
                 memory.disk = memory.disk.min(recovery.disk(false));
             }
             memory.resuming = was_sound && memory.disk != Disk::Sound;
-            if is_other_log && !recovery.is_unmended(&condition) {
-                memory.losers.on_other_log(identity.id());
+            if is_other_log && memory.losers.has(&identity.id()) {
+                memory.losers.on_uncounted_loss(identity.id());
             }
             Share::new(memory, State::Dormant)
         });
@@ -160,6 +162,7 @@ impl Replica {
             seen: fellows.seen.iter().map(|(id, seen)| (*id, *seen)).collect(),
             can_vouch: self.recovery.can_vouch,
             mended: self.recovery.mended,
+            awaited: self.recovery.is_unmended(&self.condition).then_some(self.condition.full_len),
             generation: *generation,
             seals: lives.seals(),
             heirs: heirs.clone(),

@@ -126,6 +126,10 @@ impl Replica {
         if condition.fault.is_some() && self.condition.fault.is_none() {
             self.cx.saves.request();
         }
+        let awaited = |it: &Condition| (it.full_len, it.last_lost);
+        if awaits_files(&self.cx, &self.shares) && awaited(&condition) != awaited(&self.condition) {
+            self.cx.saves.request();
+        }
         self.recovery.is_damage_fresh = false;
         self.heart.restorations += u32::from(condition.last_lost < self.condition.last_lost);
         if std::mem::replace(&mut self.condition, condition).damage < condition.damage {
@@ -149,7 +153,7 @@ impl Replica {
     /// Another process serves with our key, and may acknowledge what we lack.
     pub fn displaced(&mut self, now: Now) {
         if self.cx.clock_in_use {
-            self.cx.now = now;
+            (self.cx.now, self.recovery.is_behind) = (now, true);
             self.doubt();
             self.advance();
         }
@@ -375,8 +379,8 @@ impl Replica {
         cx.bytes = bytes.checked_next_power_of_two().unwrap_or(bytes);
         cx.has_unreadable = self.condition.unreadable > 0;
         cx.is_unmended = self.recovery.is_unmended(&self.condition);
-        if !cx.is_unmended && !cx.caught_up && cx.refutes(self.recovery.outset.mark) {
-            self.shares.iter_mut().for_each(|share| share.memory.losers.on_other_log(cx.me));
+        for share in &mut self.shares {
+            self.recovery.note_uncounted_loss(cx, &mut share.memory);
         }
         cx.check_company();
         cx.clock_in_use = self.clock.is_in_use();
@@ -402,9 +406,7 @@ impl Replica {
             let mut kept = self.shares.iter().filter(|share| share.is_kept()).peekable();
             if kept.peek().is_some() && kept.all(Share::is_ready) {
                 cx.caught_up = true;
-                let mut losers = self.shares.iter().map(|share| &share.memory.losers);
-                let awaits_files = losers.any(|it| it.awaits_files_of(&cx.me));
-                self.recovery.complete(&self.condition, awaits_files);
+                self.recovery.complete(&self.condition, awaits_files(cx, &self.shares));
             }
         }
         self.plans.advance(cx, &self.shares);
@@ -435,4 +437,9 @@ impl Replica {
             self.cx.port.actions.push_back(Action::NoteClock(time));
         }
     }
+}
+
+/// Whether a [loss](crate::losses) lasts only until our log's files are back.
+fn awaits_files(cx: &Context, shares: &[Share]) -> bool {
+    shares.iter().any(|share| share.memory.losers.awaits_files_of(&cx.me))
 }

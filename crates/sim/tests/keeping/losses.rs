@@ -64,8 +64,17 @@ fn no_page_is_whole_over_what_three_have_lost_until_their_operators_give_it_up()
 }
 
 fn put_back(world: &World, (home, old): &(Node, MemoryDisk)) {
-    for (name, len) in segments(old) {
-        let (log, mut bytes) = (&world.disk(*home).log, vec![0; len as usize]);
+    copy_in(world, *home, old, segments(old));
+}
+
+fn copy_in(
+    world: &World,
+    home: Node,
+    old: &MemoryDisk,
+    files: impl Iterator<Item = (FileName, u64)>,
+) {
+    for (name, len) in files {
+        let (log, mut bytes) = (&world.disk(home).log, vec![0; len as usize]);
         old.read(name, 0, &mut bytes).unwrap();
         log.create(name).and_then(|()| log.write(name, 0, &bytes)).unwrap();
     }
@@ -172,4 +181,119 @@ fn files_that_come_back_after_they_were_given_up_get_three_copies() {
     put_back(&world, &logs[0]);
     world.run_for(40 * SECOND);
     assert_eq!(Vec::from_iter(logs.iter().map(|it| world.disk(it.0).messages().len())), [1; 3]);
+}
+
+/// Three stopped stores that hold two messages, and the folder of the first when it held one.
+fn with_older_backup() -> (World, Vec<Node>, sim::Disk) {
+    let mut world = World::running(Settings { stores: 3, relays: 1, ..Settings::default() });
+    let (relay, homes) = (world.relays()[0], keepers(&world));
+    world.publish(relay, &topic(0), b"first").unwrap();
+    world.run_for(15 * SECOND);
+    let backup = world.disk(homes[0]).snapshot();
+    world.publish(relay, &topic(0), b"second").unwrap();
+    world.run_for(15 * SECOND);
+    homes.iter().for_each(|&home| world.stop(home));
+    (world, homes, backup)
+}
+
+fn remove(world: &World, home: Node, is_meant: impl Fn(&FileName) -> bool) {
+    let log = &world.disk(home).log;
+    let names = log.list().unwrap().into_iter().map(|it| it.0);
+    names.filter(is_meant).for_each(|name| log.remove(name).unwrap());
+}
+
+fn start_without(world: &mut World, homes: &[Node], is_meant: fn(&FileName) -> bool) {
+    homes.iter().for_each(|&home| remove(world, home, is_meant));
+    homes.iter().for_each(|&home| world.start(home));
+    world.run_for(30 * SECOND);
+    assert_eq!(page_length(world), None);
+}
+
+#[test]
+fn an_older_backup_that_is_copied_over_the_log_ends_no_loss() {
+    for (end, keeps_indexes) in
+        [World::stop, World::kill].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (mut world, homes, backup) = with_older_backup();
+        start_without(&mut world, &homes, |it| matches!(it, FileName::Segment(_)));
+        assert!(serves(&mut world, homes[0]));
+        world.run_for(5 * SECOND);
+        end(&mut world, homes[0]);
+        remove(&world, homes[0], |it| !keeps_indexes && matches!(it, FileName::Index(_)));
+        copy_in(&world, homes[0], &backup.log, backup.log.list().unwrap().into_iter());
+        world.start(homes[0]);
+        world.run_for(30 * SECOND);
+        assert_eq!(page_length(&mut world), None);
+    }
+}
+
+#[test]
+fn an_old_disk_stays_a_loser_when_its_damage_is_mended() {
+    for restore in [World::restore_folder, World::swap_disk] {
+        let (mut world, homes, backup) = with_older_backup();
+        restore(&mut world, homes[0], backup.snapshot());
+        start_without(&mut world, &homes, |it| matches!(it, FileName::Segment(_)));
+        world.stop(homes[0]);
+        put_back(&world, &(homes[0], backup.log));
+        world.start(homes[0]);
+        world.run_for(30 * SECOND);
+        assert_eq!(page_length(&mut world), None);
+    }
+}
+
+#[test]
+fn three_that_start_without_their_logs_refuse_reads_until_those_are_given_up() {
+    for has_rebooted in [false, true] {
+        let (mut world, homes, _) = with_older_backup();
+        for &home in homes.iter().filter(|_| has_rebooted) {
+            let disk = world.disk(home).snapshot();
+            world.swap_disk(home, disk);
+        }
+        start_without(&mut world, &homes, |_| true);
+        assert!(world.give_up(homes[0], homes[0]));
+        world.settle(30 * SECOND).unwrap();
+        assert_eq!(page_length(&mut world), Some(0));
+    }
+}
+
+#[test]
+fn three_whose_logs_alone_go_back_refuse_reads() {
+    let mut world = World::running(Settings { stores: 3, relays: 1, ..Settings::default() });
+    let (relay, homes) = (world.relays()[0], keepers(&world));
+    assert!(serves(&mut world, relay));
+    let backups = Vec::from_iter(homes.iter().map(|&it| world.disk(it).log.snapshot()));
+    world.run_for(SECOND);
+    assert!(serves(&mut world, relay));
+    world.run_for(15 * SECOND);
+    for (&home, log) in homes.iter().zip(backups) {
+        world.stop(home);
+        let mut disk = world.disk(home).snapshot();
+        disk.log = log;
+        world.restore_folder(home, disk);
+    }
+    start_without(&mut world, &homes, |_| false);
+}
+
+#[test]
+fn a_loser_that_keeps_a_span_again_is_a_loser_still() {
+    let (mut world, logs) = after_losses(3, 3);
+    let (relay, mut newcomers) = (world.relays()[0], Vec::new());
+    let refuses = |world: &mut World| (0..24).all(|it| world.history(relay, &topic(it)).is_err());
+    for _ in 0..6 {
+        let store = world.add(Role::Store);
+        world.setup_mut(store).bootstrap = vec![logs[0].0.address()];
+        world.start(store);
+        world.run_for(20 * SECOND);
+        newcomers.push(store);
+    }
+    for &store in &newcomers[1..] {
+        assert!(refuses(&mut world));
+        world.command(store, Command::Leave);
+        world.run_for(30 * SECOND);
+        assert!(world.status(store).store.unwrap().replica.handed_over);
+        world.stop(store);
+    }
+    assert!(refuses(&mut world));
+    logs.iter().for_each(|it| assert!(world.give_up(it.0, it.0)));
+    world.settle(30 * SECOND).unwrap();
 }

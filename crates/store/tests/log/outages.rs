@@ -251,6 +251,38 @@ fn an_older_log_that_is_copied_over_the_current_one_is_damage() {
 }
 
 #[test]
+fn a_loss_outlasts_the_manifest_of_a_backup_until_its_records_are_read_again() {
+    for (cut, left) in [(0, 150), (1, 149)] {
+        let (disk, _) = Flaky::filled();
+        let (backup, name) = (disk.sound.snapshot(), FileName::Segment(4));
+        let bytes = contents(&disk, name);
+        put(&disk, name, &bytes[..500]);
+        (0..2).for_each(|_| _ = disk.open().unwrap().upkeep());
+        for (name, _) in backup.list().unwrap() {
+            put(&disk, name, &contents(&backup, name));
+        }
+        put(&disk, name, &bytes[..bytes.len() - cut]);
+        let store = disk.open().unwrap();
+        assert!(store.condition().last_lost > Stamp(0));
+        assert_eq!((store.upkeep().last_lost > Stamp(0), paged(&store)), (cut > 0, Some(left)));
+    }
+}
+
+#[test]
+fn a_segment_that_is_put_back_brings_what_the_manifest_had_yet_to_note() {
+    let ((disk, _), name) = (Flaky::filled(), FileName::Segment(4));
+    let store = disk.open().unwrap();
+    store.append(&publishes(START + seconds(1), 5)).unwrap();
+    let bytes = contents(&disk, name);
+    disk.remove(name).unwrap();
+    let reopened = disk.open().unwrap();
+    put(&disk, name, &[&bytes[..], b"a torn tail"].concat());
+    let condition = reopened.upkeep();
+    assert_eq!((condition.last_lost, condition.last_arrival), (Stamp(0), store.last_arrival()));
+    assert_eq!([paged(&reopened), paged(&disk.open().unwrap())], [Some(155); 2]);
+}
+
+#[test]
 fn the_records_of_a_bad_sector_stay_listed_and_a_copy_takes_their_place() {
     let (disk, sent) = Flaky::filled();
     let store = disk.open().unwrap();
