@@ -41,6 +41,13 @@ impl Recent {
         self.first(print).is_none_or(|first| is_retry(first, arrived))
     }
 
+    /// The same, or a publish of what went by as a copy. Only a root's times are true arrivals: those
+    /// of other nodes do not say how a message came.
+    pub fn is_news_to_root(&self, (arrived, print): (Stamp, Print)) -> bool {
+        self.is_news((arrived, print))
+            || self.first(print).is_some_and(|first| store::follows_copy(first, arrived))
+    }
+
     /// When its last try first arrived.
     pub fn first(&self, print: Print) -> Option<Stamp> {
         self.arrivals.get(&print).map(|it| it.0)
@@ -77,16 +84,6 @@ impl Recent {
     /// It has gone by again, and counts as having arrived then.
     pub fn renew(&mut self, print: Print, arrived: Stamp) {
         self.arrivals.get_mut(&print).into_iter().for_each(|it| it.0 = it.0.max(arrived));
-    }
-
-    /// The same if that is a publish of what went by as a copy, and then returns true. It is for a root,
-    /// whose times are true arrivals: those of other nodes do not say how a message came.
-    pub fn renew_copy(&mut self, print: Print, arrived: Stamp) -> bool {
-        let is_retry = self.first(print).is_some_and(|first| store::follows_copy(first, arrived));
-        if is_retry {
-            self.renew(print, arrived);
-        }
-        is_retry
     }
 
     /// `keeper` lists it too.

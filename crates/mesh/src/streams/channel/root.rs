@@ -205,8 +205,8 @@ impl Channel {
             _ => return Vec::new(),
         };
         let sent = |print| batch.deliveries.iter().any(|it| Print::of(it.record.key()) == print);
-        let listed = report.after(since);
-        listed.filter(|&it| self.branch.recent.is_news(it) && !sent(it.1)).map(|it| it.1).collect()
+        let news = report.after(since).filter(|&it| self.branch.recent.is_news_to_root(it));
+        news.map(|it| it.1).filter(|&print| !sent(print)).collect()
     }
 
     fn take_report(&mut self, cx: &mut Cx, agenda: &mut Agenda, link: LinkId, mut batch: Batch) {
@@ -217,12 +217,16 @@ impl Channel {
         let others = self.sources.iter().filter(|it| it.started && it.link != link).count();
         root.has_gap |= root.begun && report.from > since && others < GROUP - 1;
         for (arrived, print) in report.after(since) {
-            let is_news = recent.is_news((arrived, print)) || recent.renew_copy(print, arrived);
+            let is_news = recent.is_news_to_root((arrived, print));
             let first = recent.add(print, arrived, Some(report.keeper));
             let mut records = batch.deliveries.iter().map(|delivery| &delivery.record);
             let record =
                 records.find(|it| Print::of(it.key()) == print && it.topic() == self.topic);
             let record = record.filter(|_| is_news).cloned();
+            // One that follows a copy stays news until some witness brings it.
+            if record.is_some() || is_news && !root.begun {
+                recent.renew(print, arrived);
+            }
             parcels.extend(record.map(|record| Parcel {
                 record,
                 new: first.is_none(),

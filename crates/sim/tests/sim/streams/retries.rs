@@ -45,10 +45,10 @@ fn a_shared_stream_passes_a_retry_on_once_whether_it_hears_or_reads_it() {
 
 /// The first relay's publish fails, since all keepers but the `takers` refuse it for its time.
 fn after_a_failed_publish(takers: [usize; 2]) -> (World, Record) {
-    fail_a_publish(World::running(lossy(1, 5, 2)), takers)
+    fail_a_publish(World::running(lossy(1, 5, 2)), &takers)
 }
 
-fn fail_a_publish(mut world: World, takers: [usize; 2]) -> (World, Record) {
+fn fail_a_publish(mut world: World, takers: &[usize]) -> (World, Record) {
     let (writer, keepers) = (world.relays()[0], keepers(&world));
     let others = (0..5).filter(|rank| !takers.contains(rank));
     others.for_each(|rank| world.set_clock(keepers[rank], -3_600_000));
@@ -129,7 +129,7 @@ fn assert_that_a_stream_gets_a_retry_after_repair(takers: [usize; 2], has_listen
         if has_listener {
             world.subscribe(world.relays()[0], &topic(0), None).unwrap();
         }
-        let (mut world, record) = fail_a_publish(world, takers);
+        let (mut world, record) = fail_a_publish(world, &takers);
         world.run_for(*seconds * SECOND);
         let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
         let retry = world.command(world.relays()[0], Command::Publish(record));
@@ -151,6 +151,31 @@ fn a_stream_that_begins_just_before_a_retry_gets_it_though_all_homes_have_just_c
     for (takers, has_listener) in [([2, 3], false), ([3, 4], false), ([3, 4], true)] {
         assert_that_a_stream_gets_a_retry_after_repair(takers, has_listener);
     }
+}
+
+/// With a spare away, the homes report promptly, and without their records.
+#[test]
+fn a_stream_gets_a_retry_after_repair_though_a_witness_reports_it_before_the_root_has_it() {
+    let misses = |&(quick, seconds): &(usize, u32)| {
+        let mut world = World::running(lossy(1, 5, 2));
+        let (keepers, writer, reader) = (keepers(&world), world.relays()[0], world.relays()[1]);
+        world.kill(keepers[4]);
+        world.run_for(15 * SECOND);
+        let (mut world, record) = fail_a_publish(world, &[3]);
+        world.run_for(seconds * SECOND);
+        let stream = world.subscribe(reader, &topic(0), None).unwrap();
+        let slow = || (0..4).filter(|rank| *rank != quick).map(|rank| keepers[rank]);
+        slow().for_each(|keeper| world.hang_disk(keeper, true));
+        let retry = world.command(writer, Command::Publish(record));
+        world.run_for(SECOND);
+        slow().for_each(|keeper| world.hang_disk(keeper, false));
+        assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+        world.run_for(90 * SECOND);
+        world.events(stream).len() != 1
+    };
+    let cases = (0..3).flat_map(|quick| (5..12).map(move |seconds| (quick, seconds)));
+    let missed: Vec<_> = cases.filter(misses).collect();
+    assert!(missed.is_empty(), "the stream misses the retry: {missed:?}");
 }
 
 #[test]
