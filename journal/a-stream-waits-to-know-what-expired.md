@@ -12,7 +12,7 @@
 
 **Tests.** `a_stream_from_an_old_cursor_is_cleared_while_two_keepers_are_down`, which was expected to fail, and `a_stream_that_cannot_tell_whether_anything_has_expired…`.
 
-**Cost.** Such a cursor cannot be resumed until a fourth keeper answers.
+**Cost.** Such a cursor gets nothing until a fourth keeper answers. A resume [now waits too](a-resume-waits-like-a-stream.md).
 
 ## The cursor from just after a burst stays open (K19)
 

@@ -228,6 +228,11 @@ impl Page {
         }
     }
 
+    /// Ends a backlog that cannot be read yet. The rest comes as events.
+    pub(crate) fn held_up(newer: Cursor) -> Self {
+        Self { more: false, complete: false, ..Self::empty(newer) }
+    }
+
     /// Whether a reader lacked nothing already, where this page of newer messages began.
     pub(crate) fn finds_nothing_unread(&self) -> bool {
         self.messages.is_empty() && self.complete && !self.more && !self.expired

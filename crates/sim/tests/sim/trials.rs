@@ -40,7 +40,6 @@ fn no_partial_page_is_refused_in_seed_8001301() {
 }
 
 #[test]
-#[should_panic(expected = "was asked for a stream")]
 fn no_stream_is_refused_in_seed_27010453() {
     assert_clean(27010453);
 }

@@ -540,6 +540,15 @@ impl Follower {
         outcome.map(|()| goes_on)
     }
 
+    /// Its backlog must wait for keepers. A sweep goes on from there, which can pause.
+    pub fn leave_backlog(&mut self, cx: &mut Cx, reason: Refusal) {
+        let cursor = self.cursor().expect("a backlog has a cursor").clone();
+        self.stage = Stage::Waiting { gap: true };
+        self.answer(cx, cursor.clone());
+        self.tell(cx, Some(reason));
+        cx.out.reply(self.call, Reply::Page(Ok(Box::new(Page::held_up(cursor)))));
+    }
+
     /// Leaves a check that holds nothing back, without its answer. Returns whether it did.
     fn drop_check(&mut self) -> bool {
         let (Stage::Sweeping(sweep), Some(tally)) = (&mut self.stage, &mut self.tally) else {

@@ -363,6 +363,11 @@ impl Followers {
                     Err(reason) => self.end(cx, call, reason),
                 }
             }
+            (Some(follower), Err(reason @ Refusal::Unconfirmed)) => {
+                let topic = follower.topic.id();
+                follower.leave_backlog(cx, reason);
+                self.join(topic, call);
+            }
             (Some(_), Err(reason)) => {
                 self.remove(call);
                 cx.out.reply(call, Reply::Page(Err(reason)));

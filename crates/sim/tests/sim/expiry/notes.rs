@@ -1,6 +1,6 @@
 //! Keepers' notes clear a cursor that has lost nothing, and never one that has.
 
-use mesh::{Command, Cursor, Start};
+use mesh::{Command, Cursor, Input, Reply, Start};
 use sim::{Disk, Node, Role, Settings, World};
 use store::{Disk as _, FileName};
 
@@ -249,6 +249,25 @@ fn a_stream_that_cannot_tell_whether_anything_has_expired_is_held_up_until_it_ca
     world.run_for(20 * SECOND);
     assert_eq!(world.notices(stream), [mesh::Notice::Live]);
     assert_eq!(world.events(stream).len(), 1);
+}
+
+#[test]
+fn a_resume_that_cannot_tell_whether_anything_has_expired_is_held_up_too() {
+    let mut world = with_retention(7, 5, RETENTION);
+    let (relay, after) = (world.relays()[0], Readers::outlast_two_messages(&mut world).whole);
+    (0..2).for_each(|store| world.kill(Node(store)));
+    world.publish(relay, &topic(0), b"m").unwrap();
+    let call = world.command(relay, Command::Resume { topic: topic(0), after });
+    let command = Command::More { limit: 9, max_bytes: usize::MAX };
+    world.inject(relay, world.now(), Input::Command { call, command });
+    assert!(matches!(world.wait(call), Reply::Subscribed(Ok(_))), "it is refused");
+    world.run_for(20 * SECOND);
+    assert!(matches!(world.notices(call)[..], [mesh::Notice::Interrupted(_)]));
+    assert!(matches!(world.wait(call), Reply::Page(Ok(page)) if !page.more && !page.complete));
+    (0..2).for_each(|store| world.start(Node(store)));
+    world.run_for(20 * SECOND);
+    assert_eq!(world.notices(call), [mesh::Notice::Live]);
+    assert_eq!(world.events(call).len(), 1);
 }
 
 #[test]
