@@ -120,12 +120,13 @@ impl Plan {
     }
 
     /// Whether we tell this neighbour of each new directory. Stores tell enough of each other, and
-    /// every node hears from its custodians.
+    /// every node hears from its custodians. A new network has too few of either, so all are told.
     pub fn gossips_with(&self, directory: &Directory, peer: &NodeId) -> bool {
         let stores = |id| directory.live_store(id).is_some();
         let sampled =
             (self.id.prefix() ^ peer.prefix()) % (self.keepers.len() as u64 + 1) < TOLD_IN_CELL;
-        self.custodians.contains(peer)
+        directory.len() < COPIES
+            || self.custodians.contains(peer)
             || self.fellows.contains(peer)
             || directory.group(directory.position_of(peer)).keepers.contains(&self.id)
             || stores(&self.id) && stores(peer) && (sampled || !self.keepers.contains(peer))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{MessageId, Topic};
-use membership::Gossip;
+use membership::{Directory, Gossip};
 use mesh::Setup;
 use sim::{Blocks, Disk, Node, Role, Settings, World};
 
@@ -177,6 +177,21 @@ fn a_new_network_does_not_begin_twice() {
         acknowledged.push(world.publish(Node(0), &topic, b"m").unwrap().0);
         assert_heals(&mut world, &topic, &acknowledged);
     }
+}
+
+#[test]
+fn a_new_network_begins_however_many_cells_are_forced() {
+    let stalls = |&(seed, cells): &(u64, u32)| {
+        let mut world = World::new(Settings { cells: Some(cells), ..lossy(seed, 0, 0) });
+        let stores = [(); 3].map(|()| world.add(Role::Store));
+        let Setup { charter, identity, credential, directory, .. } = world.setup_mut(stores[0]);
+        *directory = Directory::found(charter, identity, credential.clone().unwrap());
+        world.start(stores[0]);
+        stores[1..].iter().for_each(|&store| join(&mut world, store, stores[0]));
+        world.settle(20 * SECOND).is_err()
+    };
+    let cases = (0..16).flat_map(|seed| [1, 2, 4, 16].map(|cells| (seed, cells)));
+    assert_eq!(Vec::from_iter(cases.filter(stalls)), []);
 }
 
 #[test]
