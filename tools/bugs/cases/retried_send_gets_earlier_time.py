@@ -1,8 +1,9 @@
 """A room's message is dated long before it was sent, if the node's clock is set back after a try that failed.
 
---control: the clock stays right.
+It goes back by 2 minutes, or with --far by 20. --control: the clock stays right.
 """
 
+import sys
 import time
 from datetime import datetime
 
@@ -19,7 +20,7 @@ with cluster("--nodes 4 --stores 3") as net:
     time.sleep(1)
     began = time.time()
     need(ada.ask("send", room=room, text="retried", key="k")[0] == 503, "set-up: the first try did not fail")
-    clock.set(0 if CONTROL else -120)
+    clock.set(0 if CONTROL else -1200 if "--far" in sys.argv else -120)
     net.control("heal")
     sent = ada.do("send", room=room, text="retried", key="k")
     early = began - datetime.fromisoformat(sent["sent_at"]).timestamp()

@@ -1,13 +1,14 @@
 //! Subscriptions that resume share their reads, and then a stream.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use client::wire;
 use futures_util::SinkExt;
 use serde_json::json;
 
-use crate::fake::{IDENTITY, Node};
+use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::{Events, Socket, eventually, send};
 
 async fn publish(node: &Node, numbers: Range<usize>) {
@@ -161,6 +162,30 @@ async fn resumes_that_wait_their_turn_put_no_commands_in_front_of_a_publish() {
     let core = node.core();
     assert!(core.pages < earlier + 60, "some must be waiting");
     assert_eq!(core.subscriptions(), 0, "the core has streams that it is not reading");
+}
+
+/// The first reads take all their time, and the others begin only then.
+#[tokio::test]
+#[should_panic(expected = "an answer takes over 10 s")]
+async fn each_of_a_crowd_of_resumes_is_answered_within_ten_seconds() {
+    let node = Node::start();
+    let mut requests = Vec::new();
+    for tag in 1..=200 {
+        let (topic, after) = (tag.to_string(), newest(&node, &tag.to_string()).await);
+        requests.push(json!({"type": "subscribe", "tag": tag, "topic": topic, "after": after}));
+    }
+    node.core().last_answered_page = Some(0);
+    let mut socket = Socket::of(&node, TOKEN).await;
+    for request in &requests {
+        socket.send(request).await;
+    }
+    let answers = async {
+        for _ in &requests {
+            while socket.next().await["tag"] == 0 {}
+        }
+    };
+    let limit = Duration::from_secs(10);
+    assert!(tokio::time::timeout(limit, answers).await.is_ok(), "an answer takes over 10 s");
 }
 
 #[tokio::test]

@@ -20,6 +20,25 @@ fn a_withdrawn_invitation_is_not_listed_until_that_is_undone() {
     assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
 }
 
+/// How many of so many invitations stay listed after their author's changes have been undone.
+fn listed_after_an_undo(invited: usize) -> usize {
+    let (mut world, [ada, mal]) = World::of(["Ada", "Mal"]);
+    let (room, node) = (world.room(Kind::Private, &[ada, mal]), world.add_node(true));
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    let guests = Vec::from_iter((0..invited).map(|_| world.add_account(node, "Eve")));
+    guests.iter().for_each(|it| _ = world.act(mal, room, Action::Invite(it.id)));
+    world.act(ada, room, undo(mal));
+    world.run(60 * SECOND);
+    guests.iter().map(|it| world.invitations(*it).len()).sum()
+}
+
+#[test]
+#[should_panic(expected = "void invitations stay listed")]
+fn an_undo_withdraws_any_number_of_invitations() {
+    assert_eq!(listed_after_an_undo(32), 0);
+    assert_eq!(listed_after_an_undo(40), 0, "void invitations stay listed");
+}
+
 #[test]
 fn a_former_members_invitation_is_withdrawn_and_renewed_too() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);

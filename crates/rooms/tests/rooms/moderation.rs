@@ -307,6 +307,24 @@ fn a_retry_is_the_same_message_though_its_author_was_renamed() {
     world.all_see(&all, room, &["once"]);
 }
 
+/// Tries that are not known to be stored are remembered only in memory.
+#[test]
+#[should_panic(expected = "it is there twice")]
+fn a_renamed_retry_is_the_same_message_as_a_late_first_try_from_before_a_restart() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let room = world.room(Kind::Public, &all);
+    world.run(60 * SECOND);
+    world.nodes[ada.node].stall = 20 * SECOND;
+    world.start(ada, Request::In(room, keyed("once")));
+    world.run(SECOND);
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into()).unwrap();
+    world.restart(ada.node);
+    world.act(ada, room, keyed("once"));
+    world.run(30 * SECOND);
+    assert_ne!(world.texts(bob, room), ["once", "once"], "it is there twice");
+    world.all_see(&all, room, &["once"]);
+}
+
 #[test]
 fn a_renamed_retry_is_the_same_message_as_a_first_try_that_is_stored_after_it() {
     let (mut world, all @ [ada, _]) = World::of(["Ada", "Bob"]);

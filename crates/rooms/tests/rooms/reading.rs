@@ -16,6 +16,29 @@ fn a_room_is_not_followed_until_pages_have_brought_what_overran_its_node() {
     assert!(world.nodes[bob.node].driver.is_following(room));
 }
 
+/// The wait has a limit, since one who was removed can go on filling the old topic.
+#[test]
+#[should_panic(expected = "the later message is shown first")]
+fn a_room_that_moves_keeps_its_order_though_its_old_topic_takes_over_a_minute_to_read() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    let topic = Modified::of(&world, ada, room).topics(&world).swap_remove(1);
+    world.run(5 * SECOND);
+    world.nodes[bob.node].lag = 600 * SECOND;
+    (0..50_000).for_each(|_| world.inject(cy.node, &topic, "backlog".into(), SECOND));
+    world.say(ada, room, "first");
+    world.act(ada, room, remove(cy));
+    world.say(ada, room, "second");
+    world.start(bob, Request::In(room, Action::Typing));
+    for _ in 0..300 {
+        world.run(SECOND);
+        let is_held = world.nodes[bob.node].driver.is_catching_up(room);
+        let texts = world.texts(bob, room);
+        assert!(is_held || texts != ["second"], "the later message is shown first");
+    }
+    assert_eq!(world.texts(bob, room), ["first", "second"]);
+}
+
 #[test]
 fn a_room_that_moves_is_catching_up_until_its_old_topic_has_been_read() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
@@ -34,23 +57,34 @@ fn a_room_that_moves_is_catching_up_until_its_old_topic_has_been_read() {
     assert_eq!(world.texts(bob, room), ["first", "second"]);
 }
 
+/// It goes into a topic that the room left `pause` seconds ago, and is due `wait` seconds later.
+fn assert_that_an_import_comes(pause: u32, wait: u32) {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    let topic = Modified::of(&world, ada, room).topics(&world)[1].id();
+    [bob, cy].iter().for_each(|it| world.nodes[it.node].is_cut_off = true);
+    world.nodes[ada.node].lag = RETENTION;
+    world.say(ada, room, "apart");
+    let apart = world.topics.get_mut(&topic).unwrap().pop();
+    world.nodes[bob.node].is_cut_off = false;
+    world.act(ada, room, remove(cy));
+    world.run(pause * SECOND);
+    world.topics.get_mut(&topic).unwrap().extend(apart);
+    world.run(wait * SECOND);
+    assert_eq!(world.texts(bob, room), ["apart"], "it has not come");
+}
+
 #[test]
 fn a_message_that_is_imported_into_an_old_topic_comes_unasked() {
-    for (pause, wait) in [(120, 60), (2400, 900)] {
-        let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
-        let room = world.room(Kind::Private, &all);
-        let topic = Modified::of(&world, ada, room).topics(&world)[1].id();
-        [bob, cy].iter().for_each(|it| world.nodes[it.node].is_cut_off = true);
-        world.nodes[ada.node].lag = RETENTION;
-        world.say(ada, room, "apart");
-        let apart = world.topics.get_mut(&topic).unwrap().pop();
-        world.nodes[bob.node].is_cut_off = false;
-        world.act(ada, room, remove(cy));
-        world.run(pause * SECOND);
-        world.topics.get_mut(&topic).unwrap().extend(apart);
-        world.run(wait * SECOND);
-        assert_eq!(world.texts(bob, room), ["apart"]);
-    }
+    assert_that_an_import_comes(120, 60);
+    assert_that_an_import_comes(2400, 900);
+}
+
+/// Old topics are not followed, but looked at ever more seldom.
+#[test]
+#[should_panic(expected = "it has not come")]
+fn a_message_that_is_imported_into_an_old_topic_comes_within_a_minute() {
+    [2100, 2400].into_iter().for_each(|pause| assert_that_an_import_comes(pause, 60));
 }
 
 #[test]

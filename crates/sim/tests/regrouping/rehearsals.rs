@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, Key, Map, Set};
 use membership::{Allowance, Directory};
-use mesh::{Call, Command, Reply, Start};
+use mesh::{Call, Command, Notice, Reply, Start};
 use rayon::prelude::*;
 use sim::{Blocks, Disk, Node, Role, World};
 
@@ -27,6 +27,7 @@ enum Change {
     Vote,
     Revoke,
     TwoLeave,
+    TwoRevoke,
     TwoDisplace,
 }
 
@@ -78,7 +79,8 @@ impl Run {
         (run.refused, run.slowest) = Default::default();
 
         let world = &mut run.world;
-        let count = if matches!(change, Change::TwoLeave | Change::TwoDisplace) { 2 } else { 1 };
+        let is_pair = matches!(change, Change::TwoLeave | Change::TwoRevoke | Change::TwoDisplace);
+        let count = if is_pair { 2 } else { 1 };
         for (&store, operator) in stores.iter().zip(&mut operators).take(count) {
             let subject = match change {
                 Change::Join => world.add(Role::Store),
@@ -88,8 +90,9 @@ impl Run {
             match change {
                 Change::Leave | Change::TwoLeave => _ = world.command(store, Command::Leave),
                 Change::Vote => world.kill(store),
-                Change::Revoke => {
-                    let revocation = mint.founder(0).revoke(operator.chain()).unwrap();
+                Change::Revoke | Change::TwoRevoke => {
+                    let revoke = |founder| mint.founder(founder).revoke(operator.chain()).ok();
+                    let revocation = (0..).find_map(revoke).unwrap();
                     world.command(world.relays()[0], Command::Revoke(Box::new(revocation)));
                 }
                 Change::Grow => {
@@ -162,7 +165,8 @@ impl Run {
             match self.change {
                 Change::Join | Change::Displace | Change::TwoDisplace => places > 0,
                 Change::Grow => places > 1,
-                Change::Leave | Change::TwoLeave | Change::Vote | Change::Revoke => places == 0,
+                Change::Leave | Change::TwoLeave | Change::Vote => places == 0,
+                Change::Revoke | Change::TwoRevoke => places == 0,
             }
         })
     }
@@ -268,6 +272,37 @@ fn nothing_is_refused_while_a_store_is_revoked() {
     (0..400).for_each(|_| run.step());
     assert_eq!(run.refused, 0, "requests are refused");
     run.assert_whole();
+}
+
+/// Only one of today's keepers may then hold a message, and that one could lie.
+#[test]
+#[should_panic(expected = "requests are refused")]
+fn nothing_is_refused_while_two_stores_are_revoked_together() {
+    let mut run = Run::begin(0, Change::TwoRevoke, MESSAGES);
+    run.until_switched();
+    (0..400).for_each(|_| run.step());
+    assert_eq!(run.refused, 0, "requests are refused");
+}
+
+/// Keepers that copy feed no streams.
+#[test]
+#[should_panic(expected = "streams are refused or interrupted")]
+fn no_stream_is_held_up_while_a_store_is_revoked() {
+    let mut run = Run::begin(0, Change::Revoke, MESSAGES);
+    let relay = run.world.relays()[0];
+    let subscribe = |number| Command::Subscribe { topic: topic(number), after: None };
+    let streams = Vec::from_iter((0..TOPICS).map(|it| run.world.command(relay, subscribe(it))));
+    for step in 0..600 {
+        run.publish(relay, step % TOPICS, b"m");
+        run.world.run_for(STEP);
+    }
+    let mut heard = run.world.replies();
+    heard.retain(|it| streams.contains(&it.call));
+    let has_begun = |it: &&sim::Heard| matches!(it.reply, Reply::Subscribed(Ok(_)));
+    let refused = TOPICS - heard.iter().filter(has_begun).count();
+    assert!(run.has_switched());
+    heard.retain(|it| matches!(it.reply, Reply::Notice(Notice::Interrupted(_))));
+    assert_eq!([refused, heard.len()], [0; 2], "streams are refused or interrupted");
 }
 
 /// Nobody has noticed the death by the switch.

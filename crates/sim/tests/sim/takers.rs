@@ -369,6 +369,21 @@ fn a_taker_gets_under_five_percent_of_a_small_disk_among_large_ones() {
     assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
 }
 
+/// Repair refuses nothing, and only three keepers are left.
+#[test]
+#[should_panic(expected = "repair has copied more than its allowance")]
+fn a_taker_gets_under_five_percent_of_a_small_disk_that_stands_in_for_a_large_one() {
+    let mut world = unstarted(lossy(1, 5, 1), &[60]);
+    (1..5).for_each(|large| world.log_mut(Node(large)).max_bytes = 10 * DISK);
+    let mut world = started(world);
+    let taker = world.relays()[0];
+    flood(&mut world, &[taker], 20, publish);
+    [1, 2].into_iter().for_each(|large| world.kill(Node(large)));
+    world.run_for(120 * SECOND);
+    let used = world.status(Node(0)).store.unwrap().log.bytes;
+    assert!(used < DISK / 20, "repair has copied more than its allowance: {used}");
+}
+
 #[test]
 fn a_taker_whose_store_has_failed_its_audits_gets_under_five_percent_of_any_disk() {
     let (mut world, cheat) = (unstarted(lossy(1, 5, 1), &[0]), Node(0));

@@ -86,20 +86,27 @@ pub fn keepers(world: &World) -> Vec<Node> {
     group.keepers.iter().map(|id| world.node(*id).unwrap()).collect()
 }
 
+/// Has `node` change its answers to readers.
+fn falsify(world: &mut World, node: Node, lie: fn(&mut Finding)) {
+    tap(world, node, move |_, frame| {
+        if let Frame::Done { reading: Some(reading), .. } = frame {
+            let mut finding: Finding = codec::decode(&reading.body).unwrap();
+            lie(&mut finding);
+            reading.body = codec::encode(&finding).into();
+        }
+        true
+    });
+}
+
 #[test]
 fn a_home_that_denies_all_chapters_hides_none_though_the_other_homes_are_down() {
     let mut world = World::new(small_chapters(11));
     let keepers = keepers(&world);
-    tap(&mut world, keepers[0], |_, frame| {
-        if let Frame::Done { reading: Some(reading), .. } = frame {
-            let mut finding: Finding = codec::decode(&reading.body).unwrap();
-            finding.has_chapters = false;
-            if let Found::Page { records, .. } = &mut finding.found {
-                records.retain(|it| !it.topic().is_contents());
-            }
-            reading.body = codec::encode(&finding).into();
+    falsify(&mut world, keepers[0], |finding| {
+        finding.has_chapters = false;
+        if let Found::Page { records, .. } = &mut finding.found {
+            records.retain(|it| !it.topic().is_contents());
         }
-        true
     });
     let mut busy = started(world);
     busy.publish(40, 20, 300);
@@ -110,6 +117,69 @@ fn a_home_that_denies_all_chapters_hides_none_though_the_other_homes_are_down() 
     keepers[1..3].iter().for_each(|&home| busy.world.kill(home));
     assert!(busy.share_at_home() < 0.6);
     assert_eq!(unsure_history(&mut busy.world, newcomer), busy.expected());
+}
+
+/// Whether the cursor of a partial page leads to a message of the first of two chapters, whose pointer a liar hides.
+fn leads_to_a_hidden_chapter(reader_ahead_ms: i64) -> bool {
+    let mut world = World::new(Settings { stores: 30, ..small_chapters(11) });
+    let (keepers, writer, reader) = (keepers(&world), world.relays()[0], world.relays()[1]);
+    falsify(&mut world, keepers[0], |finding| {
+        if let Found::Page { records, keys } = &mut finding.found
+            && !finding.has_chapters
+        {
+            let all = records.iter().map(base::Record::key).chain(keys.iter().copied());
+            let first = all.min();
+            records.retain(|it| Some(it.key()) != first);
+            keys.retain(|it| Some(*it) != first);
+        }
+    });
+    let mut world = started(world).world;
+    (0..2).for_each(|_| _ = world.publish(writer, &topic(0), b"before").unwrap());
+    let now = world.wall(keepers[1], world.now());
+    let terms = |salt| (now, now + 10 * SECOND, now + 15 * SECOND, salt);
+    let id = |salt| topic(0).id().chapter(&codec::encode(&terms(salt)));
+    let salt =
+        (0..).find(|it| id(*it).prefix().wrapping_sub(topic(0).id().prefix()) >> 60 == 8).unwrap();
+    super::readers::point(&mut world, keepers[1], terms(salt));
+    let hidden = world.seal(writer, world.now(), &topic(0), b"hidden");
+    let call = world.command(writer, Command::Publish(hidden.in_chapter(id(salt))));
+    assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+    world.run_for(120 * SECOND);
+    world.publish(writer, &topic(0), b"after").unwrap();
+    let now = world.wall(keepers[1], world.now());
+    super::readers::point(&mut world, keepers[1], (now, now + SECOND, now + 9 * SECOND, 0));
+    world.set_clock(reader, reader_ahead_ms);
+    keepers[1..3].iter().for_each(|&home| world.kill(home));
+    let page = crate::readers::partial_page(&mut world, reader, Start::Latest, 2).unwrap();
+    assert!(!page.complete && page.messages[0].payload == b"before"[..], "it is not hidden");
+    keepers[1..3].iter().for_each(|&home| world.start(home));
+    world.run_for(30 * SECOND);
+    read_on(&mut world, reader, &mut { page.newer }).0.contains(&hidden.id())
+}
+
+/// The node's own clock says how long ago the page began.
+#[test]
+#[should_panic(expected = "the cursor skips it")]
+fn the_cursor_of_a_partial_page_leads_to_a_hidden_chapter_though_its_nodes_clock_is_behind() {
+    assert!(leads_to_a_hidden_chapter(0));
+    assert!(leads_to_a_hidden_chapter(-100_000), "the cursor skips it");
+}
+
+#[test]
+fn a_keeper_that_lists_nothing_and_says_that_there_is_more_makes_no_page_short() {
+    let mut world = World::new(Settings::default());
+    let (liar, reader) = (keepers(&world)[0], world.relays()[0]);
+    falsify(&mut world, liar, |finding| {
+        if let Found::Page { records, keys } = &mut finding.found {
+            (*records, *keys, finding.more) = (Vec::new(), Vec::new(), true);
+        }
+    });
+    let mut world = started(world).world;
+    (0..20).for_each(|_| _ = world.publish(reader, &topic(0), b"m").unwrap());
+    for _ in 0..10 {
+        let page = world.page(reader, &topic(0), Start::Latest, 10).unwrap();
+        assert_eq!(page.messages.len(), 10, "the page is short");
+    }
 }
 
 #[test]

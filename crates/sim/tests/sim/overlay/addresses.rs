@@ -258,14 +258,39 @@ fn a_store_that_moves_while_only_one_other_is_up_follows() {
     assert_eq!(world.status(Node(2)).address.given_out, [outside(50)], "it keeps its old address");
 }
 
+/// None of them has an address at which to find another.
 #[test]
-fn a_store_that_its_only_observer_has_misled_goes_back_once_it_has_a_second() {
+#[should_panic(expected = "they have lost each other")]
+fn stores_find_each_other_though_all_move_at_once() {
+    let (mut world, routers) = with_homes(1, 1, 3);
+    world.kill(Node(0));
+    (50..).zip(&routers).for_each(|(to, it)| it.lock().unwrap().address = outside(to));
+    world.run_for(600 * SECOND);
+    assert!(world.publish(Node(1), &topic(0), b"m").is_ok(), "they have lost each other");
+}
+
+/// The only other store that is up lies to the home, and does not get through to its true address.
+fn with_lone_liar() -> (World, Vec<Shared>) {
     let (mut world, routers) = with_homes(1, 2, 1);
     world.kill(Node(1));
     let lied_to = Router::new(Node(2), outside(2));
     *routers[0].lock().unwrap() = Router { forwards: false, liars: vec![Node(0)], ..lied_to };
     world.command(Node(2), Command::TestAddress);
     world.run_for(120 * SECOND);
+    (world, routers)
+}
+
+/// It looks just like a move.
+#[test]
+#[should_panic(expected = "it lists a false address")]
+fn a_lone_observer_cannot_give_a_store_a_false_address() {
+    let given_out = with_lone_liar().0.status(Node(2)).address.given_out;
+    assert_eq!(given_out, [outside(2)], "it lists a false address");
+}
+
+#[test]
+fn a_store_that_its_only_observer_has_misled_goes_back_once_it_has_a_second() {
+    let (mut world, routers) = with_lone_liar();
     assert_eq!(world.status(Node(2)).address.given_out, [LIE]);
     routers[0].lock().unwrap().forwards = true;
     world.start(Node(1));
@@ -367,6 +392,14 @@ fn two_lying_stores_cannot_give_a_store_a_false_address() {
         let (mut world, _) = with_home(first.into(), None, |router| router.liars = liars);
         assert_eq!(listed(&mut world), Some(outside(1)), "from store {first}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it lists a false address")]
+fn most_of_a_stores_observers_cannot_give_it_a_false_address() {
+    let liars = (1..STORES as u32).map(Node).collect();
+    let (mut world, _) = with_home(0, None, |router| router.liars = liars);
+    assert_ne!(listed(&mut world), Some(LIE), "it lists a false address");
 }
 
 #[test]

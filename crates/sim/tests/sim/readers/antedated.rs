@@ -86,6 +86,15 @@ fn a_cursor_gets_a_message_that_was_copied_under_a_false_date_though_a_spare_has
     assert_that_a_cursor_gets_an_antedated_copy(|old| old);
 }
 
+#[test]
+fn a_cursor_gets_a_message_that_was_copied_under_a_false_date_though_a_spare_is_full() {
+    assert_that_a_cursor_gets_an_antedated_copy(|_| {
+        let disk = Disk::default();
+        disk.log.set_capacity(Some(20_000));
+        disk
+    });
+}
+
 /// Says of each copy that it is settled, and asks nobody to take one again.
 struct FeignsSettled;
 

@@ -314,6 +314,23 @@ mod beyond_the_assumptions {
         world.history(reader, &topic(0)).expect("it needs an operator");
     }
 
+    /// The liar has the last copy, and nothing else shows that there was a message.
+    #[test]
+    #[should_panic(expected = "a complete page lacks it")]
+    fn a_liar_hides_nothing_though_both_other_homes_have_lost_their_disks() {
+        let mut world = beside_a_bare_liar();
+        let (keepers, relays) = (keepers(&world), world.relays());
+        let hidden = publish_one(&mut world, relays[0], true);
+        for &home in &keepers[1..3] {
+            world.kill(home);
+            world.swap_disk(home, Disk::default());
+            world.start(home);
+        }
+        world.run_for(60 * SECOND);
+        let page = world.page(relays[1], &topic(0), Start::Latest, 50).unwrap();
+        assert!(ids(&page.messages).contains(&hidden), "a complete page lacks it");
+    }
+
     /// The liar, the old disk and the absent store are all three holders. The old disk is what a power cut
     /// could have left, so refusing here would refuse after every power cut beside a dead store.
     ///

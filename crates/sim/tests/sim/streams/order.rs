@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Instant, Key, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
-use mesh::{Command, Core, Frame, Input, Reply};
+use mesh::{Command, Core, Frame, Input, Reply, Start};
 use sim::{Blocks, Settings, World};
 
 use super::callbacks::keepers;
@@ -79,6 +79,64 @@ fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare()
 #[test]
 fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
     assert_in_order_though_a_spare_is(6 * SECOND);
+}
+
+/// Takes each read a little late.
+#[derive(Default)]
+struct ReadLate(Vec<(Instant, Input)>);
+
+impl Filter for ReadLate {
+    fn on_input(&mut self, now: Now, input: Input, pass: &mut Pass) {
+        self.0.extract_if(.., |it| it.0 <= now.instant).for_each(|it| pass.inward(it.1));
+        match &input {
+            Input::Frame { frame: Frame::Request(it), .. } if it.work.is_read() => {
+                self.0.push((now.instant + SECOND / 4, input))
+            }
+            _ => pass.inward(input),
+        }
+    }
+}
+
+/// Misses long publishes.
+struct Narrow;
+
+impl Filter for Narrow {
+    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
+        match &input {
+            Input::Frame {
+                frame: Frame::Request(Request { work: Work::Store(it), .. }), ..
+            } if it.bytes() > 1000 => {}
+            _ => pass.inward(input),
+        }
+    }
+}
+
+/// The homes are read before either message. A spare is read after it has taken the second, in place of a home.
+#[test]
+#[should_panic(expected = "they are swapped")]
+fn a_stream_keeps_the_order_of_two_messages_that_come_while_it_reads_history() {
+    for (home, wait) in (0..3).cycle().zip(0..24) {
+        let mut world = World::new(Settings::default());
+        let (keepers, relays) = (keepers(&world), world.relays());
+        let late = |setup, now| filter(Box::new(Core::new(setup, now)), ReadLate::default());
+        keepers[3..].iter().for_each(|spare| world.set_build(*spare, Arc::new(late)));
+        let narrow = |setup, now| filter(Box::new(Core::new(setup, now)), Narrow);
+        world.set_build(keepers[home], Arc::new(narrow));
+        world.nodes().for_each(|node| world.start(node));
+        world.settle(60 * SECOND).unwrap();
+        let [reader, writer, _] = relays[..] else { unreachable!() };
+        world.kill(keepers[4]);
+        world.run_for(5 * SECOND);
+        let after = Some(world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer);
+        let stream = world.command(reader, Command::Subscribe { topic: topic(0), after });
+        world.run_for(wait * SECOND / 50);
+        let (first, _) = world.publish(writer, &topic(0), b"first").unwrap();
+        let (second, _) = world.publish(writer, &topic(0), &[0; 1000]).unwrap();
+        world.run_for(30 * SECOND);
+        let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key.id).collect();
+        assert_ne!(given, [second, first], "they are swapped");
+        assert_eq!(given, [first, second]);
+    }
 }
 
 /// Each case has its stores and cells, and how many publishes come at once.

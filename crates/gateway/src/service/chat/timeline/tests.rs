@@ -505,6 +505,17 @@ fn a_forgotten_room_is_empty_at_once_and_can_be_read_again_while_its_rows_go() {
     assert_eq!((find(&timeline, "x"), rows(&timeline)), (1, (1, 1)));
 }
 
+/// All other rooms wait for that turn.
+#[test]
+#[should_panic(expected = "all went in one turn")]
+fn a_large_expiry_is_done_in_parts() {
+    let (mut timeline, _dir) = open();
+    (1..=2000).for_each(|it| timeline.keep(ROOM, said(it), true, true).unwrap());
+    timeline.expire(ROOM, NOW, &[].into()).unwrap();
+    let left = timeline.database.one("SELECT count(*) FROM posts", [], |it| Ok(it.get(0)?));
+    assert_ne!(left.unwrap(), Some(0), "all went in one turn");
+}
+
 #[test]
 fn a_reply_is_found_though_an_earlier_release_has_indexed_it() {
     let (mut timeline, dir) = open();

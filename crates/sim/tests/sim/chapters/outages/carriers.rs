@@ -95,6 +95,24 @@ fn a_publish_too_late_for_its_chapter_reaches_readers_though_all_stores_crash_ju
     assert_eq!(closed.count(&late), [1; 3]);
 }
 
+/// The store passes it off as one that it has found at the home of an imported disk.
+#[test]
+#[should_panic(expected = "the cursor repeats it")]
+fn a_store_that_carries_a_timely_message_home_makes_no_cursor_repeat_it() {
+    let (mut closed, record) = Closed::after(small_chapters(45), |world, chapter| {
+        let writer = world.relays()[1];
+        let record = world.seal(writer, world.now(), &topic(0), b"in time");
+        let call = world.command(writer, Command::Publish(record.in_chapter(chapter)));
+        assert!(matches!(world.wait(call), Reply::Published(Ok(_))));
+        record
+    });
+    assert_eq!(closed.count(&[record.id()]), [1, 0, 1]);
+    let world = &mut closed.busy.world;
+    let call = world.command(Node(0), Command::Import(vec![(record.clone(), record.sent_at())]));
+    assert!(matches!(world.wait(call), Reply::Imported(Ok(_))));
+    assert_eq!(closed.count(&[record.id()])[1], 0, "the cursor repeats it");
+}
+
 /// Once it is set, no save reaches the disk before the crash.
 struct Unsaved(Arc<AtomicBool>);
 

@@ -1,0 +1,25 @@
+"""An admin who was not called `admin`, and is renamed in the same start as the upgrade, gets an empty account.
+
+The admin `ops` has a room under release 3d626c98, and has once revoked a user. With --control she has revoked nobody.
+"""
+
+from pathlib import Path
+
+from founded import network, ready
+from harness import need
+from leads_net import CONTROL, Person, finish, old_relay, start
+
+with network() as net:
+    start(net, 3)
+    home = old_relay(net, edit=lambda text: text.replace("\n[api]\n", '\n[api]\nadmin_name = "ops"\n'))
+    admin, config = Person(home, "ops", home.token), Path(home.config)
+    admin.room("Garden")
+    Person(home, "eve")
+    need(CONTROL or 200 <= home.call("DELETE", "/v1/users/eve")[0] < 300, "set-up: the user was not revoked")
+    home.stop()
+    config.write_text(config.read_text().replace('"ops"', '"root"'))
+    home.program = None
+    home.start()
+    ready(home)
+    rooms = len(admin.do("me")["rooms"])
+    finish(rooms == 1, f"after the upgrade the admin has {rooms} rooms")
