@@ -53,3 +53,5 @@ That is a trade-off, and no limit. Trusting the note while also leaving the mark
 
 Deleting them would hide a change in how they fail, and so would `#[ignore]`. They still run with their bodies unchanged, in modules named `beyond_the_assumptions`, so `cargo test beyond_the_assumptions` runs just them.
 Most fixtures are private to one file, so most of those modules end that file. Each test's comment names a passing test of the bound that does hold.
+
+The guarantees listed them as exceptions for a while. They are [known issues again](known-issues-that-had-no-test.md#exceptions-that-became-known-issues).

@@ -317,7 +317,7 @@ fn a_renamed_retry_is_the_same_message_as_a_late_first_try_from_before_a_restart
     world.nodes[ada.node].stall = 20 * SECOND;
     world.start(ada, Request::In(room, keyed("once")));
     world.run(SECOND);
-    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into()).unwrap();
+    world.nodes[ada.node].driver.rename(ada.id, "Lovelace".into(), 0).unwrap();
     world.restart(ada.node);
     world.act(ada, room, keyed("once"));
     world.run(30 * SECOND);
