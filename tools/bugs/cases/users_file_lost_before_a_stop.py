@@ -1,0 +1,31 @@
+"""A `users.json` that vanishes under the node is written again, as the changelog says, or named by health or `doctor`.
+
+The node has every user in memory, but writes them only at the next change. It says nothing, and a clean stop loses them all.
+With --control a user is added before the stop.
+"""
+
+import sys
+import time
+
+from operator_rooms import User, confirm, need, node, stores, verdict
+from ops import network, say
+
+with network() as net:
+    stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    grace = User(relay, "grace")
+    grace.do("create", name="Hers")
+    (relay.home / "users.json").unlink()
+    time.sleep(12)
+    if "--control" in sys.argv:
+        User(relay, "other")
+    doctor = relay.cli("doctor").stdout
+    say(relay.health(), [it for it in doctor.splitlines() if "users" in it])
+    is_named = "users.json" in f"{relay.health()} {doctor}"
+    relay.stop()
+    confirm(relay.start())
+    status = grace.ask("me")[0]
+    verdict(
+        status == 401 and not is_named, f"after a clean restart she gets {status}; the operator was told: {is_named}"
+    )
