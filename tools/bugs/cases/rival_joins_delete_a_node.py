@@ -1,0 +1,37 @@
+"""`found`, `invite` and `join` refuse to overwrite a key or a config, and what one of them has confirmed stays.
+
+Two `join`s with invitations in different folders are given one `--config` at once. One says that it has set a node up, and the
+other's cleaning up deletes that node's key and config. Two `found`s at once both succeed, and leave files of different networks.
+With --control the second command waits for the first.
+"""
+
+import subprocess
+import sys
+
+from operator_rooms import verdict
+from ops import BINARY, network
+
+TRIES = 30
+
+with network() as net:
+
+    def successes(*commands):
+        children = []
+        for command in commands:
+            quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+            children.append(subprocess.Popen([BINARY, *command.split()], cwd=net.folder, **quiet))
+            if "--control" in sys.argv:
+                children[-1].wait()
+        return [it.wait() for it in children].count(0)
+
+    lost = doubled = 0
+    for n in range(TRIES):
+        for name in (f"x{n}", f"y{n}"):
+            (net.folder / name).mkdir()
+            net.invite(name, "--out", f"{name}/key.json")
+        joined = successes(*(f"join {it}{n}/key.json --config node{n}/node.toml" for it in "xy"))
+        lost += joined > 1 or (joined == 1 and not (net.folder / f"node{n}/node.key").exists())
+        doubled += successes(*[f"found other --bootstrap {net.ip}:21001 --out net{n}"] * 2) > 1
+    verdict(
+        lost or doubled, f"of {TRIES}, {lost} confirmed nodes lost their keys; both `found`s succeeded in {doubled}"
+    )
