@@ -1,0 +1,35 @@
+"""A new user must not get the account of a revoked one of that name, after the node has got a new key.
+
+Bob has a private room, and is revoked. `node.key` is lost, so the operator joins again in the same folder, and keeps `users.json` and
+`accounts.db`. Once all is calm he adds another Bob, who reads the first one's room. With --control only the data folder is lost.
+"""
+
+import shutil
+import sys
+import time
+
+from operator_rooms import User, confirm, need, node, stores, verdict
+from ops import network
+
+with network() as net:
+    stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    bob = User(relay, "bob")
+    room = bob.do("create", name="Private", kind="private")["room"]
+    bob.do("send", room=room, text="for the first Bob only")
+    need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
+    time.sleep(3)
+    relay.stop()
+    shutil.rmtree(relay.data)
+    if "--control" not in sys.argv:
+        for name in ("node.key", "credential.json", "node.toml"):
+            (relay.home / name).unlink()
+        relay = net.join("relay", "relay", None)
+    relay.start()
+    need(net.all_ready(), "the relay did not come back")
+    time.sleep(5)
+    confirm(relay)
+    second = User(relay, "bob")
+    texts = second.texts(room) if second.caught_up()["rooms"] else []
+    verdict(texts, f"the second Bob reads {texts}")
