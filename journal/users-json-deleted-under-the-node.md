@@ -1,15 +1,13 @@
-# A change after `users.json` was deleted writes all users
+# A deleted `users.json` is written again
 
-**Found by** a tester, a model, following the manual.
+**Found by** a tester, a model.
 
-**How it showed.** After a `user add` and a crash, the node did not start.
+**How it showed.** The file was deleted under a running node. Nothing warned, and after a clean restart every token got `401`.
 
-**Cause.** The change was appended to a new file, which then had no list of users.
+**Cause.** The node looked for the file only before a change.
 
-**Fix.** A file that is missing or empty is written anew from memory before any change.
+**Fix.** It looks every 5 s and as it stops, and writes its users again if the file is gone. A file that something else has put there stays, for the next start to judge.
 
-**Tests.** `users_file_lost_while_running`.
+**Test.** `users_file_lost_before_a_stop`, which failed before.
 
-**Cost.** One `stat` for each change.
-
-**A second tester, a model, broke the first fix.** A file that had only lost its last newline did the same (`users_file_cut_while_running`). Any that another program has left without one is written anew.
+**Cost.** None.

@@ -68,5 +68,6 @@ pub fn check_files(config: &Config, irc: Option<&IrcConfig>, home: &Path) -> any
     {
         tls.map(|tls| tls::Files::load(tls, home)).transpose().context(key)?;
     }
-    config.check_users(home)
+    config.check_users(home)?;
+    service::chat::check_accounts(home)
 }

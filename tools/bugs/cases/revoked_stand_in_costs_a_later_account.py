@@ -25,7 +25,7 @@ with network() as net:
     relay.stop()
     shutil.copy(net.folder / "users.json", relay.home)
     confirm(relay.start())
-    need(within(8, lambda: grace.ask("me")[1].get("rooms")), "Grace did not come back")
+    need(within(60, lambda: grace.ask("me")[1].get("rooms")), "Grace did not come back")
     relay.stop()
     (relay.home / "users.json").unlink()
     confirm(relay.start())

@@ -99,8 +99,10 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
 
 pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
+    let user = name.clone();
     on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
-    admin.service()?.await_revocations().await;
+    let service = admin.service()?;
+    tokio::join!(service.retire(user), service.await_revocations());
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -80,6 +80,8 @@ const PING_TIME: Duration = Duration::from_secs(4);
 const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
+/// A deleted `users.json` is written again within this.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Between two saves of the topics' times, so that many receipts share one.
 const SAVE_PAUSE: Duration = Duration::from_millis(10);
 /// Health checks need no token, so they must not be able to flood the core.
@@ -178,6 +180,7 @@ impl Service {
             self.follow_allowance(),
             self.clone().keep_revocations(),
             self.clone().save_topic_times(),
+            self.clone().keep_users_file(),
             self.clone().roll_usage()
         );
     }
@@ -213,6 +216,14 @@ impl Service {
             _ = tokio::task::spawn_blocking(move || service.hub.shown.save(clock::wall_clock()))
                 .await;
             tokio::time::sleep(SAVE_PAUSE).await;
+        }
+    }
+
+    async fn keep_users_file(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(FILE_CHECK_INTERVAL).await;
+            let service = self.clone();
+            _ = tokio::task::spawn_blocking(move || service.users.keep_file()).await;
         }
     }
 

@@ -243,8 +243,18 @@ impl UserFile {
         self.rewrite().inspect_err(|_| (self.restored, self.suspended) = was)
     }
 
+    /// Writes the users again if the file has vanished, since those in memory may be the last.
+    pub fn replace_if_deleted(&mut self) -> io::Result<()> {
+        if self.accounts.is_empty() || durable::exists(&self.path)? {
+            return Ok(());
+        }
+        tracing::warn!("{} is gone, so the node writes it again", self.path.display());
+        self.rewrite()
+    }
+
     /// Leaves one plain JSON object, as other programs expect.
     pub fn compact(&mut self) -> io::Result<()> {
+        self.replace_if_deleted()?;
         // Somebody may have put another file there, which the next start must see.
         let has_changes = self.changes.is_some_and(|changes| changes > 0);
         if has_changes && self.revoked_tokens.has_seen(&self.path.metadata()?) {
@@ -256,6 +266,11 @@ impl UserFile {
 
     pub fn is_revoked(&self, token_hash: &str) -> bool {
         self.revoked_tokens.is_revoked(token_hash)
+    }
+
+    /// How many users have ever been revoked.
+    pub fn revocations(&self) -> u64 {
+        self.revocations
     }
 
     pub fn digest(&self) -> [u8; 16] {
@@ -314,7 +329,10 @@ impl UserFile {
     /// Revokes a user, once that is on disk. A full disk has room set aside for it.
     pub fn remove(&mut self, account: Account) -> io::Result<()> {
         let successions = account.lost_tokens.iter().map(|it| succession(it));
-        self.revoked_tokens.revoke(&Vec::from_iter(successions.chain([account.token_hash])))?;
+        // A retry of a sign-up would make its token again, for another user.
+        let devices = account.devices.into_keys().filter(|_| account.sign_up.is_some());
+        let hashes = [account.token_hash].into_iter().chain(devices);
+        self.revoked_tokens.revoke(&Vec::from_iter(successions.chain(hashes)))?;
         if let Err(error) = self.tidy()
             && !fs::read(&self.path)?.ends_with(b"\n")
         {

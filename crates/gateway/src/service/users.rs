@@ -12,7 +12,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use anyhow::Context;
 use base::{Identity, NodeId, Stamp};
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 
 pub use devices::Device;
 pub use sign_ups::{OpenLinks, SignUp};
+pub use succession::Revoked;
 use usage_files::UsageFiles;
 
 use super::admin_marks;
@@ -74,6 +76,10 @@ pub struct Users {
     /// At the start the files showed no sign of a restore, so the node's figures need not wait in doubt.
     looks_current: bool,
     revocations: watch::Sender<usize>,
+    revoked: Mutex<Revoked>,
+    /// [`Revoked::users`], as this run found it.
+    pub(super) revoked_at_start: u64,
+    has_read_revocations: AtomicBool,
     restored: AtomicBool,
     suspended: AtomicBool,
     /// Locked while a file is written, which never holds up `by_token_hash`.
@@ -129,7 +135,7 @@ impl Users {
         commons.gather(users.iter().map(|(_, user)| &*user.usage));
         let by_token_hash = RwLock::new(users.into_iter().collect());
         let (config, restored) = (config.clone(), file.is_restored().into());
-        let suspended = file.is_suspended().into();
+        let (suspended, revoked_at_start) = (file.is_suspended().into(), file.revocations());
         let state = Mutex::new(State { node, config, file, admin_hash, usage_files });
         let users = Self {
             metrics_token,
@@ -139,6 +145,9 @@ impl Users {
             continuity,
             looks_current,
             revocations: watch::Sender::new(0),
+            revoked: Mutex::default(),
+            revoked_at_start,
+            has_read_revocations: false.into(),
             restored,
             suspended,
             state,
@@ -243,6 +252,7 @@ impl Users {
     fn note_revocations(&self, file: &UserFile) {
         self.continuity.note(&file.digest());
         let count = file.revoked().len();
+        *self.revoked.lock() = Revoked { users: file.revocations(), hashes: count };
         self.revocations.send_if_modified(|known| std::mem::replace(known, count) != count);
     }
 
@@ -281,6 +291,7 @@ impl Users {
             }
         }
         if are_last {
+            self.has_read_revocations.store(true, SeqCst);
             self.settle(&mut state.file);
         }
         self.note_revocations(&state.file);
@@ -411,6 +422,12 @@ impl Users {
         self.refresh_revocations();
         let compacted = self.state.lock().file.compact();
         compacted.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
+    }
+
+    /// Waits for the disk.
+    pub(super) fn keep_file(&self) {
+        let kept = self.state.lock().file.replace_if_deleted();
+        kept.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
     }
 
     /// Saves the revocations for which that failed, and renews the note. Waits for the disk.

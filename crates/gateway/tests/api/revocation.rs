@@ -110,8 +110,9 @@ async fn a_token_is_refused_at_once_though_another_change_hangs_on_the_disk() {
     let ada = node.user("ada", 1000).await;
     // To open a pipe that nobody reads takes for ever.
     let file = node.home.path().join("users.json");
-    std::fs::remove_file(&file).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+    let pipe = file.with_extension("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::fs::rename(pipe, &file).unwrap();
     tokio::spawn(node.post("/v1/users", r#"{"name":"bob"}"#).send());
     let list = || node.get("/v1/users").timeout(std::time::Duration::from_secs(1)).send();
     eventually(async || list().await.is_err()).await;

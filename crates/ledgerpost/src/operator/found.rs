@@ -9,7 +9,7 @@ use node::Address;
 use node::files::{random, write_json};
 
 use super::first_node;
-use super::invitation_file::{InvitationFile, ensure_absent};
+use super::invitation_file::{InvitationFile, ensure_absent, lock_folder};
 use super::print::{safe, say};
 
 #[derive(clap::Args)]
@@ -36,9 +36,10 @@ pub fn run(args: Args) -> Result<()> {
         count => (1..=count).map(|n| out.join(format!("founder-{n}.json"))).collect(),
     };
     let ticket_path = out.join(first_node::FILE);
+    let folder = durable::folder_of(&charter_path);
+    durable::create_folder(folder).with_context(|| format!("cannot create {}", out.display()))?;
+    let _lock = lock_folder(folder)?;
     paths.iter().chain([&charter_path, &ticket_path]).try_for_each(|path| ensure_absent(path))?;
-    durable::create_folder(durable::folder_of(&charter_path))
-        .with_context(|| format!("cannot create {}", out.display()))?;
 
     let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
     let founders = keys.iter().map(Identity::operator_id).collect();

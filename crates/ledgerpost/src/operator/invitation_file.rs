@@ -105,8 +105,7 @@ impl InvitationFile {
         let path =
             path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
         // The file is replaced at each save, so the lock is on its folder.
-        let folder = File::open(durable::folder_of(&path))?;
-        folder.lock()?;
+        let _lock = lock_folder(durable::folder_of(&path))?;
         let (mut file, owner) = (Self::read(&path)?, path.metadata()?);
         let earlier = file.invitees.clone();
         let result = change(&mut file)?;
@@ -123,6 +122,12 @@ impl InvitationFile {
         }
         Ok(result)
     }
+}
+
+/// Waits for any other command that has locked it. The lock lasts as long as the result.
+pub fn lock_folder(path: &Path) -> Result<File> {
+    let lock = || File::open(path).and_then(|folder| folder.lock().map(|()| folder));
+    lock().with_context(|| format!("cannot lock {}", path.display()))
 }
 
 pub fn ensure_absent(path: &Path) -> Result<()> {

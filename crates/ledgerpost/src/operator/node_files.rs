@@ -1,6 +1,6 @@
 //! A new node's files, which are written before anything is used up for it, and removed if that fails.
 
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -42,9 +42,13 @@ impl<'a> NodeFiles<'a> {
         durable::create_folder(&config.home)
             .with_context(|| format!("cannot write in {}", config.home.display()))?;
 
+        // Of two commands that have come so far at once, only one makes this, and the other touches nothing.
+        let owner = config.home.metadata()?;
+        File::create_new(&key).with_context(|| format!("cannot write {}", key.display()))?;
         let all = [path, &key, &charter_file, &token];
-        let new = all.into_iter().filter(|it| !it.exists()).map(Path::to_owned).collect();
-        let files = Self { config, owner: config.home.metadata()?, new };
+        let others = all.into_iter().filter(|it| !it.exists());
+        let new = [&*key].into_iter().chain(others).map(Path::to_owned).collect();
+        let files = Self { config, owner, new };
         write_key(&key, identity)?;
         // Without it, the first start only waits for the network before it admits a token.
         if let Ok(note) = gateway::vouch_for_new_key(&config.home, identity) {
@@ -88,7 +92,8 @@ impl<'a> NodeFiles<'a> {
 
 impl Drop for NodeFiles<'_> {
     fn drop(&mut self) {
-        for path in &self.new {
+        // The key goes last, since it keeps other commands out.
+        for path in self.new.iter().rev() {
             _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
         }
     }

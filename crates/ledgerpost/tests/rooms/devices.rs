@@ -188,6 +188,25 @@ async fn users_who_are_added_again_and_a_renamed_admin_have_their_rooms_unless_t
     assert_ne!(mal.id().await, ids[2]);
 }
 
+/// The node's key is new or its hashes have expired, so only the files beside the config can tell.
+#[tokio::test]
+async fn accounts_from_before_a_revocation_go_to_no_namesake_though_no_hash_is_left() {
+    let (mut cluster, _dir) = network(&[]).await;
+    let node = cluster.nodes()[RELAYS[0]].clone();
+    let (users, accounts) =
+        (node.config.with_file_name("users.json"), node.config.with_file_name("accounts.db"));
+    let first = Person::new(&node, "bob").await.id().await;
+    cluster.kill(RELAYS[0]);
+    // All that a revocation leaves beside the config.
+    std::fs::remove_file(users).unwrap();
+    std::fs::write(accounts.with_file_name("users.mark-1-0-era"), "").unwrap();
+    cluster.restart(RELAYS[0]).unwrap();
+
+    let kept = Person::admin(&node).call("recover", json!({ "user": "bob" })).await;
+    assert_eq!(kept["accounts"].as_array().unwrap().len(), 1);
+    assert_ne!(Person::new(&node, "bob").await.id().await, first);
+}
+
 #[tokio::test]
 async fn devices_count_in_their_users_quota_and_can_always_be_revoked() {
     let (cluster, _dir) = network(&["api.user_quota.publish='2KB'"]).await;

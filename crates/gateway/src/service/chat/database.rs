@@ -66,6 +66,11 @@ impl Database {
             .with_context(|| format!("cannot open {}", path.display()))
     }
 
+    /// Whether [that](Self::open_image) could read it.
+    pub fn check_image(path: &Path, schema: &str) -> Result<()> {
+        Image::check(path, schema).with_context(|| format!("cannot open {}", path.display()))
+    }
+
     /// What an open file has had committed, to read. Every so many `steps`, a query fails if it `is_over`.
     pub fn open_snapshot(
         path: &Path,

@@ -30,6 +30,7 @@ use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
 use super::work::{Party, Work};
 use super::{Errand, Reply, damage};
+use crate::service::users::Revoked;
 use crate::service::{Service, User, clock};
 
 /// How often revocations, blocks and the driver's timers are looked at.
@@ -62,6 +63,8 @@ pub struct Engine {
     /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
     pub entries: HashMap<(RoomId, AccountId), u64>,
     pub aliases: HashMap<AccountId, Aliases>,
+    /// The revocations that this run has noted in the registry.
+    pub witnessed: Option<Revoked>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
     /// The numbers up to which accounts' `updates` may repeat what a lost file had told.
@@ -152,6 +155,7 @@ impl Engine {
             backlogs: BTreeSet::new(),
             entries: HashMap::new(),
             aliases: HashMap::new(),
+            witnessed: None,
             started: now.wall,
             repeats: HashMap::new(),
             tallies: HashMap::new(),
@@ -166,7 +170,7 @@ impl Engine {
             accounts_with_news: BTreeSet::new(),
         };
         engine.follow_admin()?;
-        let users = engine.service.users.by_key();
+        let (users, may_be_missing) = (engine.service.users.by_key(), engine.check_witness()?);
         for (account, owner) in engine.registry.owners()? {
             let Some(account) = account else {
                 let meant =
@@ -175,6 +179,9 @@ impl Engine {
                 continue;
             };
             if engine.driver.account(account).is_some() {
+                // A key that is a name does not show whether its user was revoked.
+                let is_gone = owner.key != owner.name && !users.contains_key(&owner.key);
+                engine.registry.set_missing(account, may_be_missing && is_gone)?;
                 engine.seat(account, owner, None);
             } else if let Some(user) = users.get(&owner.key) {
                 engine.reinstate(account, &owner, user)?;
@@ -269,6 +276,7 @@ impl Engine {
     }
 
     pub fn retire_orphans(&mut self) -> Result<()> {
+        self.witness_revocations()?;
         // A device's token can end before its user does, so the user's own takes its place.
         let is_own = |user: &Arc<User>| user.device.is_none() && user.check().is_ok();
         if !self.owners.values().all(|(_, user)| user.as_ref().is_some_and(is_own)) {

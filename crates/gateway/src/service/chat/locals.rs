@@ -24,6 +24,15 @@ impl Service {
             );
         }
     }
+
+    /// The operator has revoked this user. Waits until `accounts.db` says so, as its next backup must.
+    pub async fn retire(self: &Arc<Self>, user: String) {
+        if self.chat.engine.lock().is_some()
+            && let Ok(admin) = self.with_users(|users| Ok(users.named(&users.admin_name()))).await
+        {
+            _ = self.run_errand(admin, Call::Recover { user }, None).await;
+        }
+    }
 }
 
 impl Caller {

@@ -71,7 +71,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 pub use attempts::Attempt;
 pub use call::Call;
 pub use names::{find, handle};
-pub use registry::FILE as ACCOUNTS_FILE;
+pub use registry::{FILE as ACCOUNTS_FILE, check as check_accounts};
 pub use updates::Login;
 pub use words::lines;
 

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use base::Stamp;
 use rooms::AccountId;
+use rusqlite::Params;
 
 use super::database::{Database, integer};
 use crate::service::users::{OpenLinks, SignUp};
@@ -16,6 +17,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS owners_by_user ON owners (user COLLATE NOCASE);
     CREATE TABLE IF NOT EXISTS claims (user_key TEXT PRIMARY KEY, account TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS missing (account TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS witnessed (id INTEGER PRIMARY KEY, revocations INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS admin (user_key TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
@@ -54,8 +57,36 @@ impl Registry {
         })
     }
 
-    pub fn last_named(&self, name: &str) -> Result<Option<(AccountId, Owner)>> {
-        self.last_owner("user = ? COLLATE NOCASE", name)
+    /// The accounts that are noted as missing their users: all, or those of one `name`.
+    pub fn missing(&self, name: Option<&str>) -> Result<Vec<(AccountId, Owner)>> {
+        match name {
+            Some(name) => self.owners_where(
+                "user = ? COLLATE NOCASE AND EXISTS (SELECT 1 FROM missing WHERE account = owners.account)",
+                [name],
+            ),
+            None => self.owners_where("account IN missing", []),
+        }
+    }
+
+    pub fn set_missing(&self, account: AccountId, is_missing: bool) -> Result<()> {
+        let sql = match is_missing {
+            true => "INSERT OR IGNORE INTO missing VALUES (?)",
+            false => "DELETE FROM missing WHERE account = ?",
+        };
+        self.0.write(sql, [account.to_string()]).map(drop)
+    }
+
+    /// How many users had been revoked when this file last followed.
+    pub fn witnessed(&self) -> Result<u64> {
+        let read = |row: &rusqlite::Row| Ok(row.get::<_, u32>(0).unwrap_or(0).into());
+        Ok(self.0.one("SELECT revocations FROM witnessed", [], read)?.unwrap_or(0))
+    }
+
+    pub fn set_witnessed(&self, revocations: u64) -> Result<()> {
+        if self.witnessed()? != revocations {
+            self.0.write("REPLACE INTO witnessed VALUES (0, ?)", [integer(revocations)])?;
+        }
+        Ok(())
     }
 
     /// The user with this `key` is missing, and gets the account back if they return.
@@ -70,21 +101,24 @@ impl Registry {
     }
 
     pub fn owner_of(&self, account: AccountId) -> Result<Option<(AccountId, Owner)>> {
-        self.last_owner("account = ?", &account.to_string())
+        Ok(self.owners_where("account = ?", [account.to_string()])?.pop())
     }
 
     pub fn claimed_by(&self, key: &str) -> Result<Option<(AccountId, Owner)>> {
-        self.last_owner("account = (SELECT account FROM claims WHERE user_key = ?)", key)
+        let condition = "account = (SELECT account FROM claims WHERE user_key = ?)";
+        Ok(self.owners_where(condition, [key])?.pop())
     }
 
-    fn last_owner(&self, condition: &str, value: &str) -> Result<Option<(AccountId, Owner)>> {
-        let sql =
-            format!("SELECT account, user_key, user FROM owners WHERE {condition} ORDER BY rowid");
-        let owners = self.0.sound("owners", &sql, [value], |row| {
+    fn owners_where(
+        &self,
+        condition: &str,
+        values: impl Params,
+    ) -> Result<Vec<(AccountId, Owner)>> {
+        let sql = format!("SELECT account, user_key, user FROM owners WHERE {condition}");
+        self.0.sound("owners", &sql, values, |row| {
             let account = row.get::<_, String>(0)?.parse().map_err(anyhow::Error::msg)?;
             Ok((account, Owner { key: row.get(1)?, name: row.get(2)? }))
-        });
-        Ok(owners?.pop())
+        })
     }
 
     /// The admin's key is their name. This notes it, and moves their account to a new one.
@@ -105,6 +139,7 @@ impl Registry {
     }
 
     pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
+        self.set_missing(account, false)?;
         self.0
             .write("REPLACE INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))
             .map(drop)
@@ -175,6 +210,11 @@ impl Registry {
     pub fn close_sign_ups(&self) -> Result<()> {
         self.0.write("DELETE FROM sign_ups", []).map(drop)
     }
+}
+
+/// Fails if the file in `home` is too damaged to open. It changes nothing.
+pub fn check(home: &Path) -> Result<()> {
+    Database::check_image(&home.join(FILE), SCHEMA)
 }
 
 fn hash(code: &str) -> [u8; 32] {

@@ -1,13 +1,23 @@
 //! Finds the account of a user whom `accounts.db` knows by another token or name.
+//!
+//! A name is no proof of who somebody is. So an account goes to a namesake only while the file notes that
+//! its user is *missing*. Nothing but a start makes that note, for an account that was served until then,
+//! and only in a file that has witnessed every revocation. Where a sign is lacking, it takes `room recover`.
 
 use std::sync::Arc;
 
 use anyhow::Result;
+use client::{Code, Refusal};
 use rooms::{Account, AccountId};
 
+use super::dispatch::Failure;
 use super::engine::Engine;
 use super::registry::Owner;
 use crate::service::User;
+use crate::service::user_file::succession;
+
+const UNREAD: &str =
+    "this node must read its revocations from the network before it knows your account; retry";
 
 impl Engine {
     /// Moves the admin's account to their present name.
@@ -34,22 +44,72 @@ impl Engine {
         Ok(only.filter(|name| has_all_users || *name == crate::Config::default().admin_name))
     }
 
-    /// Gives a user who was lost with `users.json`, and added again, the account that they had.
-    pub fn hand_back(&mut self, user: &Arc<User>) -> Result<()> {
-        // A key that is a name does not show whether its user was revoked.
-        let was_missing = |it: &Owner| it.key != it.name && self.service.users.may_succeed(&it.key);
-        let last = self.registry.last_named(&user.name)?.filter(|(_, owner)| was_missing(owner));
-        last.map_or(Ok(()), |(id, owner)| self.reinstate(id, &owner, user))
+    /// Whether the file had witnessed every revocation by the node's start. If not, any user who is gone
+    /// may have been revoked.
+    pub fn check_witness(&self) -> Result<bool> {
+        let is_whole = self.registry.witnessed()? >= self.service.users.revoked_at_start;
+        if !is_whole {
+            for (id, _) in self.registry.missing(None)? {
+                self.registry.set_missing(id, false)?;
+            }
+        }
+        Ok(is_whole)
+    }
+
+    /// Notes what was revoked in the file itself, which may outlast the list of hashes.
+    pub fn witness_revocations(&mut self) -> Result<()> {
+        let revoked = self.service.users.revoked();
+        if self.witnessed.replace(revoked) != Some(revoked) {
+            for (id, owner) in self.registry.missing(None)? {
+                self.registry.set_missing(id, self.may_pass(id, &owner)?)?;
+            }
+            self.registry.set_witnessed(revoked.users)?;
+        }
+        Ok(())
+    }
+
+    /// Whether neither its owner nor a user who took it over from them is known to be revoked.
+    fn may_pass(&self, id: AccountId, owner: &Owner) -> Result<bool> {
+        let (users, tenure) = (&self.service.users, self.tenure(id, &owner.key)?);
+        Ok(!users.is_revoked(&owner.key) && !users.is_revoked(&succession(&tenure)))
+    }
+
+    /// What the successors of the user with this `key` note as lost. It is the key, until that user comes
+    /// back after one of them was revoked. Then the hash that was listed for it takes its place.
+    fn tenure(&self, id: AccountId, key: &str) -> Result<String> {
+        let (claimants, mut tenure) = (self.registry.claimants(id)?, key.to_owned());
+        while claimants.contains(&succession(&tenure)) {
+            tenure = succession(&tenure);
+        }
+        Ok(tenure)
+    }
+
+    /// Gives a user who was lost with `users.json`, and added again, the account that they had. Returns
+    /// false if that has to wait, since the file may be a backup and the network may know more.
+    pub fn hand_back(&mut self, user: &Arc<User>) -> Result<bool> {
+        let has_read = self.service.users.has_read_revocations();
+        let mut missing = Vec::new();
+        for (id, owner) in self.registry.missing(Some(&user.name))? {
+            if self.may_pass(id, &owner)? {
+                let lost = vec![self.tenure(id, &owner.key)?];
+                self.service.users.note_succession(user, None, lost);
+                missing.push((id, owner));
+            }
+        }
+        if has_read && let [(id, owner)] = &missing[..] {
+            self.reinstate(*id, owner, user)?;
+        }
+        Ok(has_read || missing.is_empty())
     }
 
     /// For a user who has no account. Theirs may have been [handed](Self::hand_back) to a namesake while they
     /// were missing, or the file may be from before they got it.
-    pub fn reclaim(&mut self, user: &Arc<User>) -> Result<()> {
+    pub fn reclaim(&mut self, user: &Arc<User>) -> Result<(), Failure> {
         let taken_over = self.service.users.taken_over(user).map(|id| self.registry.owner_of(id));
         match self.registry.claimed_by(&user.key)?.or(taken_over.transpose()?.flatten()) {
-            Some((id, owner)) => self.reinstate(id, &owner, user),
-            None if self.service.users.was_added(user) => self.hand_back(user),
-            None => Ok(()),
+            Some((id, owner)) => Ok(self.reinstate(id, &owner, user)?),
+            None if !self.service.users.was_added(user) || self.hand_back(user)? => Ok(()),
+            None => Err(Refusal::new(Code::Unavailable, UNREAD).into()),
         }
     }
 
@@ -67,6 +127,10 @@ impl Engine {
                         self.registry.add_claim(&owner.key, id)?;
                     }
                     self.service.users.note_succession(user, id, self.registry.claimants(id)?);
+                }
+                let ended = succession(&self.tenure(id, &user.key)?);
+                if self.service.users.is_revoked(&ended) {
+                    self.registry.add_claim(&ended, id)?;
                 }
                 return self.adopt(id, user);
             }

@@ -9,7 +9,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -58,9 +58,8 @@ enum End {
 }
 
 impl Image {
-    /// Leaves the file as it is. One that is missing is made with the first change.
-    pub fn load(path: &Path, schema: &str) -> Result<(Self, Connection)> {
-        let mut image = Self {
+    fn new(path: &Path) -> io::Result<Self> {
+        Ok(Self {
             path: path.to_owned(),
             end: End::Closed,
             page_bytes: 0,
@@ -70,7 +69,28 @@ impl Image {
             has_existed: path.try_exists()? || path.is_symlink(),
             restore_at: Instant::now(),
             statements: Vec::new(),
-        };
+        })
+    }
+
+    /// Fails if a start would find it damaged. It writes nothing, so the node may be running.
+    pub fn check(path: &Path, schema: &str) -> Result<()> {
+        let mut image = Self::new(path)?;
+        if !image.has_existed {
+            return Ok(());
+        }
+        image.path = path.canonicalize()?;
+        let version = || path.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()));
+        let (before, mut file) = (version()?, File::open(path)?);
+        let read = image.read(&mut file, schema);
+        // A journal may yet undo what is wrong, and a file that has just changed may have been read in parts.
+        let is_unsettled = version()? != before
+            || header(&file, FORMAT_AT)? <= 1 && beside(&image.path, JOURNAL).try_exists()?;
+        if is_unsettled { Ok(()) } else { read.map(drop) }
+    }
+
+    /// Leaves the file as it is. One that is missing is made with the first change.
+    pub fn load(path: &Path, schema: &str) -> Result<(Self, Connection)> {
+        let mut image = Self::new(path)?;
         if !image.has_existed {
             return Ok((image, Connection::open_in_memory()?));
         }
@@ -84,15 +104,19 @@ impl Image {
         {
             return Ok((image, memory));
         }
-        let remedy = "it is empty; restore a backup, or remove it if the node never had accounts";
-        ensure!(file.metadata()?.len() > 0, remedy);
-        let remedy = "it is left as it is; if it is damaged or a torn copy, restore another backup";
-        let memory = image.read(&mut file, schema).context(remedy)?;
+        let memory = image.read(&mut file, schema)?;
         image.remove_journal()?;
         Ok((image, memory))
     }
 
     fn read(&mut self, file: &mut File, schema: &str) -> Result<Connection> {
+        let remedy = "it is empty; restore a backup, or remove it if the node never had accounts";
+        ensure!(file.metadata()?.len() > 0, remedy);
+        let remedy = "it is left as it is; if it is damaged or a torn copy, restore another backup";
+        self.replay(file, schema).context(remedy)
+    }
+
+    fn replay(&mut self, file: &mut File, schema: &str) -> Result<Connection> {
         let (memory, page_bytes) = read_pages(&self.path)?;
         if !(2..=FORMAT).contains(&header(file, FORMAT_AT)?) {
             return Ok(memory);
