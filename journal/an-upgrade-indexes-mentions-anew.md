@@ -1,6 +1,6 @@
 # An upgrade indexes mentions anew
 
-**Found by** a tester, a model, once.
+**Found by** a tester, a model (`upgrade_misses_a_files_quote`).
 
 **How it showed.** After an upgrade, an unread reply with a file had `mentions_me`, while `me` counted no mention.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The first start queues every message that may mention somebody, by the bytes of its record and its edits. Once a room's queue is empty, its counts are made again.
 
-**Tests.** `mentions_that_an_earlier_release_did_not_index_are_counted`.
+**Tests.** The script, which failed before, and `mentions_that_an_earlier_release_did_not_index_are_counted`.
 
 **Cost.** That start reads all kept records once. Counts can be short until the queue is done, and searches wait for it.

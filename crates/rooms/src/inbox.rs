@@ -77,10 +77,15 @@ impl Account {
 
     /// The author of an `undo` cannot know who has declined.
     fn renews_answered(&self, new: &Invitation) -> bool {
-        let answered = self.inbox.iter().filter(|(_, it)| it.is_answered);
-        let mut answered = answered.filter_map(|(id, _)| self.invitation(*id));
-        new.is_renewal()
-            && answered.any(|it| it.address == new.address && it.salt[..4] == new.salt[..4])
+        let earlier =
+            || self.invitations_to(new.address).map(|(id, _)| self.inbox[&id].is_answered);
+        new.overrules.is_some() && earlier().min() == Some(true)
+    }
+
+    /// Those that are open or answered, and not withdrawn.
+    fn invitations_to(&self, room: Address) -> impl Iterator<Item = (RecordId, Invitation)> {
+        let all = self.inbox.keys().filter_map(|id| Some((*id, self.invitation(*id)?)));
+        all.filter(move |(_, it)| it.address == room)
     }
 
     fn open<T: Body<Context = (AccountId, NodeId)>>(
@@ -93,20 +98,24 @@ impl Account {
 
     /// Returns whether it has closed any.
     fn withdraw(&mut self, Signed { author, body, .. }: Signed<Withdrawal>) -> bool {
-        let Withdrawal { address, grants, chain } = body;
-        let is_meant =
-            |it: Invitation| it.address == address && grants.iter().any(|id| it.comes_with(*id));
+        let Withdrawal { address, grants, chain, removal } = body;
+        let is_meant = |it: &Invitation| {
+            grants.iter().any(|id| it.comes_with(*id))
+                && !it.overrules.iter().flatten().any(|id| Some(*id) == removal)
+        };
         let has_moderated = || {
             let chain =
                 chain.into_iter().filter_map(|it| Signed::<Change>::verify(it, &address.id()));
             Roster::of(&address, Vec::from_iter(chain).iter()).person(author).was_above(Role::Link)
         };
-        let meant = self.unanswered().filter(|id| self.invitation(*id).is_some_and(is_meant));
-        let meant = Vec::from_iter(meant);
+        let (answered, mut meant): (Vec<_>, Vec<_>) =
+            self.invitations_to(address).partition(|(id, _)| self.inbox[id].is_answered);
+        meant.retain(|(_, it)| is_meant(it));
         if meant.is_empty() || !has_moderated() {
             return false;
         }
-        meant.into_iter().for_each(|id| self.close_invitation(id));
+        // One was open, so an earlier answer says nothing of a renewal.
+        meant.into_iter().chain(answered).for_each(|(id, _)| self.close_invitation(id));
         true
     }
 
@@ -169,23 +178,11 @@ impl AccountId {
 }
 
 impl Invitation {
-    /// Four bytes name the grant, and the next one's lowest bit marks a renewal.
+    /// Four bytes name the grant.
     pub(crate) fn salt(grant: Option<RecordId>, rng: &mut Rng) -> [u8; 8] {
         let mut salt: [u8; 8] = rng.bytes();
         grant.into_iter().for_each(|id| salt[..4].copy_from_slice(&Mark::tag(id)));
-        salt[4] &= !1;
         salt
-    }
-
-    /// For one that an `undo` sends in place of a withdrawn one.
-    pub(crate) fn renewal_salt(grant: Option<RecordId>, rng: &mut Rng) -> [u8; 8] {
-        let mut salt = Self::salt(grant, rng);
-        salt[4] |= 1;
-        salt
-    }
-
-    fn is_renewal(&self) -> bool {
-        self.salt[4] & 1 == 1
     }
 
     pub(crate) fn comes_with(&self, grant: RecordId) -> bool {

@@ -350,6 +350,9 @@ pub struct Invitation {
     pub from_name: String,
     /// That of the node that publishes it.
     pub credential: Credential,
+    /// For one that an `undo` sends in place of a withdrawn one, the removals that this has voided.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    pub overrules: Option<Ids>,
 }
 
 impl Body for Invitation {
@@ -369,6 +372,9 @@ pub struct Withdrawal {
     pub grants: Ids,
     /// The signed grants that made its author a moderator.
     pub chain: Vec<Bytes>,
+    /// The removal that it comes with. An inbox is read by its senders' clocks, so this may follow its undoing.
+    #[serde(default, deserialize_with = "if_present")]
+    pub removal: Option<RecordId>,
 }
 
 impl Body for Withdrawal {

@@ -196,6 +196,7 @@ export class Account {
     for (const message of updates.messages) {
       if (message.account === this.me?.account) this.outboxes.get(message.room)?.onEcho(message);
     }
+    for (const { room, id } of updates.deleted) this.outboxes.get(room)?.onDeleted(id);
     for (const { room, ...counts } of updates.unread) {
       Object.assign(this.me?.rooms.find(({ id }) => id === room) ?? {}, counts);
     }

@@ -16,8 +16,8 @@ const RENAMED = new LedgerpostError("invalid", "your name has changed since");
 export class Outbox extends Sender {
   /** By their ids, those that are acknowledged and that updates have yet to bring. */
   private readonly stored = new Map<string, Outgoing>();
-  /** The one that is being tried, and the id of a message like it that updates have brought. */
-  private sending?: { outgoing: Outgoing; echo?: string };
+  /** The one that is being tried, and the ids that updates have brought: one like it, and the deleted. */
+  private sending?: { outgoing: Outgoing; echo?: string; deleted: Set<string> };
   private last: Promise<unknown> = Promise.resolve();
   private typedAt = -Infinity;
 
@@ -49,6 +49,11 @@ export class Outbox extends Sender {
       this.sending.echo = id;
   }
 
+  /** A message that is deleted at once may have no echo. */
+  onDeleted(id: string): void {
+    if (!this.stored.delete(id) && this.outgoing.length > 0) this.sending?.deleted.add(id);
+  }
+
   protected store(outgoing: Outgoing): Promise<void> {
     const done = this.last.then(() => this.insist(outgoing));
     this.last = done.catch(() => undefined);
@@ -57,7 +62,7 @@ export class Outbox extends Sender {
 
   private async insist(outgoing: Outgoing): Promise<void> {
     const { account, room } = this;
-    this.sending = { outgoing };
+    this.sending = { outgoing, deleted: new Set() };
     for (let failures = 0; ; await pause(failures++)) {
       const [current, name] = [this.current(outgoing), account.me?.name ?? ""];
       if (!current || outgoing.stop.signal.aborted) return;
@@ -70,7 +75,9 @@ export class Outbox extends Sender {
         this.update(outgoing, { triedAs: name });
         const message = await account.call("send", { room, text, key, reply_to });
         // Otherwise updates have brought an earlier try, or will.
-        if (!wasTried && this.sending.echo !== message.id) this.awaitEcho(outgoing, message);
+        const { echo, deleted } = this.sending;
+        if (!wasTried && echo !== message.id && !deleted.has(message.id))
+          this.awaitEcho(outgoing, message);
         return;
       } catch (error) {
         if (!(error instanceof LedgerpostError)) throw error;

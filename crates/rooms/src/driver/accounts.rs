@@ -238,6 +238,15 @@ impl<E: Clone> Driver<E> {
             .is_some_and(|it| it.role().is_none() && it.ended().any(|id| invitation.comes_with(id)))
     }
 
+    /// The account has left, so the node may forget the records that show these to admit nobody.
+    pub(super) fn end_dead_invitations(&mut self, id: AccountId, room: RoomId) {
+        let open = self.accounts[&id].invitations(&self.cx.network).map(|(it, _)| it);
+        let dead =
+            open.filter(|it| it.body.address.id() == room && self.is_surely_closed(id, &it.body));
+        let dead = BTreeSet::from_iter(dead.map(|it| it.id));
+        self.answer(id, |it| dead.contains(&it.id));
+    }
+
     /// Those that are listed, and those whose answer may be repeated.
     pub fn answerable(&self, id: AccountId) -> impl Iterator<Item = RecordId> {
         let inbox = self.account(id).into_iter().flat_map(|it| &it.inbox);

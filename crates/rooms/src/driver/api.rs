@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{About, Content, Ids, Role};
-use crate::{AccountId, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
+use crate::{AccountId, Address, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
 
 /// What an account asks that takes the network.
 #[derive(Clone, Debug)]
@@ -20,6 +20,9 @@ pub enum Request {
     /// Opens the direct room with somebody, and sends them a request unless they are in it.
     Direct(AccountId),
     In(RoomId, Action),
+    /// Done once the node has all that was acknowledged before it was asked, of a room that the account is
+    /// [about to share](super::Driver::shared_room).
+    Look(Address),
     /// Done once the node has every invitation to the account that was acknowledged before it was asked.
     RefreshInbox,
     /// Reads the account's backup to its end.

@@ -83,6 +83,7 @@ impl<E: Clone> Driver<E> {
                 Fact::Name(..) => self.announce(id),
                 Fact::Room(_, Some(joined)) => self.seat_in(joined.address, id),
                 Fact::Room(room, None) => {
+                    self.end_dead_invitations(id, room);
                     self.spaces
                         .get_mut(&room)
                         .into_iter()

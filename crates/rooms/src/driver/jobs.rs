@@ -37,6 +37,7 @@ pub(super) enum Task {
     Join(Option<Secret>),
     Direct(AccountId),
     Act(Action),
+    Look,
     Upkeep,
     /// Removes the [strays](Room::strays).
     Dismiss,
@@ -151,6 +152,7 @@ impl<E> Job<E> {
             (_, Stage::Publishing(.., Next::PlanAgain)) => true,
             (
                 Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh)
+                | Task::Look
                 | Task::Verify(_),
                 _,
             ) => false,
@@ -439,9 +441,9 @@ impl<E: Clone> Space<E> {
     fn writes_log(&self, cx: &Cx<E>, job: &Job<E>) -> bool {
         match job.task {
             Task::Act(Action::Send { .. }) => !self.room.is_ready_for_messages(&cx.network),
-            Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Verify(_) => {
-                false
-            }
+            Task::Act(Action::Typing | Action::CatchUp | Action::Refresh)
+            | Task::Look
+            | Task::Verify(_) => false,
             Task::Confirm(ref basis, _) => self.room.only_read(basis).next().is_some(),
             _ => true,
         }
@@ -473,7 +475,7 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
             Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, if_listing(Need::Any)),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
-            Task::Act(Action::Refresh) => (Need::New, Some(Need::New)),
+            Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
             Task::Upkeep | Task::Verify(_) => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
@@ -485,8 +487,9 @@ impl<E: Clone> Space<E> {
         if is_read && job.is_join() {
             is_read = self.find_ends(cx, job.account).map_err(Error::Network)?;
         }
+        let is_look = matches!(job.task, Task::Look);
         if let Some(need) =
-            messages.filter(|_| self.log.has_been_read() && account.is_in(&self.room))
+            messages.filter(|_| self.log.has_been_read() && (is_look || account.is_in(&self.room)))
         {
             // These would miss messages, or void them.
             if let Some(flooder) = self.room.keyring.flooder.filter(|_| is_read)
@@ -508,10 +511,10 @@ impl<E: Clone> Space<E> {
                 is_read &=
                     topic.feed.require(cx, caller, job.number, need).map_err(Error::Network)?;
             }
-            if let Task::Act(Action::CatchUp | Action::Refresh) = job.task {
+            if let Task::Act(Action::CatchUp | Action::Refresh) | Task::Look = job.task {
                 is_read &= !self.is_catching_up();
             }
         }
-        Ok(is_read)
+        Ok(is_read && (self.has_read || !is_look))
     }
 }

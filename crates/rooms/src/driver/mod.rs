@@ -357,6 +357,19 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room).into_iter().flat_map(|space| space.accounts.iter().copied())
     }
 
+    /// The room that `request` would bring the account to, if the node follows that for another.
+    pub fn shared_room(&self, id: AccountId, request: &Request) -> Option<Address> {
+        let address = match request {
+            Request::Join(link) => link.address,
+            Request::Accept(invitation) => self.acceptable(id, *invitation)?,
+            _ => return None,
+        };
+        let room = address.id();
+        let is_in = |who| self.room(who, room).is_ok();
+        (address.kind != Kind::Direct && !is_in(id) && self.joined(room).any(is_in))
+            .then_some(address)
+    }
+
     /// It gets one [`Output::Answer`] with this `call`.
     pub fn request(&mut self, now: Now, call: u64, account: AccountId, request: Request) {
         self.cx.now = now;
@@ -383,6 +396,7 @@ impl<E: Clone> Driver<E> {
             Request::In(room, action) => {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Act(action))
             }
+            Request::Look(address) => (address, Task::Look),
             Request::RefreshInbox => return self.refresh(call, id, vec![Source::Inbox(id)]),
             Request::RefreshBackup => return self.refresh(call, id, vec![Source::Backup(id)]),
             Request::RefreshLogs => {

@@ -71,7 +71,7 @@ impl<'a, E> Draft<'a, E> {
             {
                 return Ok(Next::Confirm(basis.clone(), done.clone()));
             }
-            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh), _) => {}
+            (Task::Act(Action::Typing | Action::CatchUp | Action::Refresh) | Task::Look, _) => {}
             (Task::Confirm(basis, _), _) => self.confirm(basis),
             _ => self.confirm(basis),
         }
@@ -91,6 +91,7 @@ impl<'a, E> Draft<'a, E> {
                 self.request_talk(*other, true)?;
                 self.enter(&About::default())?
             }
+            Task::Look => Outcome::Done(Done::Ok),
             Task::Confirm(_, done) => Outcome::Done(done.clone()),
             Task::Verify(it) => Outcome::Done(Done::Sent(it.post.id)),
             Task::Act(Action::Leave) if !is_in => {

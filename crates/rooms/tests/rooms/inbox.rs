@@ -71,6 +71,78 @@ fn one_who_has_declined_is_asked_again_by_a_member_and_not_by_an_undo() {
     assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
 }
 
+/// Ada's private room, in which Mal moderates.
+fn moderated() -> (World, [Who; 3], RoomId) {
+    let (mut world, all @ [ada, _, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &[ada, mal]);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    (world, all, room)
+}
+
+#[test]
+fn an_undo_goes_by_the_answer_to_the_last_invitation() {
+    for answers in [[true, false], [false, true], [false, false]] {
+        let (mut world, [ada, bob, mal], room) = moderated();
+        for declines in answers {
+            world.act(ada, room, Action::Invite(bob.id));
+            world.run(SECOND);
+            match world.invitations(bob)[0] {
+                id if declines => world.nodes[bob.node].driver.decline(bob.id, id).unwrap(),
+                _ => _ = world.act(mal, room, remove(bob)),
+            }
+        }
+        world.act(mal, room, remove(bob));
+        world.act(ada, room, undo(mal));
+        world.run(SECOND);
+        assert_eq!(world.invitations(bob).is_empty(), answers[1], "{answers:?}");
+    }
+}
+
+#[test]
+fn the_retry_of_an_undo_renews_the_invitations_that_its_first_try_did_not() {
+    let (mut world, [ada, bob, mal], room) = moderated();
+    world.act(ada, room, Action::Invite(bob.id));
+    world.act(mal, room, remove(bob));
+    let call = world.start(ada, Request::In(room, undo(mal)));
+    while world.standing(mal, room) != Some(Standing::Removed) {
+        world.run(SECOND / 20);
+    }
+    world.restart(ada.node);
+    world.run(SECOND);
+    assert!(!world.answers.contains_key(&call) && world.invitations(bob).is_empty());
+    world.act(ada, room, undo(mal));
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn a_withdrawal_that_is_read_after_its_undoing_spares_the_renewal() {
+    let (mut world, [ada, bob, mal], room) = moderated();
+    world.nodes[bob.node].lag = 60 * SECOND;
+    world.act(ada, room, Action::Invite(bob.id));
+    world.act(mal, room, remove(bob));
+    world.act(ada, room, undo(mal));
+    let inbox = bob.id.inbox(world.network()).id();
+    world.topics.get_mut(&inbox).unwrap().swap(1, 2);
+    world.run(61 * SECOND);
+    assert_eq!(world.accept(bob), Ok(Done::Joined(room)));
+}
+
+#[test]
+fn a_leave_brings_up_no_invitation_that_came_while_one_was_in_the_room() {
+    for is_removed in [false, true] {
+        let (mut world, [ada, bob, mal], room) = moderated();
+        world.admit(ada, room, bob);
+        world.act(mal, room, Action::Invite(bob.id));
+        if is_removed {
+            world.act(ada, room, remove(bob));
+        }
+        world.run(SECOND);
+        world.act(bob, room, Action::Leave);
+        world.run(SECOND);
+        assert_eq!(world.invitations(bob), []);
+    }
+}
+
 #[test]
 fn a_ban_brings_up_no_invitation_that_came_while_one_was_in_the_room() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
@@ -90,7 +162,8 @@ fn a_plain_member_withdraws_no_invitation() {
     let grants = records.into_iter().filter(|it| matches!(it.body.act, Act::Grant { .. }));
     let (grants, chain) = grants.map(|it| (it.id, it.bytes)).unzip();
     let context = (bob.id, world.nodes[mal.node].driver.network().node);
-    let signed = Signed::sign(&keys[0], &context, Withdrawal { address, grants, chain });
+    let signed =
+        Signed::sign(&keys[0], &context, Withdrawal { address, grants, chain, removal: None });
     let payload =
         crypto::seal_to(bob.id, Withdrawal::PURPOSE, &signed.bytes, &mut Rng::new([1; 32]));
     world.inject(mal.node, &bob.id.inbox(world.network()), payload.unwrap(), SECOND);

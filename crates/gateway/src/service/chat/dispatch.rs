@@ -31,13 +31,31 @@ pub struct Pending {
     asker: Asker,
     call: Call,
     room: Option<RoomId>,
-    /// It waits for a read, and then begins again.
-    is_deferred: bool,
+    /// It waits for a read, and then begins again with that.
+    awaits: Option<Read>,
+    /// The last that it has waited for.
+    read: Option<Read>,
     /// It has joined, and waits for a read of what the room had by then.
     has_joined: bool,
     /// The time as it was asked, and the timeline's number.
     asked: (base::Stamp, u64),
     reply: Reply,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Read {
+    /// For what the call has named, and the node [lacks](Failure::Missing).
+    Missing,
+    /// Of a room that the node follows, before a join. All that comes after it is news, which no clock could tell.
+    Look(RoomId),
+}
+
+impl Pending {
+    /// The room that it has looked at, if it is a join of this account's, and when.
+    pub fn look_of(&self, account: AccountId) -> Option<(RoomId, (base::Stamp, u64))> {
+        let Some(Read::Look(room)) = self.read else { return None };
+        (self.asker.account == account).then_some((room, self.asked))
+    }
 }
 
 /// A refusal ends one call, and a failure of the disk ends the engine.
@@ -104,7 +122,7 @@ impl Engine {
             Ok(Continue(asker)) => {
                 let rooms = self.awaited_reviews(&asker, &call);
                 if has_waited || rooms.is_empty() {
-                    return self.attempt(asker, call, reply, false);
+                    return self.attempt(asker, call, reply, None);
                 }
                 self.held.push((rooms, Held::Call(Errand { user: Some(asker.user), call, reply })));
                 Ok(())
@@ -119,16 +137,21 @@ impl Engine {
         asker: Asker,
         call: Call,
         reply: Reply,
-        is_fresh: bool,
+        read: Option<Read>,
     ) -> anyhow::Result<()> {
-        let (request, is_deferred) = match self.step(&asker, call.clone()) {
-            Ok(Step::Ask(request)) => (request, false),
+        let (request, awaits) = match self.step(&asker, call.clone()) {
+            Ok(Step::Ask(request)) => match self.driver.shared_room(asker.account, &request) {
+                Some(room) if read != Some(Read::Look(room.id())) => {
+                    (Request::Look(room), Some(Read::Look(room.id())))
+                }
+                _ => (request, None),
+            },
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
             Ok(Step::Search(plan)) => {
                 self.searches.add(asker, plan, reply);
                 return Ok(());
             }
-            Err(Failure::Missing(read, _)) if !is_fresh => (*read, true),
+            Err(Failure::Missing(request, _)) if read.is_none() => (*request, Some(Read::Missing)),
             Err(failure) => return self.answer(reply, Err(failure)),
         };
         // A public message leaves before the read that it takes could be refused.
@@ -146,10 +169,17 @@ impl Engine {
         {
             return self.answer(reply, Err(refusal.into()));
         }
-        let room = if let Request::In(room, _) = request { Some(room) } else { None };
+        let room = match request {
+            Request::In(room, _) => Some(room),
+            Request::Look(address) => Some(address.id()),
+            _ => None,
+        };
         let asked = (clock::wall_clock(), self.timeline.number());
         let has_joined = false;
-        self.request(request, Pending { asker, call, room, is_deferred, has_joined, asked, reply });
+        self.request(
+            request,
+            Pending { asker, call, room, awaits, read, has_joined, asked, reply },
+        );
         Ok(())
     }
 
@@ -165,7 +195,7 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
-        let Pending { call, room, is_deferred, has_joined, .. } = &self.pending[&number];
+        let Pending { call, room, awaits, has_joined, .. } = &self.pending[&number];
         let is_read = *has_joined
             || matches!(
                 call,
@@ -174,8 +204,9 @@ impl Engine {
                     | Call::Download { .. }
                     | Call::Preview { .. }
             );
-        let shows_room =
-            done.as_ref().is_ok_and(|it| is_read || *is_deferred || matches!(it, Done::Sent(_)));
+        let shows_room = done
+            .as_ref()
+            .is_ok_and(|it| is_read || awaits.is_some() || matches!(it, Done::Sent(_)));
         if let Some(room) = room.filter(|_| shows_room) {
             let is_early = matches!(done, Ok(Done::Sent(_))) && self.driver.is_catching_up(room);
             if !self.is_busy(room) && !is_early {
@@ -194,8 +225,8 @@ impl Engine {
         }
         // A lasting refusal would say that nothing was published before its user was revoked.
         let done = self.driver.account(account).ok_or(Error::Unconfirmed).and(done);
-        if done.is_ok() && pending.is_deferred {
-            return self.attempt(pending.asker, pending.call, pending.reply, true);
+        if done.is_ok() && pending.awaits.is_some() {
+            return self.attempt(pending.asker, pending.call, pending.reply, pending.awaits);
         }
         if let (Ok(Done::Sent(id)), Some(room)) = (&done, room)
             && let Some(edit) = self.outlived_edit(room, *id)?
@@ -204,7 +235,7 @@ impl Engine {
             return Ok(());
         }
         if let Ok(Done::Joined(room)) = done
-            && self.on_join(account, room, asked)?
+            && self.on_join(account, room, asked, pending.read == Some(Read::Look(room)))?
         {
             let pending = Pending { room: Some(room), has_joined: true, ..pending };
             self.request(Request::In(room, Action::Refresh), pending);

@@ -430,6 +430,7 @@ impl Engine {
                 self.set_floors(account)?;
                 self.hand_over_requests(account)?;
                 self.arrive_in_all(account)?;
+                self.arrive_at_looks(account)?;
             }
             Output::Answer(call, _) if self.edits.end_renewal(call) => {}
             Output::Answer(call, result) => self.conclude(call, result)?,

@@ -1,6 +1,6 @@
 //! Read marks, and the counts of what lies after them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use base::Stamp;
@@ -86,27 +86,54 @@ impl Engine {
     }
 
     /// A join is about to be answered, which was asked for at that `time` and `number`. Returns whether the
-    /// room must first be read to its end, since the node may lack some of what it had by then.
+    /// room must first be read to its end, since the node may lack some of what it had by then. It lacks none
+    /// if it `has_looked` just before.
     pub fn on_join(
         &mut self,
         account: AccountId,
         room: RoomId,
-        (time, number): (Stamp, u64),
+        asked: (Stamp, u64),
+        has_looked: bool,
     ) -> Result<bool> {
         self.timeline.must_sync = true;
-        let joined = self.driver.account(account).and_then(|it| it.rooms.get(&room));
-        let arrival = joined
-            .filter(|it| it.at >= time)
-            .and_then(|it| self.timeline.arrival(room, account, it.at));
-        let had_room = self.timeline.room(room).history_number <= number;
-        if !had_room || arrival.is_none_or(|it| it.number < number) {
+        let Some(at) = self.joined_since(account, room, asked).filter(|_| !has_looked) else {
             return Ok(false);
-        }
-        let end = self.timeline.end_at(room, number)?;
-        if joined.is_some_and(|it| it.at.0 < end) {
+        };
+        let end = self.timeline.end_at(room, asked.1)?;
+        if at.0 < end {
             self.start_mark(account, room, end)?;
         }
         Ok(true)
+    }
+
+    /// The account has just changed. If a join has looked at its room first, all since is news. The backup can
+    /// tell of that join before its answer does.
+    pub fn arrive_at_looks(&mut self, account: AccountId) -> Result<()> {
+        let looks = BTreeSet::from_iter(self.pending.values().filter_map(|it| it.look_of(account)));
+        for (room, asked @ (_, number)) in looks {
+            if self.joined_since(account, room, asked).is_some()
+                && self.backlogs.remove(&(room, account))
+            {
+                let end = self.timeline.end_at(room, number)?;
+                self.start_mark(account, room, end)?;
+                self.notify_from(account, room, number, end)?;
+                self.timeline.arrive_at(room, account, number)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The time of the account's join, if that has come since, to a room that the node had by then.
+    fn joined_since(
+        &self,
+        account: AccountId,
+        room: RoomId,
+        (time, number): (Stamp, u64),
+    ) -> Option<Stamp> {
+        let at = self.driver.account(account)?.rooms.get(&room)?.at;
+        let arrival = self.timeline.arrival(room, account, at)?;
+        let had_room = self.timeline.room(room).history_number <= number;
+        (had_room && at >= time && arrival.number >= number).then_some(at)
     }
 
     /// Once a join is answered and the room's backlog placed, all that comes is unread, whatever its time.

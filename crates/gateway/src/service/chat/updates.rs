@@ -187,19 +187,22 @@ impl Engine {
             }
             (Some(target), None) => push(&mut updates.edited, self.view(asker, &target)?),
             (Some(_), Some(emoji)) => {
+                let standing = self.timeline.standing(room, message, post.author, Some(emoji))?;
                 let reacted = Reacted {
                     room,
                     message: self.quote(asker, room, message)?,
                     account: post.author,
                     name: post.body.name.clone(),
                     emoji: emoji.into(),
-                    on: self.timeline.standing(room, message, post.author, Some(emoji))?.is_some(),
+                    on: standing.is_some(),
                     reactions: self.reactions(asker, room, message)?,
                 };
                 if !in_lines {
                     return Ok(push(&mut updates.reactions, reacted));
                 }
-                Aside::reaction(post.id, reacted).map_or(0, |it| push(&mut updates.asides, it))
+                // A deletion names the lines of the records that give a reaction, and this one may take it back.
+                let aside = standing.and_then(|it| Aside::reaction(it.message.post.id, reacted));
+                aside.map_or(0, |it| push(&mut updates.asides, it))
             }
         })
     }

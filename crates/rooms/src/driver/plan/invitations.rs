@@ -5,11 +5,14 @@ use base::MAX_PAYLOAD;
 use super::MAX_VOID;
 use crate::driver::api::Source;
 use crate::driver::draft::{Draft, Publish};
-use crate::record::{Body, Invitation, Role, Signed, Withdrawal};
+use crate::record::{Act, Body, Change, Ids, Invitation, Role, Signed, Withdrawal};
+use crate::roster::Roster;
 use crate::{AccountId, Error, Kind, RecordId, crypto};
 
 /// An `undo` writes to so many inboxes beside its target's. Each takes a publish, which its room waits for.
 const MAX_INBOXES: usize = 32;
+/// An invitation names so many removals that are undone.
+const MAX_OVERRULED: usize = 64;
 
 impl<E> Draft<'_, E> {
     pub fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
@@ -30,7 +33,7 @@ impl<E> Draft<'_, E> {
             _ => self.prepare(),
         }
         let salt = Invitation::salt(grant, &mut self.cx.rng);
-        let invitation = self.invitation(who, salt)?;
+        let invitation = self.invitation(who, salt, None)?;
         self.last.push(invitation);
         Ok(())
     }
@@ -53,16 +56,22 @@ impl<E> Draft<'_, E> {
         let usual =
             crypto::hash("ledgerpost 3 request salt", &(absence, era)).prefix().to_be_bytes();
         let salt = if insists { self.cx.rng.bytes() } else { usual };
-        let mut request = self.invitation(other, salt)?;
+        let mut request = self.invitation(other, salt, None)?;
         request.completes.own.insert(absence);
         self.last.push(request);
         Ok(())
     }
 
-    fn invitation(&mut self, to: AccountId, salt: [u8; 8]) -> Result<Publish, Error<E>> {
+    fn invitation(
+        &mut self,
+        to: AccountId,
+        salt: [u8; 8],
+        overrules: Option<Ids>,
+    ) -> Result<Publish, Error<E>> {
         let (network, from) = (&self.cx.network, self.account);
         let invitation = Invitation {
             salt,
+            overrules,
             address: self.room.address,
             room_name: self.room.about().map_or(&from.name, |it| &it.name).clone(),
             from_name: from.name.clone(),
@@ -88,29 +97,45 @@ impl<E> Draft<'_, E> {
             let latest = room.presences(who).next();
             latest.is_some_and(|(_, it, _)| it.is_in && person.expulsions().is_subset(&it.after))
         };
+        let me = self.account.id();
+        let is_try = |it: &&Signed<Change>| {
+            it.author == me && matches!(&it.body.act, Act::Remove(it) if it.who == target)
+        };
+        let removal = self.records.iter().rfind(is_try).map(|it| it.id);
         if !reads_log(target) {
-            self.withdraw(target);
+            self.withdraw(target, removal);
         }
-        let holders = room.roster.holders().chain(after.holders()).map(|(who, _)| who);
-        let moved = holders.filter(|it| room.roster.has_member(*it) != after.has_member(*it));
+        // An earlier try may have reached the log, and only some of the inboxes.
+        let without_tries = (room.records().any(|it| is_try(&it)))
+            .then(|| Roster::of(&room.address, room.records().filter(|it| !is_try(it))));
+        let before = without_tries.as_ref().unwrap_or(&room.roster);
+        let holders = before.holders().chain(after.holders()).map(|(who, _)| who);
+        let moved = holders.filter(|it| before.has_member(*it) != after.has_member(*it));
         for who in moved.filter(|it| *it != target && !reads_log(*it)).take(MAX_INBOXES) {
             match after.person(who).grant() {
                 Some(grant) => {
-                    let salt = Invitation::renewal_salt(grant.id, &mut self.cx.rng);
-                    let invitation = self.invitation(who, salt);
+                    let undone =
+                        before.valid.difference(&after.valid).filter_map(|id| room.record(*id));
+                    let undone = undone.filter(|it| {
+                        matches!(&it.body.act, Act::Remove(it) if it.who == who || after.person(it.who).was_above(Role::Member))
+                    });
+                    let undone = undone.map(|it| it.id).take(MAX_OVERRULED).collect();
+                    let salt = Invitation::salt(grant.id, &mut self.cx.rng);
+                    let invitation = self.invitation(who, salt, Some(undone));
                     self.last.extend(invitation);
                 }
-                None => self.withdraw(who),
+                None => self.withdraw(who, removal),
             }
         }
     }
 
-    fn withdraw(&mut self, who: AccountId) {
+    fn withdraw(&mut self, who: AccountId, removal: Option<RecordId>) {
         let own = self.person(self.account.id()).grant().and_then(|it| it.id);
         let withdrawal = Withdrawal {
             address: self.room.address,
             grants: self.grants_to(who).take(MAX_VOID).collect(),
             chain: self.room.chain(own).map(|it| it.bytes.clone()).collect(),
+            removal,
         };
         let letter = self.letter(who, withdrawal);
         self.last.extend(letter.filter(|it| it.payload.len() <= MAX_PAYLOAD));

@@ -8,7 +8,8 @@ use client::notifications::{Notification, Subject};
 use rooms::{Account, AccountId, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use super::tables::FLOORS;
+use super::Notifier;
+use super::tables::{FLOORS, PROGRESS};
 use crate::service::chat::answer::{self, Unread};
 use crate::service::chat::dispatch::Asker;
 use crate::service::chat::engine::Engine;
@@ -80,6 +81,25 @@ impl Engine {
             FLOORS.put(&self.timeline.database, &account, &subscriber.floors)?;
         }
         Ok(())
+    }
+
+    /// The account's join began at this `number`, when the room had that `end`. Its cursors have gone on since.
+    pub fn notify_from(
+        &mut self,
+        account: AccountId,
+        room: RoomId,
+        number: u64,
+        end: u64,
+    ) -> Result<()> {
+        let Notifier { subscribers, active, .. } = &mut self.notifier;
+        for id in subscribers.get(&account).into_iter().flat_map(|it| &it.subscriptions) {
+            let progress = &mut active.get_mut(id).expect("it is active").progress;
+            if progress.cursor > number {
+                progress.passed.insert(room, number);
+                PROGRESS.put(&self.timeline.database, id, progress)?;
+            }
+        }
+        self.lower_floor(account, room, end)
     }
 
     /// Moves `progress` past the next notification, or some of the way to the number `through`.

@@ -92,6 +92,18 @@ impl Timeline {
         )
     }
 
+    /// All after this `number` came after the account, whose cursors have passed it.
+    pub fn arrive_at(&mut self, room: RoomId, account: AccountId, number: u64) -> Result<()> {
+        let Some(it) = self.last_arrival(room, account) else { return Ok(()) };
+        let arrival = Arrival { number, backlog_end: number, ..it };
+        self.set_arrival(self.room(room).key, account, arrival)?;
+        if self.room(room).number > number {
+            self.pass(room, account, number)?;
+            self.make_up(room, account)?;
+        }
+        Ok(())
+    }
+
     pub fn extend_backlog(&mut self, room: RoomId, account: AccountId) {
         let key = (account, self.room(room).key);
         self.arrivals.entry(key).and_modify(|it| it.backlog_end = self.number);
