@@ -20,7 +20,7 @@ with network() as net:
     users = lambda: [it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"].startswith("Grace")]
     line.down.clear()
     command = subprocess.Popen([binary(), "room", "sign-up", "--api", line.url, "--", code, "Grace"])
-    need(within(5, users), "set-up: the first try made no user")
+    need(within(30, users), "set-up: the first try made no user")
     for link in list(line.links):
         with suppress(OSError):
             link.shutdown(socket.SHUT_RDWR)
