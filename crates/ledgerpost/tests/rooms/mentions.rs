@@ -67,3 +67,22 @@ async fn the_nick_of_an_account_that_has_moved_counts_only_in_later_messages() {
     let found = cy.call("search", json!({ "mentions": true })).await;
     assert_eq!(each(&found["messages"], "text"), ["@cy now"]);
 }
+
+#[tokio::test]
+async fn a_nick_counts_from_the_import_though_the_backup_is_read_later() {
+    let (cluster, _dir) = network(&[]).await;
+    let (ada, bob, room) = pair(&cluster, "public").await;
+    let (cy, dee) = (Person::new(&ada.node, "cy").await, Person::new(&bob.node, "dee").await);
+    dee.call("join", ada.call("link", json!({ "room": room })).await).await;
+    dee.say(&room, "@cy then").await;
+    eventually(false, async || cy.me().await["catching_up"] == true).await;
+    cluster.manifest().partition(&[RELAYS[0]]).unwrap();
+    eventually(true, async || ada.me().await["rooms"][0]["held_up"].is_string()).await;
+    cy.call("import", bob.call("export", json!({})).await).await;
+    dee.say(&room, "@cy now").await;
+    cluster.manifest().heal().unwrap();
+    eventually(false, async || cy.me().await["catching_up"] == true).await;
+    cy.sees(&room, &["@cy then", "@cy now"]).await;
+    let found = cy.call("search", json!({ "mentions": true })).await;
+    assert_eq!(each(&found["messages"], "text"), ["@cy now"]);
+}

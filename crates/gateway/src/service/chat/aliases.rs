@@ -60,6 +60,19 @@ impl Engine {
         &Mention::of(id, name) | &Mention::of_user(self.user_name(id))
     }
 
+    /// An imported account answers to its nick from now on, though its backup has yet to be read.
+    pub fn begin_nick(&mut self, id: AccountId) -> Result<()> {
+        let (Some(account), Some(nick)) =
+            (self.driver.account(id), Mention::name(self.user_name(id)))
+        else {
+            return Ok(());
+        };
+        let now = self.next_position(account);
+        let aliases = self.aliases.entry(id).or_default();
+        aliases.entry(nick).or_insert(now..ALWAYS.end);
+        ALIASES.put(&self.registry.0, &id, &Vec::from_iter(aliases.clone()))
+    }
+
     /// The nick begins to count by itself once it is none of the account's names.
     pub fn follow_names(&mut self, id: AccountId) -> Result<()> {
         // Until its backup is read, it may have a name that it gave up long ago.

@@ -552,6 +552,7 @@ impl Engine {
             self.adopt(id, &asker.user)?;
             self.service.users.note_succession(&asker.user, id, self.registry.claimants(id)?);
             self.timeline.note_import(id, clock::wall_clock())?;
+            self.begin_nick(id)?;
         } else {
             return Err(invalid(
                 "you have another account, which is in rooms; import as a new user",
