@@ -12,4 +12,7 @@
 
 **Cost.** One publish for each such reaction, whose button may change its place. A reaction still expires first if its author has left, or their node is off or runs 0.3.0.
 
+**A bug of this fix,** which a tester, a model, found (`renewal_revives_purged_reaction`): a node that woke from a pause chose a reaction, then read its purge, and signed the renewal as coming after that.
+The driver now checks that the first still stands as it signs the second. Edits had the same gap.
+
 **Not chosen.** Saving each acknowledgement would spare this repeat, but not one after a failed first try.

@@ -25,8 +25,8 @@
 | Convert at the start, by the saved records. | It misses an import, and a lost `rooms.db`. |
 | **An account notes which rooms it had under 0.3.0.** | Chosen. |
 
-**Fix.** The old rule holds in such a room until this release has read it. One who is in by that rule alone then names his removals in his backup and his presence, as a join would.
+**Fix.** The old rule holds in such a room until this release has read it. One who is in by that rule alone then names his removals in his backup and his presence, as a join would. That goes for the rooms which such an account gains from its backup at its first start too, which a first try had missed (`older_export_puts_moderator_out`).
 
-**Tests.** The script, which failed before, and `one_whom_a_role_brought_back_before_an_upgrade…`.
+**Tests.** The scripts, which failed before, and `one_whom_a_role_brought_back_before_an_upgrade…`.
 
 **Cost.** An account's row and its export end with an annex, which 0.3.0 skips. Until his node is upgraded, upgraded ones list him as invited. An export or an `accounts.db` of 0.3.0 that is brought back later gets the old rule once more.

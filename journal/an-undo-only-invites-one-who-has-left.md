@@ -22,15 +22,18 @@
 
 ## An undo that crosses the leave
 
-**Cause.** Neither had seen the other, so she held a waived grant. An `undo` through 3d626c98 has the same effect.
+**Cause.** Neither had seen the other, so she held a waived grant.
 
-**Fix.** A moderator's node that finds somebody with only waived grants, whose last presence is a leave, adds the same removal unasked. A second round in each call would have cost every leave and `undo` a read, and would miss a crash between the rounds.
+**Fix.** For ten minutes the node of the `undo` looks for somebody with only waived grants, whose last presence is a leave, and adds the same removal unasked. A second round in each call would have cost every leave and `undo` a read.
 
 **Found beside it,** by reading: a waiver that came while an `undo` was listing messages got its author a removal that named none of hers, and so voided them. A job now lists again if its scopes have grown.
 
 **Tests.** The two `one_whose_leave_crosses…`. The first was an expected failure.
 
-**Cost.** She has the room's key until that removal, a few round trips later. Several moderators may each publish one.
+**Cost.** She has the room's key until that removal, a few round trips later. If that node restarts before it has read her leave, she stays invited (`…that_crossed_it_restarts_at_once`).
+
+**Wrong guess.** At first any moderator's node did so, at any time, which also mended an `undo` through 3d626c98. But that release invites one who holds a grant without any record in the log.
+A tester, a model, had such an invitation voided (`unasked_removal_voids_invitation`).
 
 ## A leave through 3d626c98 cannot be heeded
 

@@ -81,6 +81,9 @@ pub struct Account {
     /// brought back one who had been removed, and no record says so.
     #[serde(skip)]
     pub(crate) inherited: BTreeSet<RoomId>,
+    /// That release has written it, so the rooms that it gains in catching up are such too.
+    #[serde(skip)]
+    pub(crate) is_inherited: bool,
     /// Its backup has not been read since the start, so it may be out of date.
     #[serde(skip, default = "is_loaded")]
     pub is_catching_up: bool,
@@ -148,6 +151,7 @@ impl Account {
             levels,
             former_names: FormerNames::default(),
             inherited: BTreeSet::new(),
+            is_inherited: false,
             is_catching_up: false,
             is_out_of_touch: false,
         }
@@ -167,7 +171,8 @@ impl Account {
 
     /// One that an earlier release has written has no annex.
     fn with(mut self, annex: Option<Annex>) -> Self {
-        self.inherited = self.rooms.keys().copied().collect();
+        (self.inherited, self.is_inherited) =
+            (self.rooms.keys().copied().collect(), annex.is_none());
         if let Some(Annex { former_names, inherited }) = annex {
             self.former_names.merge(&former_names);
             self.inherited.retain(|it| inherited.contains(it));

@@ -103,6 +103,7 @@ impl Account {
             Fact::Name(name, _) => self.name = name,
             Fact::Room(room, Some(joined)) => {
                 let at = joined.at;
+                self.inherited.extend(self.is_inherited.then_some(room));
                 // All from before a new join counts as read.
                 if self.rooms.insert(room, *joined).is_some_and(|old| old.at != at) {
                     self.marks.retain(|id, mark| *id != room || mark.position >= at.0);

@@ -7,7 +7,7 @@ use base::{NodeId, Stamp, Topic};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{About, Content, Ids, Role};
+use crate::record::{About, Byline, Content, Ids, Role};
 use crate::{AccountId, Address, Error, KeyId, Kind, Link, Message, RecordId, RoomId, Scope};
 
 /// What an account asks that takes the network.
@@ -20,6 +20,8 @@ pub enum Request {
     /// Opens the direct room with somebody, and sends them a request unless they are in it.
     Direct(AccountId),
     In(RoomId, Action),
+    /// Sends this in place of that post, unless the room has ceased to show that by then.
+    Renew(RoomId, Byline, Content),
     /// Done once the node has all that was acknowledged before it was asked, of a room that the account is
     /// [about to share](super::Driver::shared_room).
     Look(Address),

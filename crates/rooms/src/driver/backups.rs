@@ -120,6 +120,7 @@ impl<E: Clone> Driver<E> {
         }
         // What it has only read may lie on one store, so it makes a copy of its own.
         self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
+        self.accounts.entry(id).and_modify(|it| it.is_inherited &= it.is_catching_up);
     }
 
     pub(super) fn on_backed_up(

@@ -28,6 +28,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 pub(super) const READ_AHEAD: Duration = Duration::from_secs(1);
 /// What a join had read when it ran out of time is kept so long for its retry.
 const RETRY_WITHIN: Duration = Duration::from_secs(300);
+/// A leave that has crossed an `undo` is read within this time.
+const CROSSING: Duration = Duration::from_secs(600);
 /// Of one account in one room.
 const MAX_JOBS: usize = 256;
 
@@ -51,6 +53,8 @@ pub(super) struct Job<E> {
     call: Option<u64>,
     pub account: AccountId,
     task: Task,
+    /// The post that its message stands in for. A new one would name the purge that has taken that.
+    pub renews: Option<Byline>,
     number: u64,
     /// Its `number`, or a new one for its second round. A read of the log is new if it began after that.
     since: u64,
@@ -200,7 +204,7 @@ impl<E: Clone> Space<E> {
         call: Option<u64>,
         account: AccountId,
         task: Task,
-    ) -> Result<(), Error<E>> {
+    ) -> Result<&mut Job<E>, Error<E>> {
         match &task {
             Task::Act(Action::Send { content, .. })
                 if content.text().is_some_and(|it| it.len() > MAX_TEXT) =>
@@ -208,6 +212,9 @@ impl<E: Clone> Space<E> {
                 return Err(Error::TooLong);
             }
             Task::Join(_) => self.room.recheck_keys(),
+            Task::Act(Action::Remove { undo: true, .. }) => {
+                self.undoers.insert(account, cx.now.instant + CROSSING);
+            }
             _ => {}
         }
         if self.jobs.iter().filter(|job| job.account == account).count() >= MAX_JOBS {
@@ -225,8 +232,9 @@ impl<E: Clone> Space<E> {
             deadline,
             scopes,
             stage,
+            renews: None,
         });
-        Ok(())
+        Ok(self.jobs.last_mut().expect("it is there"))
     }
 
     pub fn on_listed(
@@ -381,6 +389,11 @@ impl<E: Clone> Space<E> {
                 Stage::Listed(listed) => {
                     if let Task::Verify(Unverified { post, is_keyed: true }) = &job.task {
                         self.room.note_stored(cx.network.node, &[post.id].into(), cx.now.wall);
+                    }
+                    let is_gone = |it| !self.room.could_send(it) || self.room.is_deleted(it);
+                    if matches!(job.task, Task::Act(_)) && job.renews.as_ref().is_some_and(is_gone)
+                    {
+                        return Err(Error::NoMessage);
                     }
                     let due = self.due(cx);
                     let mut draft = Draft::new(cx, &self.room, account, due);

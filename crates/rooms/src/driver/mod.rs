@@ -380,6 +380,7 @@ impl<E: Clone> Driver<E> {
 
     fn start(&mut self, call: u64, id: AccountId, request: Request) -> Result<(), Error<E>> {
         let account = self.accounts.get(&id).ok_or(Error::NoAccount)?;
+        let mut renews = None;
         let (address, task) = match request {
             Request::Create(Kind::Direct, _) => return Err(Error::Target),
             Request::Create(kind, about) => {
@@ -396,6 +397,11 @@ impl<E: Clone> Driver<E> {
             Request::In(room, action) => {
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Act(action))
             }
+            Request::Renew(room, post, content) => {
+                renews = Some(post);
+                let task = Task::Act(Action::Send { content, key: None });
+                (account.rooms.get(&room).ok_or(Error::NotMember)?.address, task)
+            }
             Request::Look(address) => (address, Task::Look),
             Request::RefreshInbox => return self.refresh(call, id, vec![Source::Inbox(id)]),
             Request::RefreshBackup => return self.refresh(call, id, vec![Source::Backup(id)]),
@@ -406,7 +412,7 @@ impl<E: Clone> Driver<E> {
         };
         self.check_room_count(account, address.id())?;
         let (space, cx) = self.space(address).ok_or(Error::Damaged)?;
-        space.enqueue(cx, Some(call), id, task)
+        space.enqueue(cx, Some(call), id, task).map(|job| job.renews = renews)
     }
 
     /// `sent_at` is the time that the node gave the publish.

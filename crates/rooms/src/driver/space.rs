@@ -40,6 +40,9 @@ pub(super) struct Space<E> {
     /// A private room has one for each key.
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
     pub jobs: Vec<Job<E>>,
+    /// Those who have asked for an `undo`, and until when they remove [strays](Room::strays). Any other stray
+    /// may have been invited since, of which release 0.3.0 leaves no record.
+    pub undoers: BTreeMap<AccountId, Instant>,
     /// This node renews a record whose latest copy has had this part of the retention.
     patience: f64,
     next_upkeep: Instant,
@@ -69,6 +72,7 @@ impl<E: Clone> Space<E> {
             log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
             topics: BTreeMap::new(),
             jobs: Vec::new(),
+            undoers: BTreeMap::new(),
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
             expiry: Expiry::default(),
@@ -220,15 +224,18 @@ impl<E: Clone> Space<E> {
         cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
         cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
         // They have the room's key meanwhile.
-        if settled.has_changed
-            && self.accounts.iter().any(|it| self.room.strays(*it).next().is_some())
-        {
+        self.undoers.retain(|_, until| *until > cx.now.instant);
+        if settled.has_changed && self.remover().is_some() {
             self.hasten_upkeep();
         }
         if settled.must_reread {
             self.log.reset(cx);
         }
         self.add_topics(cx);
+    }
+
+    fn remover(&self) -> Option<AccountId> {
+        self.undoers.keys().copied().find(|it| self.room.strays(*it).next().is_some())
     }
 
     fn add_topics(&mut self, cx: &Cx<E>) {
@@ -301,7 +308,6 @@ impl<E: Clone> Space<E> {
         let payer = u32::from_le_bytes(cx.rng.bytes()) as usize % members.len().max(1);
         // A node whose members were all removed may be the only one that has read so.
         let witness = members.get(payer).map(|it| it.id()).or(self.accounts.first().copied());
-        let remover = members.iter().map(|it| it.id()).find(|it| room.strays(*it).next().is_some());
         let needy = members.into_iter().enumerate().filter(|(index, account)| {
             let mut draft = Draft::new(cx, room, account, due);
             draft.upkeep(*index == payer);
@@ -310,7 +316,7 @@ impl<E: Clone> Space<E> {
         for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
             _ = self.enqueue(cx, None, account, Task::Upkeep);
         }
-        remover.into_iter().for_each(|it| _ = self.enqueue(cx, None, it, Task::Dismiss));
+        self.remover().into_iter().for_each(|it| _ = self.enqueue(cx, None, it, Task::Dismiss));
         if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
             let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
             _ = self.enqueue(cx, None, account, task);

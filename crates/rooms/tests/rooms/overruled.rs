@@ -199,6 +199,19 @@ fn one_whose_leave_crosses_an_undo_keeps_his_messages_loses_the_key_and_can_be_i
     assert_eq!(world.names(ada, room), ["Ada", "Bob", "Mo"]);
 }
 
+#[test]
+#[should_panic(expected = "he is invited again")]
+fn a_leave_holds_though_the_node_of_an_undo_that_crossed_it_restarts_at_once() {
+    let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
+    let room = world.room(Kind::Private, &all);
+    world.act(ada, room, appoint(mal, Role::Moderator));
+    world.act(mal, room, remove(bob));
+    world.at_once(room, [(bob, Action::Leave), (ada, undo(mal))]);
+    world.restart(ada.node);
+    world.run(60 * SECOND);
+    assert_eq!(world.members(ada, room).len(), 1, "he is invited again");
+}
+
 /// Restarts his node with his account as release 0.3.0 would have saved it.
 fn upgrade(world: &mut World, who: Who) {
     world.restart(who.node);

@@ -49,7 +49,8 @@ impl Engine {
     /// A message that has an edit as it is sent is a repeat. The edit follows it, or stores would drop that first.
     pub fn outlived_edit(&self, room: RoomId, id: RecordId) -> Result<Option<Action>> {
         let Some(kept) = self.timeline.message(room, id)? else { return Ok(None) };
-        Ok(self.timeline.standing(room, id, kept.message.post.author, None)?.and_then(renewal))
+        let edit = self.timeline.standing(room, id, kept.message.post.author, None)?;
+        Ok(edit.as_ref().and_then(renewal).map(|content| Action::Send { content, key: None }))
     }
 
     pub fn renew_edits(&mut self) -> Result<()> {
@@ -64,11 +65,12 @@ impl Engine {
                 self.edits.watched.insert(room, now + LONGEST_PAUSE.min(retention / CHECKS));
                 if left > 0
                     && wall > latest.min(published + retention / 2)
-                    && let Some(renewal) = self.timeline.post(room, post)?.and_then(renewal)
+                    && let Some(kept) = self.timeline.post(room, post)?
+                    && let Some(content) = renewal(&kept)
                 {
                     (left, self.requests) = (left - 1, self.requests + 1);
                     self.edits.renewals.insert(self.requests, room);
-                    let request = Request::In(room, renewal);
+                    let request = Request::Renew(room, kept.message.post.byline(), content);
                     self.driver.request(clock::now(), self.requests, author, request);
                 }
             }
@@ -99,11 +101,11 @@ impl Engine {
 }
 
 /// The same edit or reaction again, below any later one of its author's.
-fn renewal(kept: Kept) -> Option<Action> {
-    let mut content = kept.message.post.body.content;
+fn renewal(kept: &Kept) -> Option<Content> {
+    let mut content = kept.message.post.body.content.clone();
     let (Content::Edit { version, .. } | Content::Reaction { version, .. }) = &mut content else {
         return None;
     };
     *version = version.saturating_add(1);
-    Some(Action::Send { content, key: None })
+    Some(content)
 }

@@ -1,0 +1,30 @@
+"""An acknowledged invitation admits its account.
+
+Bob, a moderator, removes Cy, and she leaves. Ada, whose node runs 0.3.0, undoes all that he did, and invites Cy again. The node of
+Mo, another moderator, was off meanwhile. It starts, and removes Cy unasked, so her `accept` is refused. --control: Mo is a member.
+"""
+
+import time
+
+from founded import network, ready
+from leads_net import CONTROL, Person, finish, old_relay, start
+
+with network() as net:
+    *_, here, there = start(net, 3, 2)
+    ada, bob, cy, mo = Person(old_relay(net), "ada"), Person(here, "bob"), Person(here, "cy"), Person(there, "mo")
+    room = ada.room("Garden", bob, cy, mo)
+    for it in [bob] if CONTROL else [bob, mo]:
+        ada.do("set_role", room=room, who=it.id, role="moderator")
+    there.stop()
+    bob.do("remove", room=room, who=cy.id)
+    time.sleep(3)
+    cy.do("leave", room=room)
+    time.sleep(6)
+    ada.do("remove", room=room, who=bob.id, undo=True)
+    ada.do("invite", room=room, who=cy.id)
+    invitation = cy.invitation(room)
+    there.start()
+    ready(there)
+    time.sleep(6)
+    status, answer = cy.insist("accept", invitation=invitation)
+    finish(status == 200, f"her accept gets {status} {answer.get('message', '')}")
