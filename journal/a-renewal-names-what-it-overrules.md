@@ -13,4 +13,4 @@
 
 **Cost.** A field at the end of each kind of letter, which takes the place of a bit in the salt. A retry writes again to those whom its first try had reached.
 
-**What is left.** A withdrawal from a slow clock that is read before its invitation closes nothing, and accepting that is refused.
+**What is left.** A withdrawal from a slow clock that is read before its invitation closes nothing, and accepting that is refused. So is accepting one whose grant was voided while its account was a member (`undone_invitation_to_a_member_returns`), since only ended grants hide one.
