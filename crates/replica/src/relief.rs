@@ -94,13 +94,20 @@ impl Relief {
         self.showings.on_reply(cx, peer, reply);
     }
 
-    /// The former keepers that wait to hear that we have merged from them, where we have.
+    /// The former keepers that wait to hear that we have merged from them, where we have. A [loser](crate::losses)
+    /// that stays in the network must remember the span, so that it can tell us when its files are back.
     pub fn relieved<'a>(
         &'a self,
         cx: &'a Context,
         memory: &'a Memory,
     ) -> impl Iterator<Item = (NodeId, Stay)> {
-        formers(cx, memory).filter(|(id, stay)| self.merged.get(id) == Some(stay))
+        let is_needed = |id: &NodeId| {
+            memory.losers.has(id)
+                && !memory.keepers.contains(id)
+                && cx.directory.live_store(id).is_some()
+        };
+        formers(cx, memory)
+            .filter(move |(id, stay)| self.merged.get(id) == Some(stay) && !is_needed(id))
     }
 
     pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory, role: Role) {

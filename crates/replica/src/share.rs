@@ -275,6 +275,9 @@ impl Share {
 
     /// Returns whether the share has become ready, or knows of fewer losers.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
+        if matches!(self.state, State::Former) {
+            return Recheck::advance_former(cx, &mut self.memory);
+        }
         let was_ready = self.is_ready();
         if let State::CatchingUp(catch_up) = &self.state
             && self.is_resuming()

@@ -4,7 +4,7 @@ use base::{Instant, NodeId};
 
 use crate::context::Context;
 use crate::generation::Generation;
-use crate::memory::Memory;
+use crate::memory::{Disk, Memory};
 use crate::merge::{Memo, Merge};
 use crate::note::{Integrity, Question, Reply};
 use crate::relief::{RETRY, merge_from};
@@ -43,9 +43,19 @@ impl Recheck {
 
     /// Returns whether a loser has dropped out.
     pub fn advance(&mut self, cx: &mut Context, memory: &mut Memory) -> bool {
-        let is_mended = !cx.is_unmended && memory.losers.awaits_files_of(&cx.me);
-        let restored = if is_mended { Some(cx.me) } else { self.advance_pass(cx, memory) };
+        let restored =
+            if has_files_back(cx, memory) { Some(cx.me) } else { self.advance_pass(cx, memory) };
         restored.inspect(|id| memory.losers.on_restored(id)).is_some()
+    }
+
+    /// The same for a span that we no longer keep. No catch-up ends our doubt there, so those of the others must.
+    pub fn advance_former(cx: &Context, memory: &mut Memory) -> bool {
+        let is_restored = cx.caught_up && has_files_back(cx, memory);
+        if is_restored {
+            memory.losers.on_restored(&cx.me);
+            memory.disk = Disk::Sound;
+        }
+        is_restored
     }
 
     fn advance_pass(&mut self, cx: &mut Context, memory: &Memory) -> Option<NodeId> {
@@ -72,4 +82,8 @@ impl Recheck {
         self.asked = Some((next, cx.port.ask(next, memory.epoch, question)));
         (self.turn, self.earliest) = (self.turn + 1, cx.now.instant + RETRY);
     }
+}
+
+fn has_files_back(cx: &Context, memory: &Memory) -> bool {
+    !cx.is_unmended && memory.losers.awaits_files_of(&cx.me)
 }

@@ -274,18 +274,22 @@ fn three_whose_logs_alone_go_back_refuse_reads() {
     start_without(&mut world, &homes, |_| false);
 }
 
+fn join(world: &mut World, sponsor: Node, count: usize) -> Vec<Node> {
+    let join_one = |_| {
+        let store = world.add(Role::Store);
+        world.setup_mut(store).bootstrap = vec![sponsor.address()];
+        world.start(store);
+        world.run_for(20 * SECOND);
+        store
+    };
+    (0..count).map(join_one).collect()
+}
+
 #[test]
 fn a_loser_that_keeps_a_span_again_is_a_loser_still() {
     let (mut world, logs) = after_losses(3, 3);
-    let (relay, mut newcomers) = (world.relays()[0], Vec::new());
+    let (relay, newcomers) = (world.relays()[0], join(&mut world, logs[0].0, 6));
     let refuses = |world: &mut World| (0..24).all(|it| world.history(relay, &topic(it)).is_err());
-    for _ in 0..6 {
-        let store = world.add(Role::Store);
-        world.setup_mut(store).bootstrap = vec![logs[0].0.address()];
-        world.start(store);
-        world.run_for(20 * SECOND);
-        newcomers.push(store);
-    }
     for &store in &newcomers[1..] {
         assert!(refuses(&mut world));
         world.command(store, Command::Leave);
@@ -296,4 +300,22 @@ fn a_loser_that_keeps_a_span_again_is_a_loser_still() {
     assert!(refuses(&mut world));
     logs.iter().for_each(|it| assert!(world.give_up(it.0, it.0)));
     world.settle(30 * SECOND).unwrap();
+}
+
+#[test]
+fn the_files_of_a_loser_end_the_refusal_in_spans_that_it_no_longer_keeps() {
+    for restarts in [false, true] {
+        let (mut world, logs) = after_losses(3, 3);
+        let (relay, home) = (world.relays()[0], logs[0].0);
+        join(&mut world, home, 11);
+        assert_eq!(page_length(&mut world), None);
+        put_back(&world, &logs[0]);
+        if restarts {
+            world.stop(home);
+            world.start(home);
+        }
+        world.settle(60 * SECOND).unwrap();
+        assert_eq!(page_length(&mut world), Some(1));
+        assert!((1..24).all(|it| world.history(relay, &topic(it)).is_ok()));
+    }
 }
