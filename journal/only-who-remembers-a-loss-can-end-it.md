@@ -35,4 +35,8 @@ Reading turned up one more. A segment that was put back was read only as far as 
 **Cost.** More refusals end only by `give-up` or by another loser's files: that of a store whose log was emptied, or lost its end just after a crash, or that has handed the span over and keeps it again.
 Format 6 of the saved state, which no release wrote, has one more field, and is saved each second in which the log of a store that awaits its files grows. A liar that is a span's only source can have a newcomer refuse its reads. It could already hide its messages.
 
+**What a second tester found.** A log that was behind the saved state counted only if the machine's memory or a fellow refuted it too, which after a reboot neither may (`reboot_hides_an_old_log`). The state's word is now enough. That alone mended one run in three, since its watermark stops short of copies that are still settling. So the marker of a clean stop counts too.
+The state may not have been saved since the first message (`power_cut_hides_emptied_logs`), so an empty log without its label counts too. So does an older log beside a state that the machine's memory knows to be the latest.
+Three logs that go back after a power cut, to a time after the watermark that was last saved, still pass as three old disks. Saving the state as often as the log grows would show them, at a second sync for each batch.
+
 **Wrong guess.** That the simulator's test of emptied logs stood for the real case. It passed while the program still served the hole, since only the program labels its log.

@@ -62,6 +62,8 @@ pub enum Intact {
     ByMemory { clock: Option<Stamp> },
     /// This machine's memory says that the log once had later arrivals, as it does after a restore.
     Refuted,
+    /// The log has gone back without the saved value, or is a new one beside it.
+    LogAlone,
 }
 
 /// A span may answer reads before it can take writes.

@@ -3,6 +3,7 @@
 use base::Stamp;
 use store::Condition;
 
+use crate::api::Intact;
 use crate::context::Context;
 use crate::memory::{Damage, Disk, Fork, Memory, Outset, Saved};
 
@@ -23,7 +24,12 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     /// With `same_life`, only a crash lies between `saved` and now.
-    pub fn new(condition: &Condition, saved: Option<&Saved>, same_life: bool) -> Self {
+    pub fn new(
+        condition: &Condition,
+        saved: Option<&Saved>,
+        intact: Intact,
+        same_life: bool,
+    ) -> Self {
         let mended = saved.map_or_else(Damage::default, |saved| saved.mended);
         let mut outset = saved.filter(|_| same_life).map_or(
             // A spare may never have stored a message, but its disk is not empty.
@@ -36,14 +42,18 @@ impl Recovery {
         outset.lossy |= condition.damage > 0 && Damage::of(condition) != mended;
         let can_vouch = saved.is_some_and(|saved| saved.can_vouch);
         let is_empty = condition.last_arrival == Stamp(0);
-        let was_longer = saved.is_some_and(|it| it.watermark.is_past(condition.last_arrival));
+        let was_longer = saved.is_some_and(|it| {
+            intact == Intact::LogAlone || it.watermark.is_past(condition.last_arrival)
+        });
+        let is_behind = was_longer || intact == Intact::Refuted;
+        outset.lossy |= is_behind;
         Self {
             outset,
             can_vouch,
             mended,
             fork: saved.map(|saved| saved.roll.fork).unwrap_or_default(),
             is_damage_fresh: false,
-            is_behind: is_empty && was_longer,
+            is_behind,
             is_log_behind: was_longer || (is_empty && can_vouch),
         }
     }

@@ -42,10 +42,13 @@ impl Position {
     }
 
     fn has_reached(&self, noted: &Self) -> bool {
-        self.state.writer == noted.state.writer
-            && self.state.writes >= noted.state.writes
+        self.has_state_of(noted)
             && self.last_arrival >= noted.last_arrival
             && self.messages >= noted.messages
+    }
+
+    fn has_state_of(&self, noted: &Self) -> bool {
+        self.state.writer == noted.state.writer && self.state.writes >= noted.state.writes
     }
 }
 
@@ -92,9 +95,12 @@ impl Marker {
         let (in_folder, in_memory) = (data.join(FILE), memory_path(data));
         let owner = fs::metadata(data.join(super::STATE_FILE)).map(|it| it.uid()).ok();
         let notes = [in_memory.as_ref(), Some(&in_folder)].map(|path| take(path?, owner?));
-        let noted = notes[0].as_ref().map(|it| it.position.last_arrival).unwrap_or_default();
+        let latest = notes.iter().flatten().map(|it| it.position).max_by_key(|it| it.last_arrival);
+        let noted = latest.unwrap_or_default().last_arrival;
         let is_old = found.last_arrival < noted;
+        let has_state = latest.is_some_and(|it| found.has_state_of(&it));
         let intact = match notes.map(|note| note.filter(|it| found.has_reached(&it.position))) {
+            _ if is_old && has_state => Intact::LogAlone,
             _ if is_old => Intact::Refuted,
             // A marker may have been copied, so the life that left one must end.
             [_, Some(_)] => Intact::ByMarker,
@@ -253,17 +259,29 @@ mod tests {
                 match intact(3) {
                     Intact::Unknown if found.last_arrival < left.last_arrival => assert!(!shared),
                     Intact::Unknown => assert!(found != left || (crash && !shared)),
-                    Intact::Refuted => assert!(found.last_arrival < left.last_arrival),
+                    Intact::Refuted => panic!("none has both an older state and an older log"),
+                    Intact::LogAlone => assert!(found.last_arrival < left.last_arrival),
                     Intact::ByMarker => assert!(found == left && has_marker),
                     Intact::ByMemory { clock } => {
                         assert!(found == left && !has_marker && clock > Some(Stamp(1 << 50)))
                     }
                 }
-                let is_old = shared && found.last_arrival < left.last_arrival;
+                let is_old = (shared || has_marker) && found.last_arrival < left.last_arrival;
                 let next = if is_old { Intact::Refuted } else { Intact::Unknown };
                 assert_eq!(intact(4), next, "the last process saved nothing");
             }
         }
+    }
+
+    #[test]
+    fn a_marker_shows_up_an_older_log_after_a_reboot() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path();
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        drop(Marker::open(data, Position::default(), at(1, 5, 5, 5)));
+        mark_stopped(data).unwrap();
+        memory_path(data).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        assert_eq!(Marker::open(data, at(1, 5, 4, 4), at(2, 0, 4, 4)).1, Intact::LogAlone);
     }
 
     #[test]

@@ -64,6 +64,8 @@ pub struct Disk {
     was_labelled: bool,
     /// No note can vouch for the folder.
     is_doubtful: bool,
+    /// The log is not the one that was last opened beside the state file.
+    is_log_foreign: bool,
 }
 
 struct Log {
@@ -130,6 +132,7 @@ impl Disk {
             lock: None,
             was_labelled: false,
             is_doubtful: false,
+            is_log_foreign: false,
         }
     }
 
@@ -163,7 +166,7 @@ impl Disk {
             open().with_context(|| format!("cannot open {}", folder.display()))?;
         let (condition, holdings) = (store.condition(), store.holdings());
         // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
-        self.is_doubtful |= self.was_labelled && !log_was_labelled;
+        self.is_log_foreign = self.was_labelled && !log_was_labelled;
         let share = || (Arc::clone(&store), self.reporter.clone());
 
         let ((upkeep, closed), (log, reporter)) = (mpsc::channel(), share());
@@ -197,7 +200,12 @@ impl Disk {
         let [found, own] = versions.map(|it| Position::of(it, log));
         let (marker, intact) = Marker::open(data, found, own);
         self.marker.get_or_init(|| marker);
-        if self.is_doubtful && intact != Intact::Refuted { Intact::Unknown } else { intact }
+        match intact {
+            _ if self.is_log_foreign && log.last_arrival == base::Stamp(0) => Intact::LogAlone,
+            Intact::Refuted | Intact::LogAlone => intact,
+            _ if self.is_doubtful || self.is_log_foreign => Intact::Unknown,
+            _ => intact,
+        }
     }
 
     /// For other threads whose results are to come with the disk's.
@@ -327,7 +335,7 @@ mod tests {
             let intact = disk.take_note(data, &log);
             disk.save(vec![0], None);
             disk.submit();
-            intact != Intact::Unknown
+            matches!(intact, Intact::ByMarker | Intact::ByMemory { .. })
         };
         let lost: [&[&str]; 5] = [&[], &[], &["node", "log/node"], &["log/node"], &[]];
         assert_eq!(lost.map(resumes_without), [false, true, true, false, true]);
@@ -350,7 +358,7 @@ mod tests {
             disk.append(Append { record, arrived: time, stored_at: time, copy: false });
             disk.save(vec![0], None);
             disk.submit();
-            intact != Intact::Unknown
+            matches!(intact, Intact::ByMarker | Intact::ByMemory { .. })
         };
         assert_eq!([(1, 0), (2, 0), (3, 1)].map(resumes), [false, true, false]);
     }

@@ -33,15 +33,14 @@ impl Replica {
         let same_life = saved.as_ref().is_some_and(|it| keeps_life(intact, it));
         let carried = if let Intact::ByMemory { clock } = intact { clock } else { None };
         let carried = carried.filter(|_| same_life);
-        let mut recovery = Recovery::new(&condition, saved.as_ref(), same_life);
-        recovery.is_behind |= intact == Intact::Refuted;
-        recovery.outset.lossy |= recovery.is_behind;
+        let recovery = Recovery::new(&condition, saved.as_ref(), intact, same_life);
         let awaited = saved.as_ref().and_then(|it| it.awaited);
         let is_other_log = awaited.is_some_and(|it| recovery.is_other_log(&condition, it));
         let Saved {
             memories, seen, anchor, roll, generation, seals, heirs, watermark, away, ..
         } = saved.unwrap_or_default();
-        let intact = !matches!(intact, Intact::Unknown | Intact::Refuted) && roll.life.number > 0;
+        let intact =
+            matches!(intact, Intact::ByMarker | Intact::ByMemory { .. }) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
             true => ((roll.life, true), roll.sure_round),
             false => (roll.life.next(seed, intact && !roll.resuming.is_empty()), 0),

@@ -258,18 +258,31 @@ fn three_that_start_without_their_logs_refuse_reads_until_those_are_given_up() {
 
 #[test]
 fn three_whose_logs_alone_go_back_refuse_reads() {
+    after_logs_alone_go_back(15 * SECOND, World::restore_folder);
+}
+
+#[test]
+fn the_saved_state_shows_up_an_older_log_that_no_memory_or_fellow_does() {
+    after_logs_alone_go_back(SECOND / 100, World::swap_disk);
+}
+
+fn after_logs_alone_go_back(
+    pause: std::time::Duration,
+    restore: fn(&mut World, Node, sim::Disk) -> sim::Disk,
+) {
     let mut world = World::running(Settings { stores: 3, relays: 1, ..Settings::default() });
     let (relay, homes) = (world.relays()[0], keepers(&world));
     assert!(serves(&mut world, relay));
+    world.run_for(15 * SECOND);
     let backups = Vec::from_iter(homes.iter().map(|&it| world.disk(it).log.snapshot()));
     world.run_for(SECOND);
     assert!(serves(&mut world, relay));
-    world.run_for(15 * SECOND);
+    world.run_for(pause);
+    homes.iter().for_each(|&home| world.stop(home));
     for (&home, log) in homes.iter().zip(backups) {
-        world.stop(home);
         let mut disk = world.disk(home).snapshot();
         disk.log = log;
-        world.restore_folder(home, disk);
+        restore(&mut world, home, disk);
     }
     start_without(&mut world, &homes, |_| false);
 }

@@ -132,11 +132,14 @@ impl Disk for FileDisk {
         // A descriptor outlives its name, and the next start would not find what it took.
         let [open, named] = [file.metadata()?, fs::metadata(self.path_of(name))?];
         if (open.dev(), open.ino()) != (named.dev(), named.ino()) {
-            // To write past the end of an older copy would hide from the scrub what it lacks.
-            if open.len() == named.len() {
+            // To write past the end of an older copy would hide from the scrub what it lacks. So ours counts
+            // as gone, until the scrub has closed it.
+            let mut kind = io::ErrorKind::NotFound;
+            if named.len() >= open.len() {
                 self.open.write().remove(&name);
+                kind = io::ErrorKind::Other;
             }
-            return Err(io::Error::other(format!("{name} was replaced by another file")));
+            return Err(io::Error::new(kind, format!("{name} was replaced by another file")));
         }
         Ok(())
     }
