@@ -102,6 +102,17 @@ impl Chapters {
         }
     }
 
+    /// Goes on from an earlier run's [`Self::save_senders`].
+    pub fn with_senders(mut self, now: Now, saved: Option<Vec<u8>>) -> Self {
+        saved.inspect(|it| self.writes.senders.resume(now, it));
+        self
+    }
+
+    /// What keeps its users' order over a stop.
+    pub fn save_senders(&self, now: Now) -> Option<Vec<u8>> {
+        self.writes.senders.save(now)
+    }
+
     /// Returns what the parts below are to do with a user's command, if anything.
     pub fn handle_command(
         &mut self,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Message, Record, TopicId};
+use base::{Instant, Key, Map, Message, Now, Record, Stamp, TopicId, codec};
 
 use crate::api::Call;
 use crate::streams::{Given, HELD_UP};
@@ -21,6 +21,11 @@ const DISTRUST: Duration = Duration::from_secs(600);
 const MAX_WAITING: usize = 8 << 20;
 /// The most pages of its backlog that a stream reads again.
 const MAX_REREADS: u8 = 4;
+
+/// The most senders that a node remembers over a stop.
+const MAX_SAVED: usize = 4096;
+/// Whoever sent before this start. Users' numbers do not outlast a process.
+const FORMER: u64 = u64::MAX;
 
 /// The origin's side: where each user's latest messages went, by topic and user.
 #[derive(Default)]
@@ -39,7 +44,8 @@ struct Sent {
 }
 
 struct Latest {
-    acknowledged: Instant,
+    /// When it was acknowledged or resumed, and how old it was then.
+    noted: (Instant, Duration),
     part: TopicId,
     key: Key,
     /// The last in another part, until one that names it has been acknowledged in this.
@@ -48,11 +54,45 @@ struct Latest {
     straggler: Option<Key>,
 }
 
+/// A [`Latest`] with its topic, and its time by the wall clock.
+type Saved = (TopicId, Stamp, TopicId, Key, Option<Key>, Option<Key>);
+
 impl Senders {
+    /// What the next start is to [resume](Self::resume) from, if anything.
+    pub fn save(&self, now: Now) -> Option<Vec<u8>> {
+        let saved = self.latest.iter().map(|(&(topic, _), it)| -> Saved {
+            let acknowledged = now.wall - it.age(now.instant);
+            (topic, acknowledged, it.part, it.key, it.unnamed, it.straggler)
+        });
+        let mut saved: Vec<_> = saved.collect();
+        saved.sort_by_key(|it| it.1);
+        saved.drain(..saved.len().saturating_sub(MAX_SAVED));
+        (!saved.is_empty()).then(|| codec::encode(&saved))
+    }
+
+    /// Each user's first message in a topic then follows the last that any of them sent there.
+    pub fn resume(&mut self, now: Now, saved: &[u8]) {
+        let saved = codec::decode::<Vec<Saved>>(saved).unwrap_or_default();
+        for (topic, at, part, key, unnamed, straggler) in saved {
+            let age = now.wall - at;
+            if at <= now.wall && age < REMEMBERED {
+                let earlier = self.latest.get(&(topic, FORMER)).filter(|it| it.part == part);
+                let straggler = straggler.or(earlier.and_then(|it| it.straggler));
+                let latest = Latest { noted: (now.instant, age), part, key, unnamed, straggler };
+                self.latest.insert((topic, FORMER), latest);
+            }
+        }
+        self.tick(now.instant);
+    }
+
+    fn latest(&self, topic: TopicId, call: Call) -> Option<&Latest> {
+        [call.user(), FORMER].iter().find_map(|&user| self.latest.get(&(topic, user)))
+    }
+
     /// `record` as it is to be sent to its part of `topic`.
     pub fn send(&mut self, call: Call, topic: TopicId, record: Record) -> Record {
         let (part, key) = (record.topic(), record.key());
-        let latest = self.latest.get(&(topic, call.user()));
+        let latest = self.latest(topic, call);
         let predecessor = latest.and_then(|it| it.before(part)).filter(|it| *it < key);
         let straggler = latest.and_then(|it| it.straggler.filter(|_| it.part == part));
         let straggler = straggler.filter(|it| *it < key && predecessor.is_none());
@@ -72,7 +112,7 @@ impl Senders {
         else {
             return;
         };
-        let latest = self.latest.get(&(topic, call.user()));
+        let latest = self.latest(topic, call);
         let unnamed = latest.and_then(|it| it.before(part)).filter(|it| Some(*it) != predecessor);
         let straggler = match lacks_a_home(part) {
             false => latest.and_then(|it| {
@@ -81,7 +121,7 @@ impl Senders {
             true => Some(key),
         };
         if latest.is_some() || straggler.is_some() || has_chapters(topic) {
-            let latest = Latest { acknowledged: now, part, key, unnamed, straggler };
+            let latest = Latest { noted: (now, Duration::ZERO), part, key, unnamed, straggler };
             self.latest.insert((topic, call.user()), latest);
         }
     }
@@ -92,8 +132,9 @@ impl Senders {
 
     pub fn tick(&mut self, now: Instant) {
         self.latest.retain(|_, it| {
-            it.straggler.take_if(|_| now - it.acknowledged > STRAGGLING);
-            now - it.acknowledged < REMEMBERED
+            let age = it.age(now);
+            it.straggler.take_if(|_| age > STRAGGLING);
+            age < REMEMBERED
         });
         self.latest.shrink_to(2 * self.latest.len());
         self.sent.shrink_to(2 * self.sent.len() + 8);
@@ -101,6 +142,10 @@ impl Senders {
 }
 
 impl Latest {
+    fn age(&self, now: Instant) -> Duration {
+        now - self.noted.0 + self.noted.1
+    }
+
     /// The predecessor of the next message in `part`.
     fn before(&self, part: TopicId) -> Option<Key> {
         if part == self.part { self.unnamed } else { Some(self.key) }
@@ -172,5 +217,25 @@ mod tests {
         acknowledge(&mut senders, 3);
         assert_eq!(named(&mut senders, 1, 6), None);
         assert_eq!(senders.send(call(1, 7), home, record(7)).predecessor(), Some(record(3).key()));
+    }
+
+    #[test]
+    fn any_users_message_names_the_last_from_before_a_stop_unless_that_is_old() {
+        let (home, mut senders) = (TopicId([1; 16]), Senders::default());
+        let record = |number| Record::decoy(home, NodeId([2; 32]), Stamp(number), 0, &[0; 20]);
+        let call = |user: u64| Call { session: user << Call::USER_SHIFT, number: 1 };
+        let at = |second: u64| Now { instant: Instant(0), wall: Stamp(second * 1_000_000) };
+        senders.send(call(1), home, record(1));
+        senders.on_acknowledged(Instant(0), call(1), |_| true, |_| true);
+        let saved = senders.save(at(100)).unwrap();
+        let named = [99, 101, 111, 161].map(|second| {
+            let mut senders = Senders::default();
+            senders.resume(at(second), &saved);
+            let moved = record(3).in_chapter(home.chapter(b""));
+            let straggler = senders.send(call(2), home, record(2)).straggler();
+            (straggler, senders.send(call(3), home, moved).predecessor())
+        });
+        let first = Some(record(1).key());
+        assert_eq!(named, [(None, None), (first, first), (None, first), (None, None)]);
     }
 }

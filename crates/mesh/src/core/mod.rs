@@ -191,7 +191,8 @@ impl Core {
             keys: KeyCache::default(),
             streams: Streams::default(),
             chapters: Chapters::new(fastrand::Rng::with_seed(!setup.seed))
-                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1)),
+                .with_strays(now.instant, saved.take(Shelf::Strays).into_iter().map(|it| it.1))
+                .with_senders(now, saved.take_one(Shelf::Senders)),
             calls: OpenCalls::default(),
             turns: Turns::default(),
 
@@ -227,6 +228,9 @@ impl Core {
             Input::Stop => {
                 self.ledger.allowances_mut().save_all(now);
                 self.keeper.iter_mut().for_each(|keeper| keeper.stop(self.now));
+                if let Some(senders) = self.chapters.save_senders(self.now) {
+                    self.save(Shelf::Senders, &[], Some(senders));
+                }
             }
             Input::LinkUp { link, peer, address, dialed } => {
                 self.overlay(|overlay, cx| overlay.on_link_up(cx, link, peer, address, dialed))

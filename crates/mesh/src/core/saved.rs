@@ -29,6 +29,7 @@ pub enum Shelf {
     Floors = b'x',
     /// The rest of the key is a message's.
     Voided = b'v',
+    Senders = b's',
 }
 
 /// The saves that are not yet on disk.

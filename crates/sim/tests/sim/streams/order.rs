@@ -7,7 +7,7 @@ use base::{Instant, Key, Now};
 use lab::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Command, Core, Frame, Input, Reply, Start};
-use sim::{Blocks, Settings, World};
+use sim::{Blocks, Node, Settings, World};
 
 use super::callbacks::keepers;
 use crate::{SECOND, lossy, topic};
@@ -43,7 +43,7 @@ impl Filter for Deaf {
     }
 }
 
-fn assert_in_order_though_a_spare_is(late: Duration) {
+fn assert_in_order_though_a_spare_is(late: Duration, between: fn(&mut World, Node)) {
     for home in 0..3 {
         let mut world = World::new(Settings::default());
         let build = move |setup, now| {
@@ -57,8 +57,9 @@ fn assert_in_order_though_a_spare_is(late: Duration) {
         let stream = world.subscribe(reader, &topic(0), None).unwrap();
         // A first stream soon reads history once.
         world.run_for(15 * SECOND);
-        let sent = [(); 2].map(|()| {
+        let sent = [between, |_, _| {}].map(|then| {
             let (id, _) = world.publish(writer, &topic(0), b"next").unwrap();
+            then(&mut world, writer);
             // The writer passes the home over for a little less.
             world.run_for(SECOND * 5 / 2);
             id
@@ -72,13 +73,30 @@ fn assert_in_order_though_a_spare_is(late: Duration) {
 
 #[test]
 fn a_message_does_not_overtake_its_senders_last_that_the_root_has_from_a_spare() {
-    assert_in_order_though_a_spare_is(3 * SECOND);
+    assert_in_order_though_a_spare_is(3 * SECOND, |_, _| {});
 }
 
 /// The subscriber then reads it from history.
 #[test]
 fn a_message_does_not_overtake_a_straggler_that_is_later_than_the_root_waits() {
-    assert_in_order_though_a_spare_is(6 * SECOND);
+    assert_in_order_though_a_spare_is(6 * SECOND, |_, _| {});
+}
+
+#[test]
+fn a_message_does_not_overtake_a_straggler_from_before_its_node_was_stopped() {
+    assert_in_order_though_a_spare_is(6 * SECOND, |world, writer| {
+        world.stop(writer);
+        world.start(writer);
+    });
+}
+
+#[test]
+#[should_panic(expected = "they are swapped")]
+fn a_message_does_not_overtake_a_straggler_from_before_its_node_was_killed() {
+    assert_in_order_though_a_spare_is(6 * SECOND, |world, writer| {
+        world.kill(writer);
+        world.start(writer);
+    });
 }
 
 /// Takes each read a little late.
