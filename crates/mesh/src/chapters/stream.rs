@@ -214,13 +214,15 @@ impl Stream {
         let is_owed = std::mem::replace(&mut self.stage, Stage::Reading) == Stage::Owed;
         let mut page = match page {
             Ok(page) => page,
-            // It goes on unasked, since only then can it pause.
-            Err(reason @ Refusal::Unconfirmed) if is_owed => {
+            // Its cursor must wait for keepers. It goes on unasked, since only then can it pause.
+            Err(reason @ Refusal::Unconfirmed) if self.place.is_some() => {
                 self.stage = Stage::Due(now + PAUSE);
                 self.answer(calls);
                 self.tell(calls, Some(reason));
-                let page = Page::held_up(self.place().cursor());
-                calls.reply(self.call, Reply::Page(Ok(Box::new(page))));
+                if is_owed {
+                    let page = Page::held_up(self.place().cursor());
+                    calls.reply(self.call, Reply::Page(Ok(Box::new(page))));
+                }
                 return Ok(());
             }
             Err(reason) if is_owed => {
