@@ -1,0 +1,41 @@
+"""An `accounts.db` from before a revocation gives no account to a namesake (operating.md, Backups).
+
+Bob is revoked. `node.key` is lost, so the operator joins again, and restores the other files from before that. He sees Bob in the list,
+and puts the latest `users.json` back. A new Bob then reads the first one's room. With --control that file is there at the first start.
+"""
+
+import shutil
+import sys
+
+from operator_rooms import User, confirm, need, node, stores, verdict
+from ops import network, within
+
+with network() as net:
+    stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    bob = User(relay, "bob")
+    room = bob.do("create", name="Private", kind="private")["room"]
+    bob.do("send", room=room, text="for the first Bob only")
+    for name in ("users.json", "accounts.db"):
+        shutil.copy(relay.home / name, net.folder)
+    need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
+    relay.stop()
+    shutil.copy(relay.home / "users.json", net.folder / "latest")
+    shutil.rmtree(relay.data)
+    for name in ("node.key", "credential.json", "node.toml"):
+        (relay.home / name).unlink()
+    relay = net.join("relay", "relay", None)
+    for name in ("users.json", "accounts.db"):
+        shutil.copy(net.folder / name, relay.home)
+    if "--control" not in sys.argv:
+        need(within(30, relay.start().ready), "the relay did not start")
+        need("bob" in relay.cli("user", "list").stdout, "the backup lacks him")
+        User(relay, "admin", relay.token).do("me")
+        relay.stop()
+    shutil.copy(net.folder / "latest", relay.home / "users.json")
+    confirm(relay.start())
+    need(net.all_ready(), "the relay did not come back")
+    second = User(relay, "bob")
+    texts = second.texts(room) if second.caught_up()["rooms"] else []
+    verdict(texts, f"the second Bob reads {texts}")
