@@ -1,0 +1,34 @@
+"""A `users.json` that vanishes under the node is written again (changelog), so a clean restart loses no user.
+
+The file is emptied under the node, and the next start fails. With --link it is a link, which is deleted, and all tokens then get 401.
+Neither health nor the log says anything before the stop. With --control a plain file is deleted.
+"""
+
+import shutil
+import sys
+import time
+
+from operator_rooms import User, confirm, need, node, stores, verdict
+from ops import network, say, within
+
+with network() as net:
+    stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    grace, file = User(relay, "grace"), relay.home / "users.json"
+    if "--control" in sys.argv:
+        file.unlink()
+    elif "--link" in sys.argv:
+        relay.stop()
+        file.symlink_to(shutil.move(file, net.folder))
+        confirm(relay.start())
+        file.unlink()
+    else:
+        file.write_text("")
+    time.sleep(7)
+    say(relay.health())
+    relay.stop()
+    relay.start()
+    within(30, lambda: relay.ready() or not relay.running())
+    status = grace.ask("me")[0]
+    verdict(status != 200, f"after a clean restart she gets {status}; the node runs: {relay.running()}")
