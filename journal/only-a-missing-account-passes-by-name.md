@@ -20,9 +20,18 @@
 
 **Tests.** The four scripts failed before. `accounts_from_before_a_revocation_go_to_no_namesake_though_no_hash_is_left` checks the count.
 
-**Cost.** Two tables, which older files get as they are opened. Each revocation writes `accounts.db`. It takes `room recover` after a restore of an `accounts.db` from before any revocation, and for a user who went missing before this upgrade or in its very start on a node that had revoked anybody. A user who is added again gets `503` from rooms until the node has read its revocations.
+**Cost.** Three tables, which older files get as they are opened. Each revocation writes `accounts.db`. It takes `room recover` after a restore of an `accounts.db` from before any revocation, and for a user who went missing before this upgrade or in its very start on a node that had revoked anybody. A user who is added again gets `503` from rooms until the node has read its revocations.
 
-**What is left.** With an `accounts.db` from before a revocation, no later `users.json` or mark, and the hashes gone from the network, nothing anywhere records that revocation.
+**What a tester of this fix found.** Each script failed before its fix.
+
+| script | cause | fix |
+|---|---|---|
+| `revoke_on_full_disk_stops_rooms` | The count had to be written, and a failed write stops all rooms. | A file that lags is safe, so the write may fail, and is tried again every 10 s. |
+| `old_accounts_are_taken_for_current`, `restarted_count_hides_a_revocation` | The count can be fooled, by a start with an old `users.json` or by a lost mark. After a new key no list stood behind it. | The file notes under which key of the node each owner got an account. Under another key it never passes by name, so those users need `room recover`. |
+
+**What is left.** An `accounts.db` from before a revocation can still pass that account if the count is fooled or lost, and the data folder and the network have both lost the hash. The network loses it when the node is off for most of a retention, or with a new key if the backup is from before this release.
+
+`stand_in_outlasts_a_whole_restore` stays open. An `accounts.db` from before the stand-in cannot tell her from the real user, added again and revoked. To disregard that revocation could give the account away.
 
 **Rejected.**
 

@@ -10,4 +10,6 @@
 
 **Test.** `users_file_lost_before_a_stop`, which failed before.
 
+**What a tester of this fix found.** An emptied file stopped the next start, and a deleted link was not missed (`users_file_emptied_before_a_stop`). An empty file now counts as gone, and one that is cut so that it does not read is replaced at a stop. A link is made again, as is one to `accounts.db`.
+
 **Cost.** None.

@@ -56,6 +56,15 @@ pub fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> i
     sync_name(path)
 }
 
+/// Makes a symbolic `link` again if its name is gone.
+pub fn keep_link(link: &Path, target: &Path) -> io::Result<()> {
+    if exists(link)? {
+        return Ok(());
+    }
+    std::os::unix::fs::symlink(target, link)?;
+    sync_name(link)
+}
+
 /// Reads UTF-8, or what a byte-order mark announces: files that people edit may have one.
 pub fn read_text(path: &Path) -> io::Result<String> {
     decode_text(&std::fs::read(path)?)

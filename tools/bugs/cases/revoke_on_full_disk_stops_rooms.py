@@ -20,11 +20,14 @@ with network() as net:
     (net.folder / "data").mkdir()
     relay.data.symlink_to(net.folder / "data")
     try:
-        need(within(30, relay.start().ready), "the relay did not start")
+        need(within(60, relay.start().ready), "the relay did not start")
         grace = User(relay, "grace")
         room = grace.do("create", name="Hers")["room"]
         User(relay, "bot")
-        time.sleep(4)
+        need(net.all_ready(60) and grace.caught_up(), "the network is not ready")
+        grace.texts(room)
+        file = relay.home / "accounts.db"
+        need(within(60, lambda: time.time() - file.stat().st_mtime > 10), "the node goes on writing accounts")
         fill_up(relay.home)
 
         def refusals():

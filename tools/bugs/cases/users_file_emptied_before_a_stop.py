@@ -29,6 +29,6 @@ with network() as net:
     say(relay.health())
     relay.stop()
     relay.start()
-    within(30, lambda: relay.ready() or not relay.running())
+    within(60, lambda: grace.ask("me")[0] in (200, 401) or not relay.running())
     status = grace.ask("me")[0]
     verdict(status != 200, f"after a clean restart she gets {status}; the node runs: {relay.running()}")

@@ -111,6 +111,8 @@ pub type Accounts = BTreeMap<String, Account>;
 
 pub struct UserFile {
     path: PathBuf,
+    /// The name that leads to it, if that is another.
+    link: Option<PathBuf>,
     revoked_tokens: RevokedTokens,
     mark: Mark,
     revocations: u64,
@@ -136,6 +138,7 @@ impl UserFile {
             .context("cannot read the list of revoked tokens")?;
         let era = revoked_tokens.era().map_or_else(|| Token::generate().0, str::to_owned);
         let mut file = Self {
+            link: path.is_symlink().then(|| path.clone()),
             // A link is to stay one.
             path: durable::unless_absent(&path, path.canonicalize())?.unwrap_or(path),
             revoked_tokens,
@@ -243,12 +246,14 @@ impl UserFile {
         self.rewrite().inspect_err(|_| (self.restored, self.suspended) = was)
     }
 
-    /// Writes the users again if the file has vanished, since those in memory may be the last.
+    /// Writes the users again if the file is gone or empty, since those in memory may be the last.
     pub fn replace_if_deleted(&mut self) -> io::Result<()> {
-        if self.accounts.is_empty() || durable::exists(&self.path)? {
+        self.link.iter().try_for_each(|link| durable::keep_link(link, &self.path))?;
+        let file = durable::unless_absent(&self.path, self.path.metadata())?;
+        if file.map_or(self.accounts.is_empty(), |it| !it.is_file() || it.len() > 0) {
             return Ok(());
         }
-        tracing::warn!("{} is gone, so the node writes it again", self.path.display());
+        tracing::warn!("{} is gone or empty, so the node writes it again", self.path.display());
         self.rewrite()
     }
 
@@ -257,7 +262,10 @@ impl UserFile {
         self.replace_if_deleted()?;
         // Somebody may have put another file there, which the next start must see.
         let has_changes = self.changes.is_some_and(|changes| changes > 0);
-        if has_changes && self.revoked_tokens.has_seen(&self.path.metadata()?) {
+        let is_torn = || {
+            self.is_cut() && self.path.is_file() && load(&self.path, &mut Accounts::new()).is_err()
+        };
+        if has_changes && self.revoked_tokens.has_seen(&self.path.metadata()?) || is_torn() {
             self.rewrite()
         } else {
             Ok(())

@@ -130,6 +130,14 @@ impl Database {
         self.naming(|| self.execute(sql, params))
     }
 
+    /// The same, for a change that an image can do without. A commit that has only such cannot fail.
+    pub fn write_if_possible(&self, sql: &str, params: impl Params) -> Result<()> {
+        let must_save = self.image.iter().any(|image| image.borrow().must_save);
+        self.write(sql, params)?;
+        self.image.iter().for_each(|image| image.borrow_mut().must_save = must_save);
+        Ok(())
+    }
+
     fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
         if self.connection.is_autocommit() {
             self.connection.execute_batch(&format!("BEGIN; {}", self.next_stamp()))?;

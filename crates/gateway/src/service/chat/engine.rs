@@ -170,6 +170,7 @@ impl Engine {
             accounts_with_news: BTreeSet::new(),
         };
         engine.follow_admin()?;
+        engine.registry.claim_owners(engine.service.id)?;
         let (users, may_be_missing) = (engine.service.users.by_key(), engine.check_witness()?);
         for (account, owner) in engine.registry.owners()? {
             let Some(account) = account else {
@@ -239,7 +240,7 @@ impl Engine {
     /// Makes an account that the driver has just been given that of `user`.
     pub fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
         let owner = Owner { key: user.key.clone(), name: user.name.clone() };
-        self.registry.add_owner(account, &owner)?;
+        self.registry.add_owner(account, &owner, self.service.id)?;
         self.seat(account, owner, Some(user.clone()));
         Ok(())
     }

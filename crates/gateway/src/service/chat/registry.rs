@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use base::Stamp;
+use base::{NodeId, Stamp};
 use rooms::AccountId;
 use rusqlite::Params;
 
@@ -19,6 +19,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS claims (user_key TEXT PRIMARY KEY, account TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS missing (account TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS witnessed (id INTEGER PRIMARY KEY, revocations INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS first_nodes (user_key TEXT PRIMARY KEY, node BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS admin (user_key TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS retired (user TEXT NOT NULL, export TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS retired_by_user ON retired (user);
@@ -82,11 +83,27 @@ impl Registry {
         Ok(self.0.one("SELECT revocations FROM witnessed", [], read)?.unwrap_or(0))
     }
 
+    /// A file that lags only passes no account by name, so a full disk need not stop rooms for this.
     pub fn set_witnessed(&self, revocations: u64) -> Result<()> {
         if self.witnessed()? != revocations {
-            self.0.write("REPLACE INTO witnessed VALUES (0, ?)", [integer(revocations)])?;
+            self.0.write_if_possible(
+                "REPLACE INTO witnessed VALUES (0, ?)",
+                [integer(revocations)],
+            )?;
         }
         Ok(())
+    }
+
+    /// Whether the owner with this `key` has had an account only under that key of the `node`.
+    pub fn began_on(&self, key: &str, node: NodeId) -> Result<bool> {
+        let sql = "SELECT 1 FROM first_nodes WHERE user_key = ? AND node = ?";
+        Ok(self.0.one(sql, (key, node.0), |_| Ok(()))?.is_some())
+    }
+
+    /// Earlier releases did not note that, so their owners are taken to be this `node`'s.
+    pub fn claim_owners(&self, node: NodeId) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO first_nodes SELECT user_key, ? FROM owners";
+        self.0.write_if_possible(sql, [node.0])
     }
 
     /// The user with this `key` is missing, and gets the account back if they return.
@@ -138,7 +155,13 @@ impl Registry {
         Ok(!self.0.all("SELECT 1 FROM admin", [], |_| Ok(()))?.is_empty())
     }
 
-    pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
+    pub fn add_owner(
+        &self,
+        account: AccountId,
+        Owner { key, name }: &Owner,
+        node: NodeId,
+    ) -> Result<()> {
+        self.0.write("INSERT OR IGNORE INTO first_nodes VALUES (?, ?)", (key, node.0))?;
         self.set_missing(account, false)?;
         self.0
             .write("REPLACE INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))

@@ -68,10 +68,13 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether neither its owner nor a user who took it over from them is known to be revoked.
+    /// Whether neither its owner nor a user who took it over from them is known to be revoked. What was
+    /// revoked under another key of the node is in a topic that it cannot read.
     fn may_pass(&self, id: AccountId, owner: &Owner) -> Result<bool> {
         let (users, tenure) = (&self.service.users, self.tenure(id, &owner.key)?);
-        Ok(!users.is_revoked(&owner.key) && !users.is_revoked(&succession(&tenure)))
+        Ok(self.registry.began_on(&owner.key, self.service.id)?
+            && !users.is_revoked(&owner.key)
+            && !users.is_revoked(&succession(&tenure)))
     }
 
     /// What the successors of the user with this `key` note as lost. It is the key, until that user comes
@@ -127,10 +130,10 @@ impl Engine {
                         self.registry.add_claim(&owner.key, id)?;
                     }
                     self.service.users.note_succession(user, id, self.registry.claimants(id)?);
-                }
-                let ended = succession(&self.tenure(id, &user.key)?);
-                if self.service.users.is_revoked(&ended) {
-                    self.registry.add_claim(&ended, id)?;
+                    let ended = succession(&self.tenure(id, &user.key)?);
+                    if self.service.users.is_revoked(&ended) {
+                        self.registry.add_claim(&ended, id)?;
+                    }
                 }
                 return self.adopt(id, user);
             }

@@ -36,14 +36,19 @@ const SYNCED_AT: u64 = 68;
 
 pub struct Image {
     path: PathBuf,
+    /// The name that leads to it, if that is another.
+    link: Option<PathBuf>,
     end: End,
     page_bytes: u64,
     line_bytes: u64,
     rewrite_at: Instant,
     has_existed: bool,
     restore_at: Instant,
-    /// Those of the open transaction.
+    /// Those that the file lacks.
     statements: Vec<String>,
+    /// Whether a commit must save them, or may leave them to a later one.
+    pub must_save: bool,
+    retry_at: Instant,
 }
 
 /// Whether a line can follow.
@@ -61,6 +66,7 @@ impl Image {
     fn new(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
+            link: path.is_symlink().then(|| path.to_owned()),
             end: End::Closed,
             page_bytes: 0,
             line_bytes: 0,
@@ -69,6 +75,8 @@ impl Image {
             has_existed: path.try_exists()? || path.is_symlink(),
             restore_at: Instant::now(),
             statements: Vec::new(),
+            must_save: false,
+            retry_at: Instant::now(),
         })
     }
 
@@ -173,10 +181,26 @@ impl Image {
     /// Notes a statement that has changed the copy in memory.
     pub fn push(&mut self, statement: String) {
         self.statements.push(statement);
+        self.must_save = true;
     }
 
     /// Makes durable what `memory` has committed. After an error, load the file again.
     pub fn commit(&mut self, memory: &Connection) -> Result<()> {
+        self.keep_link();
+        if self.must_save || self.statements.is_empty() {
+            self.save(memory)?;
+            self.must_save = false;
+        } else if Instant::now() >= self.retry_at && self.save(memory).is_err() {
+            self.retry_at = Instant::now() + REST;
+        }
+        Ok(())
+    }
+
+    fn keep_link(&self) {
+        self.link.iter().for_each(|link| _ = durable::keep_link(link, &self.path));
+    }
+
+    fn save(&mut self, memory: &Connection) -> Result<()> {
         if self.is_deleted() && (!self.statements.is_empty() || Instant::now() >= self.restore_at) {
             self.restore_at = Instant::now() + REST;
             return self.restore(memory);
@@ -204,9 +228,10 @@ impl Image {
     /// Leaves a plain SQLite file, as other programs expect.
     pub fn close(&mut self, memory: &Connection) {
         let is_due = self.line_bytes > 0 && self.is_open() || self.is_deleted();
-        if is_due && self.statements.is_empty() {
+        if is_due && !self.must_save {
             _ = self.rewrite(memory);
         }
+        self.keep_link();
     }
 
     /// Then the copy in memory may be the last.
