@@ -8,8 +8,9 @@
 
 **Fix.** The minute runs only once the room's present topic has been read. A new message takes its author's waiting ones along.
 
-**Tests.** `offline_start_swaps_moved_room` and `own_send_passes_own_backlog`.
+**Tests.** `offline_start_swaps_moved_room` and `a_send_during_a_backlog_takes_along_its_authors_waiting_messages_and_no_others`.
 
 **Cost.** A send during a backlog looks through the messages that wait.
 
-**What is left.** By reading: after lost writes, a send can still pass one of its author's that the node has yet to read again. To end that, a send would have to wait for the whole backlog.
+**What is left.** After lost writes, a send can still pass one of its author's that the node has yet to read again. To end that, a send would have to wait for the whole backlog.
+`own_send_passes_own_backlog`, which failed 5 of 5 runs before the fix, has since shown a swap in one CI run on a busy machine. So it is open again. That this is its cause is from reading.

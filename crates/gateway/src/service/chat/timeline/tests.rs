@@ -268,6 +268,22 @@ fn history_is_told_in_its_order_though_one_sends_while_it_is_read() {
 }
 
 #[test]
+fn a_send_during_a_backlog_takes_along_its_authors_waiting_messages_and_no_others() {
+    let (mut timeline, _dir) = open();
+    timeline.end_history(ROOM).unwrap();
+    let [second, first, sent] = [(2, "second"), (3, "first"), (0, "sent")]
+        .map(|(seconds, words)| text(Duration::from_secs(seconds), words));
+    let (id, others) = (sent.post.id, post(2, HOUR, Content::Text("another's".into())));
+    for message in [second, others, first, sent] {
+        timeline.keep(ROOM, message, true, true).unwrap();
+    }
+    timeline.place_alone(ROOM, id).unwrap();
+    assert_eq!(news(&timeline, 0), ["first", "second", "sent"]);
+    timeline.place(ROOM).unwrap();
+    assert_eq!(news(&timeline, 0), ["first", "second", "sent", "another's"]);
+}
+
+#[test]
 fn a_room_has_positions_left_after_the_last_time_and_after_a_file_that_used_them_up() {
     let (mut timeline, dir) = open();
     timeline.end_history(ROOM).unwrap();
