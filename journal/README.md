@@ -644,6 +644,31 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Revoking a namesake leaves a lost user's token good](a-revocation-ends-only-the-succession.md)
 - [An `undo` goes by each person's latest answer](an-undo-heeds-the-latest-answer.md)
 - [What a loss on three keepers still breaks](what-a-loss-on-three-still-breaks.md)
+- [A deletion reaches the page's outbox](a-deletion-reaches-the-outbox.md)
+- [A join beside a removed member counts history as news](a-join-beside-one-who-was-removed.md)
+- [A join looks at its room first](a-join-looks-first.md)
+- [A loser keeps its former spans until the loss is over](a-loser-keeps-its-former-spans.md)
+- [A new network tells every neighbour of its directory](a-new-network-with-forced-cells.md)
+- [A nick counts from the import](a-nick-counts-from-the-import.md)
+- [A reaction outlasts a repeat of its message](a-reaction-outlasts-a-repeat.md)
+- [A reaction's line has the id of the record that holds](a-reactions-line-is-that-of-its-record.md)
+- [A renewed invitation names the removals that it overrules](a-renewal-names-what-it-overrules.md)
+- [A resume that cannot tell whether anything expired waits too](a-resume-waits-like-a-stream.md)
+- [A revoked user's sign-up cannot be retried](a-revoked-user-takes-their-sign-up-token.md)
+- [A script that did not read its socket](a-script-that-did-not-read-its-socket.md)
+- [A node remembers its stragglers over a stop](a-senders-order-over-a-restart.md)
+- [A root asks for a retry that a witness reports first](a-witness-reports-a-retry-first.md)
+- [An excuse does not pass to a new span](an-excuse-does-not-pass-to-a-new-span.md)
+- [A segment that an older copy has replaced counts as gone](an-older-segment-counts-as-gone.md)
+- [An upgrade indexes mentions anew](an-upgrade-indexes-mentions-anew.md)
+- [`doctor` opens `accounts.db`](doctor-opens-the-accounts.md)
+- [The command line retries no sign-up on a node of 0.3.0](no-sign-up-is-retried-on-an-old-node.md)
+- [Only an account that is noted as missing passes by name](only-a-missing-account-passes-by-name.md)
+- [Only a store that remembers a loss can end it](only-who-remembers-a-loss-can-end-it.md)
+- [Overloaded keepers are called unreachable](overloaded-keepers-are-called-unreachable.md)
+- [Set-ups that needed luck](set-ups-that-needed-luck.md)
+- [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
+- [Two commands that set up one folder at once](two-commands-in-one-folder.md)
 
 ## Tried or weighed, and not kept
 
