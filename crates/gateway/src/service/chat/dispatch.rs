@@ -137,14 +137,19 @@ impl Engine {
         asker: Asker,
         call: Call,
         reply: Reply,
-        read: Option<Read>,
+        mut read: Option<Read>,
     ) -> anyhow::Result<()> {
         let (request, awaits) = match self.step(&asker, call.clone()) {
             Ok(Step::Ask(request)) => match self.driver.shared_room(asker.account, &request) {
                 Some(room) if read != Some(Read::Look(room.id())) => {
                     (Request::Look(room), Some(Read::Look(room.id())))
                 }
-                _ => (request, None),
+                Some(_) => (request, None),
+                None => {
+                    // A look that finds the node's members removed has lacked the room's key.
+                    read.take_if(|it| matches!(it, Read::Look(_)));
+                    (request, None)
+                }
             },
             Ok(Step::Answer(value)) => return self.answer(reply, Ok(value)),
             Ok(Step::Search(plan)) => {
