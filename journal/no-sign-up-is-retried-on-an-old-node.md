@@ -12,4 +12,4 @@
 
 **Cost.** One more request before each retry.
 
-**What is left.** The Python client retries its sign-up on any release.
+**What is left.** The Python client retries its sign-up on any release (`sign_up_retry_doubles_on_old_node --python`, expected to fail).

@@ -38,3 +38,5 @@
 - To pass nothing by name is simplest, but costs every user a manual import after a lost `users.json`.
 - To note *revoked* in `accounts.db` keeps yes as the default, so older files and backups would still give accounts away.
 - To wait only for the end of the doubt fails with a new key, whose topic is empty.
+
+Revoking a user who has an account still stops all rooms on a full disk (`revoke_on_full_disk_stops_rooms --account`, expected to fail). No fix was tried.

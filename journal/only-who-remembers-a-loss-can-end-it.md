@@ -37,6 +37,6 @@ Format 6 of the saved state, which no release wrote, has one more field, and is 
 
 **What a second tester found.** A log that was behind the saved state counted only if the machine's memory or a fellow refuted it too, which after a reboot neither may (`reboot_hides_an_old_log`). The state's word is now enough. That alone mended one run in three, since its watermark stops short of copies that are still settling. So the marker of a clean stop counts too.
 The state may not have been saved since the first message (`power_cut_hides_emptied_logs`), so an empty log without its label counts too. So does an older log beside a state that the machine's memory knows to be the latest.
-Three logs that go back after a power cut, to a time after the watermark that was last saved, still pass as three old disks. Saving the state as often as the log grows would show them, at a second sync for each batch.
+Three logs that go back after a power cut, to a time after the watermark that was last saved, still pass as three old disks (`three_old_logs_serve_a_hole`). With 15 s between the last publish and the cut, pages were refused. Saving the state as often as the log grows would show them, at a second sync for each batch.
 
 **Wrong guess.** That the simulator's test of emptied logs stood for the real case. It passed while the program still served the hole, since only the program labels its log.

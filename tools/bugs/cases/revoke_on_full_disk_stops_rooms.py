@@ -2,6 +2,7 @@
 
 The config's disk is full, and the data folder is on another. Rooms are served. The operator revokes a bot that has no account.
 All rooms then get 503, also after a restart, until there is room. With --control nobody is revoked.
+With --account the bot has an account.
 """
 
 import sys
@@ -23,7 +24,9 @@ with network() as net:
         need(within(60, relay.start().ready), "the relay did not start")
         grace = User(relay, "grace")
         room = grace.do("create", name="Hers")["room"]
-        User(relay, "bot")
+        bot = User(relay, "bot")
+        if "--account" in sys.argv:
+            need(bot.caught_up(), "the bot has no account")
         need(net.all_ready(60) and grace.caught_up(), "the network is not ready")
         grace.texts(room)
         file = relay.home / "accounts.db"
