@@ -25,5 +25,7 @@ with cluster("--nodes 6 --stores 3 --set store.retention=30s") as net:
         need(time.monotonic() < began + 29, "set-up: the repeat came as the reaction expired")
     time.sleep(20)
     cy.do("join", link=link)
-    bare = [it for it in cy.history(room) if not it.get("reactions")]
+    shown = cy.history(room)
+    need(shown or CONTROL, "set-up: the message has expired")
+    bare = [it for it in shown if not it.get("reactions")]
     finish(not bare, f"a newcomer is shown {len(bare)} messages without their reactions")
