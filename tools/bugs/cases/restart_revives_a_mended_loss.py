@@ -1,0 +1,47 @@
+"""Stores that have each recovered from a lost log refuse reads after a clean restart (P50).
+
+Three stores keep messages for 10 s, and all have expired. Each in turn loses its `log/`, catches up and is ready. There
+was nothing to copy, so its note in memory still has the old log's last arrival. At the next start each takes that for a
+new loss. After all three are stopped and started, they refuse reads until an operator gives up.
+
+--restore puts back the whole data folder from a backup instead. --control publishes before the restart.
+"""
+
+import shutil
+import sys
+import time
+
+from core_net import network, ready
+from harness import each, fill, need, within
+from losses_net import CONTROL, TOPICS, copy
+
+with network(("store", 'retention = "10s"')) as net:
+    stores = net.grow(*["1GB"] * 3)
+    fill(stores, TOPICS, 48)
+    for store in stores:
+        store.stop()
+        copy(store.data, store.folder / "backup")
+        store.start()
+    ready(*stores)
+    fill(stores, TOPICS, 48)
+    need(within(90, lambda: not any(net.folder.glob("*/data/log/*.log"))), "set-up: the messages did not expire")
+    for store in stores:
+        store.stop()
+        if "--restore" in sys.argv:
+            shutil.rmtree(store.data)
+            copy(store.folder / "backup", store.data)
+        else:
+            shutil.rmtree(store.data / "log")
+        store.start()
+        ready(*stores)
+        time.sleep(5)
+    need(stores[0].page("one")[0] == 200, "set-up: pages are refused before the restart")
+    if CONTROL:
+        fill(stores, TOPICS, 3)
+    each(lambda store: store.stop(), stores)
+    for store in stores:
+        store.start()
+    is_served = within(30, lambda: all(it.ready() for it in stores) and stores[0].page("one")[0] == 200)
+    refusing = sum("refusing reads" in str(it.health()) for it in stores)
+    print("pages are served" if is_served else f"{refusing} of 3 stores refuse reads after a clean restart")
+    sys.exit(not is_served)
