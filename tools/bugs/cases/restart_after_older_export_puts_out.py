@@ -1,0 +1,38 @@
+"""An old export gains the rooms since, and an upgrade puts nobody out of one.
+
+As older_export_puts_moderator_out, but the new node is cut off at the import, and restarts before it has read Bob's backup.
+He is out of the room. --control: it does not restart.
+"""
+
+import time
+
+from founded import network, ready
+from harness import need, within
+from leads_net import CONTROL, Person, cut, finish, heal, old_relay, start
+
+with network() as net:
+    *_, new = start(net, 3, 1)
+    home = old_relay(net)
+    ada, bob = Person(home, "ada"), Person(home, "bob")
+    export = bob.do("export")["account"]
+    room = ada.room("Garden", bob)
+    ada.do("remove", room=room, who=bob.id)
+    ada.do("invite", room=room, who=bob.id)
+    ada.do("set_role", room=room, who=bob.id, role="owner")
+    time.sleep(3)
+    bob.do("send", room=room, text="I am back")
+    home.stop()
+    bob = Person(new, "bob")
+    need(within(30, lambda: not bob.do("me")["catching_up"]), "set-up: he never caught up")
+    cut(net, [new])
+    time.sleep(3)
+    bob.do("import", account=export)
+    if not CONTROL:
+        new.stop()
+        new.start()
+        time.sleep(2)
+    heal(net)
+    ready(new)
+    time.sleep(4)
+    status = bob.insist("send", room=room, text="still here")[0]
+    finish(status == 200, f"after the import his send gets {status}")
