@@ -669,6 +669,10 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Set-ups that needed luck](set-ups-that-needed-luck.md)
 - [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
 - [Two commands that set up one folder at once](two-commands-in-one-folder.md)
+- [A log that went back counts once](a-mended-loss-counts-once.md)
+- [An emptied `accounts.db` is written again](an-emptied-accounts-file.md)
+- [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
+- [Two remainders of the fixes for leavers and moderators](two-remainders-of-strays.md)
 
 ## Tried or weighed, and not kept
 

@@ -21,7 +21,7 @@ pub async fn run(Args { store, target }: Args) -> Result<()> {
     let status = endpoint.status().await?;
     let own = Store::of(&status)?;
     let own = own.context("this node stores nothing; run this on a store that is waiting")?;
-    if own.log.damage > 0 && store.len() >= 8 && status.id.to_string().starts_with(&store) {
+    if store.len() >= 8 && status.id.to_string().starts_with(&store) {
         endpoint.give_up(status.id).await?;
         return Ok(say!("Gave up what this store has lost. Its pages count as whole again.")?);
     }

@@ -86,6 +86,8 @@ pub struct Marker {
     in_folder: PathBuf,
     in_memory: Option<PathBuf>,
     note: Mutex<(Note, Option<File>)>,
+    /// If the log had gone back: the last arrival that it once had, and the one that it started with.
+    setback: Option<(Stamp, Stamp)>,
 }
 
 impl Marker {
@@ -121,8 +123,9 @@ impl Marker {
             );
         }
         let note = Mutex::new((Note { position: own, clock: None, is_unsaved: false }, file));
-        let marker = Self { in_folder, in_memory, note };
-        // This start may fail before it has saved that, so the note says it until the next append.
+        let setback = is_old.then_some((noted, own.last_arrival));
+        let marker = Self { in_folder, in_memory, note, setback };
+        // This start may fail before it has saved that, so the note says it until the store appends or is ready.
         if is_old {
             marker.note(|position| position.last_arrival = noted);
         }
@@ -133,9 +136,14 @@ impl Marker {
         self.write(|note| change(&mut note.position));
     }
 
+    /// A store that has caught up in no span has no clock to note.
     pub fn note_clock(&self, clock: Stamp) {
         let at = uptime();
-        self.write(|note| note.clock = Some((clock, at)));
+        self.write(|note| {
+            note.clock = Some((clock, at));
+            let arrival = &mut note.position.last_arrival;
+            *arrival = self.setback.filter(|it| it.0 == *arrival).map_or(*arrival, |it| it.1);
+        });
     }
 
     pub fn note_unsaved(&self, is_unsaved: bool) {
@@ -282,6 +290,20 @@ mod tests {
         mark_stopped(data).unwrap();
         memory_path(data).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         assert_eq!(Marker::open(data, at(1, 5, 4, 4), at(2, 0, 4, 4)).1, Intact::LogAlone);
+    }
+
+    #[test]
+    fn a_log_that_went_back_counts_until_its_store_is_ready_though_nothing_is_appended() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, emptied) = (folder.path(), at(1, 5, 0, 0));
+        fs::write(data.join(super::super::STATE_FILE), "").unwrap();
+        drop(Marker::open(data, Position::default(), at(1, 5, 5, 5)));
+        let counts = |gets_ready: bool| {
+            let (marker, intact) = Marker::open(data, emptied, emptied);
+            gets_ready.then(|| marker.note_clock(Stamp(1 << 50)));
+            intact == Intact::LogAlone
+        };
+        assert_eq!([false, true, false].map(counts), [true, true, false]);
     }
 
     #[test]

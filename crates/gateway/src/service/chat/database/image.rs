@@ -234,9 +234,10 @@ impl Image {
         self.keep_link();
     }
 
-    /// Then the copy in memory may be the last.
+    /// Or emptied. Then the copy in memory may be the last.
     fn is_deleted(&self) -> bool {
-        self.has_existed && self.path.try_exists().is_ok_and(|exists| !exists)
+        let is_missing = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+        self.has_existed && self.path.metadata().map_or_else(is_missing, |it| it.len() == 0)
     }
 
     /// It fails only if a change is not saved.
