@@ -65,10 +65,25 @@ async function openSettings(page: Page) {
 
 const theSwitch = (page: Page, checked: boolean) => page.getByRole("switch", { checked });
 
+/**
+ * Chromium saves a notification and then displays it, and a `getNotifications` in between erases the
+ * record for good. So the worker shows each under a lock, which `shows` takes too.
+ */
+async function lockNotifications(page: Page) {
+  const worker = await eventually(
+    () => page.context().serviceWorkers()[0] ?? assert.fail("no worker has started"),
+  );
+  await worker.evaluate(`{
+    const show = registration.showNotification.bind(registration);
+    registration.showNotification = (...all) => navigator.locks.request("shown", () => show(...all));
+  }`);
+}
+
 const shows = (page: Page, expected: string[]) =>
   eventually(async () => {
     const shown = await page.evaluate(async () => {
-      const all = await (await navigator.serviceWorker.ready).getNotifications();
+      const registration = await navigator.serviceWorker.ready;
+      const all = await navigator.locks.request("shown", () => registration.getNotifications());
       return all.map(({ title, body }) => `${title}: ${body}`);
     });
     assert.deepEqual(shown, expected);
@@ -91,6 +106,7 @@ test("a push from another node's message is shown, opens that message, and ends 
   await assertFitsWidth(page);
   assert.equal(await page.evaluate("localStorage.push"), (await ada.api.call("push_key", {})).key);
   await press(page, "Close");
+  await lockNotifications(page);
 
   await bob.api.call("send", { room, text: "<b>beans</b>" });
   await shows(page, ["Bob in Garden: <b>beans</b>"]);
