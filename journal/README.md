@@ -262,6 +262,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A cursor remembers that it skipped a chapter](a-chapter-passed-and-expired.md)
 - [A stream is interrupted while a chapter is out of reach](live-beside-a-far-chapter.md)
 - [A record names its predecessor in another chapter](a-senders-order-across-chapters.md)
+- [A paused chapter swaps a sender's live messages](a-paused-chapter-swaps-messages.md)
 - [A failed publish is carried home unless three keepers had it in time](two-timely-copies.md)
 
 ## Retries and order

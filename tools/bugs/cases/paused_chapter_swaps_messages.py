@@ -1,0 +1,68 @@
+"""A stream keeps the order of a sender who waits for each acknowledgement, also across chapters (P73).
+
+Nine stores, and a topic that has gone on in a chapter. The reader's node loses its packets for a moment, while Ada's "1"
+is acknowledged. The three stores that hold it are then paused, and Ada's "2" goes to other keepers. The stream waits 5 s
+for the predecessor, and then gives "2". It gives "1" when the three go on.
+
+--control lets them go on as soon as "2" is acknowledged.
+"""
+
+import os
+import signal
+import sys
+import time
+
+from core_net import network
+from harness import fill, need, within
+
+
+def send(topic, text, seconds=30):
+    answers = []
+
+    def acknowledged():
+        answers.append(writer.publish(topic, text, **{"Idempotency-Key": text}))
+        return answers[-1][0] == 201
+
+    return [net.by_id[it] for it in answers[-1][1]["copies"]] if within(seconds, acknowledged) else []
+
+
+def trial(topic):
+    heard = reader.listen(topic)
+    homes = set(net.homes(writer, topic))
+    for n in range(40):
+        fill([writer], [topic], 8, 4000)
+        time.sleep(0.3)
+        if len(homes.intersection(send(topic, f"probe {n}"))) < 2:
+            break
+    else:
+        return None
+    time.sleep(4)
+    (reader.folder / "blocked").write_text("".join(f"{it.address}\n" for it in net.nodes))
+    time.sleep(0.2)
+    holders = send(topic, "1")
+    for store in holders:
+        os.kill(store.pid, signal.SIGSTOP)
+    (reader.folder / "blocked").write_text("")
+    sent = send(topic, "2")
+    time.sleep(0 if "--control" in sys.argv else 10)
+    for store in holders:
+        os.kill(store.pid, signal.SIGCONT)
+    if not sent:
+        return None
+
+    def order():
+        return "".join(it["text"] for it in heard if len(it["text"]) == 1)
+
+    need(within(70, lambda: len(order()) == 2), f"set-up: the stream has only {order()!r}")
+    time.sleep(5)
+    return order()
+
+
+settings = ['blocked = "blocked"', 'rtt = "40ms"', 'largest_chapter = "200kB"']
+with network(*(("impairment", it) for it in settings)) as net:
+    *_, writer, reader = net.grow(*["20GB"] * 9, None, None)
+    time.sleep(4)
+    orders = [order for n in range(3) if (order := trial(f"t{n}"))]
+    need(orders, "set-up: no topic went on beside its paused chapter")
+    print(f"{orders.count('21')} of {len(orders)} streams swapped two messages of one sender")
+    sys.exit("21" in orders)
