@@ -675,6 +675,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
 - [Two remainders of the fixes for leavers and moderators](two-remainders-of-strays.md)
 - [Reading the notifications can erase one](reading-notifications-erases-one.md)
+- [A start that is killed at once hides an older log](a-killed-start-hides-an-old-log.md)
 
 ## Tried or weighed, and not kept
 
