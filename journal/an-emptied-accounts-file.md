@@ -10,4 +10,4 @@
 
 **Test.** `accounts_emptied_before_a_stop`, which failed before.
 
-**Cost.** None. By reading, a file that is cut short, but not to nothing, is still not noticed until the next change.
+**Cost.** None. A file that is cut short, but not to nothing, is still not noticed: a second tester cut one to 4,096 bytes, and rooms got `503` after a restart.

@@ -22,8 +22,10 @@ Imitated slow machines ran `workloads/harborline.toml`, with 320 nodes on eight 
 | e663e257, with `--burst` | all, but for one publish | 179, 342, 434 | 102 to 104 | 384 to 403 |
 | 3d626c98, with `--burst` again | all | 232, 290, 498 | 102 to 104 | 380 to 395 |
 | 54d31b4e, with `--burst` | all | 260, 266, 324 | 102 to 103 | 379 to 398 |
+| 3d626c98, with `--burst` a third time | all | 328, 448, 486 | 103 to 104 | 381 to 384 |
+| 84b583de, with `--burst` and all fixes | all | 248, 260, 296 | 102 to 103 | 395 to 401 |
 
 The plain runs in bold missed the target of 200 ms. The median CPU was 0.98 times that of 3d626c98 in the first comparison, 1.06 times in the second and 1.01 in the third. Three runs cannot tell that from chance.
-In the next four it was 1.07, 1.08, 1.09 and 1.06 times, and the ranges lie apart. In the last it was 1.10 times, and they overlap. That cost is not traced. One burst took e663e257 4 s to recover from, and the other five took none.
+In the next four it was 1.07, 1.08, 1.09 and 1.06 times, and the ranges lie apart. In the last it was 1.10 times, and they overlap. That cost is not traced. One burst took e663e257 4 s to recover from, and the others took none.
 
 **Wrong guess:** that the working machine would do. While builds filled the same cores, a run of the socket's fix acknowledged 69%, and 712 deliveries had not come when it ended. That is the known [overload](an-overload-that-feeds-itself.md), as far as we can tell: 3d626c98 was not run under that load.
