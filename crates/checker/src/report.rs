@@ -5,8 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checker::{Outcome, Outcomes, Tally};
 use crate::workload::{AdversaryKind, Workload};
+use crate::{Outcome, Outcomes, Tally};
 
 /// What the honest nodes spent while the traffic ran.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

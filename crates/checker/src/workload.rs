@@ -196,7 +196,7 @@ pub enum FaultRole {
 }
 
 /// Reads a workload file of either kind.
-pub(crate) fn load<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+pub fn load<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
     let parsed = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
     parsed.with_context(|| format!("cannot use the workload {}", path.display()))
 }
@@ -303,7 +303,7 @@ impl Traffic {
 }
 
 impl PayloadBytes {
-    pub(crate) fn validate(self) -> Result<()> {
+    pub fn validate(self) -> Result<()> {
         let Self { median, p99, max } = self;
         within("payload_bytes.max", max, crate::payload::MIN_LEN, MAX_PAYLOAD as u32)?;
         within("payload_bytes.p99", p99, 1, max)?;
@@ -311,7 +311,7 @@ impl PayloadBytes {
     }
 }
 
-pub(crate) fn within<T: PartialOrd + std::fmt::Display>(
+pub fn within<T: PartialOrd + std::fmt::Display>(
     key: &str,
     value: T,
     low: T,
@@ -326,18 +326,6 @@ mod tests {
     use super::*;
 
     const QUICK: &str = include_str!("../../../workloads/quick.toml");
-
-    #[test]
-    fn every_shipped_workload_is_valid() {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for entry in folder.read_dir().unwrap() {
-            let path = entry.unwrap().path();
-            match crate::community::Workload::load(&path).unwrap() {
-                Some(community) => community.validate().unwrap(),
-                None => _ = crate::plan::Plan::new(Workload::load(&path).unwrap()).unwrap(),
-            }
-        }
-    }
 
     #[test]
     fn an_error_names_its_key() {

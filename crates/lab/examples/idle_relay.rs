@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NodeId, Set, Topic};
+use checker::Usage;
 use client::{Client, Endpoint};
-use lab::bench::Usage;
 use lab::cluster::{Claim, Process};
 use membership::mint::{self, Mint};
 use membership::{Credential, Directory};

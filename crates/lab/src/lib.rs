@@ -1,14 +1,7 @@
-//! Local clusters, load, adversaries and the promise checker.
+//! Clusters of real nodes, and the load that runs on them.
 
-pub mod adversary;
 pub mod bench;
-pub mod checker;
 pub mod cluster;
 pub mod community;
 pub mod fleet;
-mod past;
-mod payload;
-pub mod plan;
-pub mod report;
 mod sample;
-pub mod workload;

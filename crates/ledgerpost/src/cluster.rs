@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use checker::workload::AdversaryKind;
 use lab::cluster::{Cluster, Manifest, Setting, Shape, interruption};
-use lab::workload::AdversaryKind;
 
 const DEFAULT_NODES: usize = 8;
 const DEFAULT_STORES: usize = 5;

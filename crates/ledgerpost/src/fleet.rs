@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use checker::workload::Workload;
 use lab::cluster::Setting;
 use lab::fleet::{self, Hosts, Part};
-use lab::workload::Workload;
 
 use crate::resize::Resize;
 

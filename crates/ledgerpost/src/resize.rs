@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use checker::workload::Workload;
 use lab::community;
-use lab::workload::Workload;
 
 #[derive(clap::Args)]
 pub struct Resize {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lab::workload::Workload;
+use checker::workload::Workload;
 use rayon::prelude::*;
 use sim::trial::{self, Case, Fault, Findings, Options, Sabotage};
 

@@ -7,13 +7,7 @@ use anyhow::{Context, Result, ensure};
 use base::Identity;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-/// Fresh bytes from the operating system.
-pub fn random<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies randomness");
-    bytes
-}
+pub use transport::random;
 
 /// Reads a private key: 64 hex digits in a file that only its owner can read.
 pub fn read_key(path: &Path) -> Result<Identity> {

@@ -14,12 +14,12 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::bell::Bell;
-use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::names::Names;
 use crate::shell::{self, Api, Shell};
-use crate::transport::{Options, Traffic, Transport};
 use crate::{Config, Impairment, files, handicap, known, reload};
+use transport::Clock;
+use transport::{Options, Traffic, Transport};
 
 /// Runs a node until SIGINT or SIGTERM, and reloads its config at SIGHUP. For an ordinary node
 /// `wrap` only boxes the core.

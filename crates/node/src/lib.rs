@@ -3,23 +3,19 @@
 //! [`run`] is the whole of `ledgerpost node`. [`Launch`] starts a node inside another program.
 
 mod bell;
-mod clock;
 mod config;
 mod disk;
 pub mod files;
 mod handicap;
 pub mod known;
 mod launch;
-mod load;
 mod names;
 mod openers;
 mod reload;
 mod replies;
 mod shell;
 mod time_slice;
-pub mod transport;
 
-pub use clock::Clock;
 pub use config::{Address, Config, Impairment, Rate, Size, StoreConfig};
 pub use disk::{LOG_FOLDER, NETWORK_LABEL, mark_stopped};
 pub use launch::{Launch, Node, run};

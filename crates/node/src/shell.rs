@@ -12,14 +12,14 @@ use mesh::{Call, Command, Frame, Input, Lane, LinkId, Machine, Output};
 use parking_lot::Mutex;
 
 use crate::bell::Bell;
-use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::known::Scribe;
-use crate::load::Meter;
 use crate::openers::Openers;
 use crate::replies::Replies;
 use crate::time_slice::TimeSlice;
-use crate::transport::{Event, Traffic, Transport};
+use transport::Clock;
+use transport::Meter;
+use transport::{Event, Traffic, Transport};
 
 pub const SOCKET: mio::Token = mio::Token(0);
 pub const BELL: mio::Token = mio::Token(1);
@@ -43,7 +43,7 @@ const UNREPORTED: u64 = 16 << 10;
 /// What an event or a command counts for, besides its bytes.
 const EVENT_COST: usize = 256;
 
-const _: () = assert!(mesh::MAX_FRAME <= crate::transport::MAX_BATCH);
+const _: () = assert!(mesh::MAX_FRAME <= transport::MAX_BATCH);
 
 /// The gateway, from the event loop's side.
 pub struct Api {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{COPIES, Identity};
-use lab::workload::Joining;
+use checker::workload::Joining;
 use membership::mint::{self, Mint};
 use membership::{Charter, Credential, Directory};
 use mesh::{Setup, StoreSetup};

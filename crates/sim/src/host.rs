@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Now, Stamp};
-use lab::workload::AdversaryKind;
+use checker::workload::AdversaryKind;
 use mesh::{Call, Core, Frame, Input, Machine, Output, Reply, Setup};
 use store::StoreError;
 
@@ -33,7 +33,7 @@ pub fn honest() -> Build {
 
 /// Builds the core as an adversary of this kind.
 pub fn adversary(kind: AdversaryKind) -> Build {
-    Arc::new(move |setup, now| lab::adversary::wrap(kind, Core::new(setup, now)))
+    Arc::new(move |setup, now| checker::adversary::wrap(kind, Core::new(setup, now)))
 }
 
 /// A reply, as a node's user got it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Map, NodeId, Signature};
-use lab::checker::AGREE_WITHIN;
+use checker::AGREE_WITHIN;
 use ledger::PeerReport;
 
 use crate::{Node, World};

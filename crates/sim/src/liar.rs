@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Identity, Key, Map, MessageId, NodeId, Now, Set, Stamp, TopicId, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use membership::View;
 use mesh::frame::{Finding, Item, Print, Report, Seal, Upstream};
 use mesh::{Core, Frame, Input, LinkId, Machine, Output, Setup};

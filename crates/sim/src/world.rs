@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use base::{Instant, NodeId, Stamp};
-use lab::workload::Joining;
+use checker::workload::Joining;
 use mesh::{Input, Setup};
 use rayon::prelude::*;
 

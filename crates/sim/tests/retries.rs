@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use base::{Now, Topic};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Output, Reply};
 use sim::{Node, Settings, World};
 

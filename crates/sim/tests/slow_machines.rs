@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lab::report::Report;
-use lab::workload::{Burst, Fault, FaultKind, FaultRole, Workload};
+use checker::report::Report;
+use checker::workload::{Burst, Fault, FaultKind, FaultRole, Workload};
 
 /// Runs 20 nodes on each of some machines with these costs of a packet, in microseconds.
 fn run<const N: usize>(costs: [u64; N], adjust: impl FnOnce(&mut Workload)) -> Report {

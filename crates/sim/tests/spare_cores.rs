@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Draft, Identity, Key, Now, Stamp, Topic};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Cursor, Input, Output, Reply, Start};
 use sim::{Settings, World};
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use base::{Identity, Instant};
 use clap::Parser;
 use mesh::{LinkId, Urgency};
-use node::transport::{Answer, Event, Handling, Options, Transport};
-use node::{Clock, Impairment, Rate};
+use transport::{Answer, Event, Handling, Options, Transport};
+use transport::{Clock, Impairment, Rate};
 
 /// Time for the links to come up, and at the end for the last answers.
 const MARGIN: Duration = Duration::from_secs(3);

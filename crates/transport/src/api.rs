@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mesh::{Input, LinkId};
 
 use crate::Clock;
-use crate::config::{Impairment, Rate};
+use crate::{Impairment, Rate};
 
 pub struct Options {
     pub identity: Arc<Identity>,

@@ -1,6 +1,6 @@
 //! The bytes of released packets.
 
-#[path = "../../../sim/tests/golden/pins.rs"]
+#[path = "../../sim/tests/golden/pins.rs"]
 mod pins;
 
 use base::{Instant, codec};

@@ -10,7 +10,7 @@ use base::{Bucket, Identity, Instant, Map, NetworkId, NodeId, Rate};
 use super::admission::{Admission, Verdict};
 use super::noise::{self, Handshake, Introduction, Keys, Noise};
 use super::packet::{self, Body, Call, ETHERNET_SIZE, LOOPBACK_SIZE, Route, SAFE_SIZE, Token};
-use crate::files::random;
+use crate::random;
 
 /// How long each attempt of a dial waits, so that it ends within three seconds.
 const ATTEMPTS: [Duration; 4] = [

@@ -11,7 +11,7 @@ use std::time::Duration;
 use base::{Bucket, Instant, Rate};
 
 use super::wire::Datagram;
-use crate::config::Impairment;
+use crate::Impairment;
 
 /// How stale the list of blocked peers may be.
 const REREAD: Duration = Duration::from_millis(50);

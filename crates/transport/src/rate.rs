@@ -1,6 +1,6 @@
-//! Sizes and rates, written with their units.
+//! Rates, written with their units.
 
-pub use base::Size;
+use base::Size;
 use serde::{Deserialize, Serialize};
 
 /// Bytes a second, written as `"2MB/s"` or `"20Mbit/s"`.

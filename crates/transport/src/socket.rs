@@ -13,7 +13,7 @@ use socket2::SockRef;
 use super::impairment::Impairer;
 use super::wire::{Datagram, Wire};
 use crate::Clock;
-use crate::config::Impairment;
+use crate::Impairment;
 
 /// The most that one system call receives into one slot.
 const SLOT: usize = 1 << 16;
@@ -244,7 +244,7 @@ pub fn canonical(address: SocketAddr) -> SocketAddr {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::transport::wire::Train;
+    use crate::wire::Train;
 
     fn bind() -> Socket {
         Socket::bind(([127, 0, 0, 1], 0).into(), None, Clock::start()).unwrap()

@@ -191,7 +191,7 @@ mod tests {
 
     use super::*;
     use crate::Clock;
-    use crate::transport::{Datagram, Event, Options, Transport, Wire};
+    use crate::{Datagram, Event, Options, Transport, Wire};
 
     struct Pipe(SocketAddr, mpsc::Sender<Datagram>, mpsc::Receiver<Datagram>);
 

@@ -1,6 +1,6 @@
 //! Handshakes and packets with seeded changes. Each may end its link, and none the node.
 
-#[path = "../../../sim/tests/fuzz/twists.rs"]
+#[path = "../../sim/tests/fuzz/twists.rs"]
 mod twists;
 
 use std::sync::Arc;

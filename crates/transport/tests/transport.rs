@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use base::{Identity, NetworkId, NodeId, OperatorId, codec};
 use mesh::{LinkId, Urgency, Wait};
-use node::transport::{Event, Handling, Options, Transport};
-use node::{Clock, Impairment, Rate};
+use transport::{Clock, Impairment, Rate};
+use transport::{Event, Handling, Options, Transport};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);

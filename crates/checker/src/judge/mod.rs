@@ -19,7 +19,7 @@ use crate::payload;
 use crate::plan::{Lane, Op, Plan};
 pub use ledgers::{Ledgers, Newest};
 pub use rules::{AGREE_WITHIN, PATIENCE};
-pub(crate) use tally::{Doubt, LooseEnds};
+pub use tally::{Doubt, LooseEnds};
 pub use tally::{Latencies, Operation, Outcomes, Tally};
 pub use violations::{Violation, Violations};
 

@@ -116,12 +116,12 @@ pub struct Tally {
     pub violations: Violations,
     /// Only where several machines share a run.
     #[serde(skip)]
-    pub(crate) loose_ends: LooseEnds,
+    pub loose_ends: LooseEnds,
 }
 
 /// What only the other machines' tallies can settle.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LooseEnds {
+pub struct LooseEnds {
     /// The honest publishes that were not acknowledged, by number.
     pub unacknowledged: Vec<u32>,
     pub doubts: Vec<Doubt>,
@@ -129,7 +129,7 @@ pub(crate) struct LooseEnds {
 
 /// A publish of another machine that missed subscribers here, and was perhaps refused.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Doubt {
+pub struct Doubt {
     pub publish: u32,
     pub origin: u32,
     /// One of those that it missed, and how many they are.

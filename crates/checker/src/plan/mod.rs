@@ -3,7 +3,7 @@
 //! Nodes are numbered: stores first, then the other honest nodes, then each group of adversaries.
 //! Topics are numbered from the busiest. Times count from the start of the traffic.
 
-pub(crate) mod random;
+pub mod random;
 mod schedule;
 
 use std::ops::Range;

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use checker::workload::AdversaryKind;
 use client::{Client, Endpoint, Peer};
 use lab::cluster::{Cluster, Setting, Shape};
-use lab::workload::AdversaryKind;
 use tokio::time::sleep;
 
 use crate::flow::{Flow, Work};

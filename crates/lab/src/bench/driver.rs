@@ -12,9 +12,9 @@ use futures_util::{TryStreamExt, stream};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::link::{self, Link, Ticket};
-use crate::checker::{Checker, Latencies, PATIENCE, PublishId};
-use crate::plan::{Lane, Op, OpKind, Plan, Schedule};
-use crate::workload::AdversaryKind;
+use checker::plan::{Lane, Op, OpKind, Plan, Schedule};
+use checker::workload::AdversaryKind;
+use checker::{Checker, Latencies, PATIENCE, PublishId};
 
 /// A driver that is behind lets its connections run after this many operations.
 const BATCH: usize = 256;

@@ -10,10 +10,10 @@ use tokio::time::timeout;
 
 use super::driver::Target;
 use super::observer::Observer;
-use crate::checker::AGREE_WITHIN;
 use crate::cluster::Cluster;
-use crate::plan::{Outage, Plan};
-use crate::workload::FaultKind;
+use checker::AGREE_WITHIN;
+use checker::plan::{Outage, Plan};
+use checker::workload::FaultKind;
 
 /// Nodes are read this long before a fault starts or ends, so that reading never delays it.
 const NOTICE: Duration = Duration::from_millis(200);

@@ -14,8 +14,8 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::driver::{Driver, State};
-use crate::checker::Violation;
-use crate::checker::{Outcome, PublishId, ReadId, Seen};
+use checker::Violation;
+use checker::{Outcome, PublishId, ReadId, Seen};
 
 /// Subscriptions that one connection waits for at a time.
 const SUBSCRIBING: usize = 64;

@@ -6,7 +6,6 @@ pub(crate) mod link;
 pub(crate) mod observer;
 pub(crate) mod readback;
 mod stages;
-pub(crate) mod usage;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -16,11 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use client::Endpoint;
 
 use crate::cluster::{Cluster, Member, Setting, Shape, interruption};
-use crate::plan::{Gang, Plan};
-use crate::report::Report;
-use crate::workload::{AdversaryKind, Churn, Joining, Network, Workload};
+use checker::plan::{Gang, Plan};
+use checker::report::Report;
+use checker::workload::{AdversaryKind, Churn, Joining, Network, Workload};
 use stages::Bench;
-pub use usage::Usage;
 
 /// The most processes that one group of sybils shares.
 const SYBIL_HOSTS: usize = 8;

@@ -10,10 +10,10 @@ use base::{Map, NodeId, Set};
 use futures_util::future::join_all;
 use ledger::CheckpointReport;
 
-use super::usage::Usage;
-use crate::checker::{AGREE_WITHIN, Ledgers, Newest, Violation, Violations};
 use crate::cluster::Member;
-use crate::report::{Costs, Throttles};
+use checker::Usage;
+use checker::report::{Costs, Throttles};
+use checker::{AGREE_WITHIN, Ledgers, Newest, Violation, Violations};
 
 const POLL: Duration = Duration::from_millis(500);
 

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 
 use super::driver::Driver;
 use super::link::{RETRY, seen};
-use crate::checker::{PATIENCE, Question, Violation};
+use checker::{PATIENCE, Question, Violation};
 
 const PAGE: u32 = 200;
 const TIME: Duration = Duration::from_secs(3);

@@ -19,12 +19,12 @@ use super::faults::Faults;
 use super::link::Link;
 use super::observer::Observer;
 use super::readback::read_back;
-use super::usage::Usage;
-use crate::checker::{Latencies, Ledgers, Tally, Violation};
 use crate::cluster::{Cluster, Member};
-use crate::plan::{Lane, Outage, Plan};
-use crate::report::Report;
-use crate::workload::{AdversaryKind, FaultKind};
+use checker::Usage;
+use checker::plan::{Lane, Outage, Plan};
+use checker::report::Report;
+use checker::workload::{AdversaryKind, FaultKind};
+use checker::{Latencies, Ledgers, Tally, Violation};
 
 /// Requests a second that one thread offers, with room to spare.
 const LANE_RATE: f64 = 200_000.0;

@@ -10,7 +10,7 @@ use base::NodeId;
 use client::Endpoint;
 use serde::{Deserialize, Serialize};
 
-use crate::workload::AdversaryKind;
+use checker::workload::AdversaryKind;
 
 pub(super) const FILE: &str = "cluster.json";
 /// Beside a node's config: the addresses whose packets it drops.

@@ -20,7 +20,7 @@ use client::Status;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::workload::AdversaryKind;
+use checker::workload::AdversaryKind;
 pub use manifest::{Manifest, Member, Role};
 pub use ports::Claim;
 pub use process::Process;

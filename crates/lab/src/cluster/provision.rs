@@ -11,8 +11,8 @@ use node::{Config, Impairment};
 
 use super::manifest::{ADVERSARY, BLOCKED};
 use super::{Manifest, Member, Role, Setting, Shape};
-use crate::plan::Plan;
-use crate::workload::AdversaryKind;
+use checker::plan::Plan;
+use checker::workload::AdversaryKind;
 
 const FOUNDERS: usize = 5;
 /// How many stores each node is told to join through. Any one of them is enough.

@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::manifest::ADVERSARY;
-use crate::adversary::{forgetter, wrap};
-use crate::workload::AdversaryKind;
+use checker::adversary::{forgetter, wrap};
+use checker::workload::AdversaryKind;
 
 /// Beside a store's config: the seconds after which it discards messages, to test audits.
 const FORGETS_AFTER: &str = "forgets-after.json";

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use node::Config;
 use toml::{Table, Value};
 
-use crate::workload::Network;
+use checker::workload::Network;
 
 #[derive(Clone, Debug)]
 pub struct Setting {

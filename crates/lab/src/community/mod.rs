@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use crate::bench::Options;
 use crate::cluster::{Cluster, Setting, Shape, interruption};
-use crate::workload::{Network, PayloadBytes, load, within};
+use checker::workload::{Network, PayloadBytes, load, within};
 pub use report::{Listening, Report};
 pub use script::{Act, Inbox, Script};
 

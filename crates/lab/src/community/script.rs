@@ -10,9 +10,9 @@ use fastrand::Rng;
 
 use super::Workload;
 use super::report::Listening;
-use crate::checker::{Violation, Violations};
-use crate::payload;
-use crate::plan::random::{Weighted, gap, payload_len};
+use checker::payload;
+use checker::plan::random::{Weighted, gap, payload_len};
+use checker::{Violation, Violations};
 
 /// Later deliveries count as this late.
 const LONGEST_MS: usize = 60_000;

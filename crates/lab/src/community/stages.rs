@@ -17,9 +17,9 @@ use super::Workload;
 use super::report::{Arrival, Report, Visit};
 use super::script::{Act, Script};
 use super::user::{Counts, User};
-use crate::bench::Usage;
-use crate::checker::Violation;
 use crate::cluster::Cluster;
+use checker::Usage;
+use checker::Violation;
 
 /// Clients that lose their node come back over about this time.
 const SPREAD: Duration = Duration::from_secs(3);

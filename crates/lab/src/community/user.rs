@@ -10,7 +10,7 @@ use client::{Endpoint, Error, connection};
 use tokio::sync::watch;
 
 use super::script::{Inbox, Script};
-use crate::checker::Violation;
+use checker::Violation;
 
 /// What the users have come to, from one start of their node to its end.
 #[derive(Default)]

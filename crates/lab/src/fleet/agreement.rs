@@ -7,8 +7,8 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::bench::observer::Observer;
-use crate::checker::{AGREE_WITHIN, Violation, Violations};
 use crate::sample::{Keyed, Sample};
+use checker::{AGREE_WITHIN, Violation, Violations};
 
 /// One end of a link, and the sum of its checkpoint's totals, which only grows.
 #[derive(Clone, Copy, Serialize, Deserialize)]

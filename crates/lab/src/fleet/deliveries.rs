@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checker::{Doubt, LooseEnds, Tally, Violation};
 use crate::sample::{Keyed, Sample};
+use checker::{Doubt, LooseEnds, Tally, Violation};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deliveries {

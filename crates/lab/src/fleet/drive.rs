@@ -15,11 +15,11 @@ use crate::bench::driver::{Driver, Target};
 use crate::bench::link::Link;
 use crate::bench::observer::Observer;
 use crate::bench::readback::read_back;
-use crate::bench::usage::Usage;
-use crate::checker::{Ledgers, Violation};
 use crate::cluster::{Manifest, Member, Role, network_in};
-use crate::plan::{Lane, Plan};
-use crate::workload::{AdversaryKind, Workload};
+use checker::Usage;
+use checker::plan::{Lane, Plan};
+use checker::workload::{AdversaryKind, Workload};
+use checker::{Ledgers, Violation};
 
 /// The nodes' counters are first read this long before the traffic.
 const LEAD: Duration = Duration::from_secs(1);

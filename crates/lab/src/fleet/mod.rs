@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 
 use crate::cluster::{Cluster, Setting, Shape};
-use crate::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
+use checker::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
 pub use part::{Part, merge};

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::agreement::{self, Agreement};
 use super::deliveries::{self, Deliveries};
 use super::machine::Load;
-use crate::checker::Tally;
-use crate::report::{Costs, Report};
-use crate::workload::Workload;
+use checker::Tally;
+use checker::report::{Costs, Report};
+use checker::workload::Workload;
 
 /// No part is longer, so that those of a thousand machines can be collected whatever went wrong.
 const MAX_BYTES: usize = 49_000;
@@ -132,7 +132,7 @@ fn combine(into: &mut Figures, more: Figures, by: fn(f64, f64) -> f64) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checker::{Doubt, LooseEnds};
+    use checker::{Doubt, LooseEnds};
 
     #[test]
     fn the_part_of_a_run_in_which_everything_failed_is_small() {

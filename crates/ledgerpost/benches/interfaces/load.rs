@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use checker::Usage;
 use futures_util::StreamExt;
-use lab::bench::Usage;
 use lab::cluster::{Cluster, Member, Setting, Shape};
 use tempfile::TempDir;
 use tokio::net::TcpStream;

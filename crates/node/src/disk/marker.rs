@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use store::Condition;
 
 use super::state::Version;
-use crate::clock::uptime;
+use transport::clock::uptime;
 
 const FILE: &str = "stopped";
 const MEMORY: &str = "/dev/shm";

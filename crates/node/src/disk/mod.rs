@@ -29,8 +29,8 @@ pub use self::state::Saved;
 use self::state::{Change, State, Version};
 pub use self::workers::Reporter;
 use crate::bell::Bell;
-use crate::clock;
 use crate::config::Rate;
+use transport::clock;
 
 /// The folder of the message log, within a node's data folder.
 pub const LOG_FOLDER: &str = "log";

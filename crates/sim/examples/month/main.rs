@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::{COPIES, Instant, Lineage, OperatorId, Stakes};
+use checker::workload::Workload;
 use clap::Parser;
 use fastrand::Rng;
-use lab::workload::Workload;
 use ledger::{Config, Payer, Usage};
 use rayon::prelude::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use base::{Lineage, Map, NodeId};
-use lab::workload::Workload;
+use checker::workload::Workload;
 use membership::mint::{self, Mint};
 use membership::{Allowance, Directory};
 use mesh::Cell;

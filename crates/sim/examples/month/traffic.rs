@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use base::{COPIES, Map};
+use checker::plan::{Lane, OpKind, Plan, Schedule};
+use checker::workload::Workload;
 use fastrand::Rng;
-use lab::plan::{Lane, OpKind, Plan, Schedule};
-use lab::workload::Workload;
 
 use crate::STEP;
 use crate::chapters::Topic;

@@ -12,9 +12,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use base::{Instant, Map};
-use lab::plan::Plan;
+use checker::plan::Plan;
 use mesh::{Machine, Setup};
-use node::transport::{Datagram, Traffic, Wire};
+use transport::{Datagram, Traffic, Wire};
 
 use crate::network::Network;
 use crate::{Node, Settings, Wires};

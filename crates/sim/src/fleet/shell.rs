@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use base::{Instant, Now, codec};
 use mesh::{Input, Machine, Output, Reply, Setup};
-use node::Clock;
-use node::transport::{Event, Options, Transport};
+use transport::Clock;
+use transport::{Event, Options, Transport};
 
 use super::{DIAL, HANDSHAKE, PACKET_WORK, Seat};
 

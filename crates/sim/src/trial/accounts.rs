@@ -1,7 +1,7 @@
 //! Watches every node's checkpoints from outside, as an operator could.
 
 use base::{Map, NodeId};
-use lab::checker::{Ledgers, Violation};
+use checker::{Ledgers, Violation};
 
 use super::findings::Findings;
 use crate::{Node, World};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use base::{Instant, Key, Map, Message, MessageId, Refusal, Set, Topic};
-use lab::checker::{Seen, Violation, rules};
+use checker::{Seen, Violation, rules};
 use mesh::{Call, Cursor};
 
 use super::findings::{Findings, seconds};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::Instant;
-use lab::checker::{PATIENCE, Violation};
+use checker::{PATIENCE, Violation};
 
 /// A further place pauses its groups for less than this. The pauses of several may overlap.
 const PAUSE: Duration = Duration::from_secs(3);

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use base::{Instant, Map, MessageId, NodeId, Now, Stamp};
-use lab::adversary::{Filter, Pass, filter};
-use lab::checker::Violation;
+use checker::Violation;
+use checker::adversary::{Filter, Pass, filter};
 use ledger::{Action, Admission, Ledger, Note, Offer, Tally};
 use mesh::{Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 

@@ -1,7 +1,7 @@
 //! A call that a user has open, and whether its answer may be late or a refusal.
 
 use base::{Instant, Key, Record, Refusal};
-use lab::checker::{PATIENCE, Violation};
+use checker::{PATIENCE, Violation};
 use mesh::Reply;
 
 use super::duty::Duty;

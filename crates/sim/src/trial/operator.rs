@@ -1,7 +1,7 @@
 //! What an operator would do: switch off the stores that have left, and give up destroyed ones.
 
 use base::{COPIES, GROUP};
-use lab::checker::Violation;
+use checker::Violation;
 
 use super::findings::Case;
 use super::groups::Keepers;

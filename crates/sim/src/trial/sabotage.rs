@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Identity, Map, Now, Refusal, Stamp};
-use lab::adversary::{Filter, Pass, claim, filter};
+use checker::adversary::{Filter, Pass, claim, filter};
 use mesh::frame::{Request, ShortId, Work};
 use mesh::proof::{SharedKey, Subject};
 use mesh::{Frame, Input, LinkId, Machine, Output, Setup};

@@ -10,7 +10,7 @@ mod seats;
 use std::time::Duration;
 
 use base::{COPIES, Instant, Map, MessageId, Set};
-use lab::checker::{Violation, rules};
+use checker::{Violation, rules};
 use membership::mint;
 use mesh::Command;
 

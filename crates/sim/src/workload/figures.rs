@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use base::{MessageId, Set, Topic};
-use lab::checker::PATIENCE;
-use lab::plan::Plan;
+use checker::PATIENCE;
+use checker::plan::Plan;
 use membership::Directory;
 
 use super::STEP;

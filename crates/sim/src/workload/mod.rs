@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use base::{Instant, Map, MessageId};
-use lab::checker::{PATIENCE, Violation};
-use lab::plan::{Lane, Plan, Schedule};
-use lab::report::{Costs, Report, Throttles};
-use lab::workload::{AdversaryKind, Workload};
+use checker::plan::{Lane, Plan, Schedule};
+use checker::report::{Costs, Report, Throttles};
+use checker::workload::{AdversaryKind, Workload};
+use checker::{PATIENCE, Violation};
 use rayon::prelude::*;
 
 use crate::{Node, Role, Settings, Traffic, Wires, World, adversary};
@@ -225,7 +225,7 @@ struct Usage {
 
 impl Usage {
     fn of(world: &World, nodes: &[Node]) -> Self {
-        let cpu_s = lab::bench::Usage::of(std::process::id()).map_or(0.0, |it| it.cpu_s);
+        let cpu_s = checker::Usage::of(std::process::id()).map_or(0.0, |it| it.cpu_s);
         nodes.iter().fold(Self { at: world.now(), cpu_s, ..Self::default() }, |mut sum, &node| {
             sum.traffic.bytes += world.traffic(node).bytes;
             sum.traffic.checkpoint_bytes += world.traffic(node).checkpoint_bytes;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use base::Map;
-use lab::plan::{Outage, Plan};
-use lab::workload::{AdversaryKind, FaultKind};
+use checker::plan::{Outage, Plan};
+use checker::workload::{AdversaryKind, FaultKind};
 use mesh::{Call, Command, Input};
 
 use super::STEP;

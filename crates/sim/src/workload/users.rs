@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
-use lab::checker::{Checker, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
-use lab::plan::{Lane, Op, OpKind, Plan};
+use checker::plan::{Lane, Op, OpKind, Plan};
+use checker::{Checker, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
 use mesh::{Call, Command, Cursor, Input, Page, Reply, Start};
 use rayon::prelude::*;
 

@@ -1,7 +1,7 @@
 //! Frames that cost their sender nothing, sent without end, and lies that cost only one.
 
 use base::{Key, Now, Record, Stamp, TopicId, codec};
-use lab::adversary::{Filter, Pass};
+use checker::adversary::{Filter, Pass};
 use mesh::frame::{Batch, Finding, Interest, Item};
 use mesh::{Frame, Input, Output, Start};
 use sim::{Node, Role, Settings, World};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use base::{Identity, Map, NodeId, Now, codec};
+use checker::adversary::{Filter, Pass};
 use fastrand::Rng;
-use lab::adversary::{Filter, Pass};
 use mesh::frame::{Finding, Request, ShortId};
 use mesh::proof::{SharedKey, Subject};
 use mesh::{Frame, Input, LinkId, MAX_FRAME, Output};

@@ -1,5 +1,5 @@
 //! The bytes of released frames. The transport's packets are checked beside their private types,
-//! in `node/src/transport/golden.rs`.
+//! in `transport/src/golden.rs`.
 
 mod pins;
 

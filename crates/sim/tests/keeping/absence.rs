@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use base::{Instant, MessageId, Now, Refusal, Set};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output};
 use serde_json::{Value, json};
 use sim::{Blocks, Build, Node, Settings, World};

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base::{Now, Stamp, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Build, Disk, EPOCH, Node, Settings, World};
 use store::Answer;

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use base::{Now, Stamp};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::KeeperNote;
 use mesh::{Core, Frame, Input, MAX_AHEAD, Output};
 use sim::{Node, Role, Settings, World};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::Refusal;
-use lab::workload::AdversaryKind;
+use checker::workload::AdversaryKind;
 use ledger::{PeerReport, Standing};
 use mesh::Core;
 use sim::{Node, Role, Settings, World};
@@ -142,7 +142,10 @@ fn a_sybil_gets_only_the_newcomer_pools() {
 #[test]
 fn a_store_that_discards_is_caught_and_its_copies_are_made_again() {
     let (mut world, cheat) = (World::new(lossy(1, 5, 2)), Node(0));
-    world.set_build(cheat, Arc::new(|setup, now| lab::adversary::discarder(Core::new(setup, now))));
+    world.set_build(
+        cheat,
+        Arc::new(|setup, now| checker::adversary::discarder(Core::new(setup, now))),
+    );
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();
     let relay = world.relays()[0];

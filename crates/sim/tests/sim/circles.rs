@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{Map, NodeId, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Path, ShortId, Work};
 use mesh::{Core, Frame, Input, LinkId, Output};
 use sim::World;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lab::workload::Workload;
+use checker::workload::Workload;
 use sim::{Blocks, Node, Settings, World};
 
 use crate::{SECOND, lossy, offer};

@@ -165,7 +165,7 @@ fn a_reader_that_keeps_up_with_a_quiet_topic_is_never_told_of_expiry() {
 fn a_store_that_discards_old_messages_loses_its_standing_and_its_copies_are_made_again() {
     const MINUTE: Duration = Duration::from_secs(60);
     let (mut world, cheat) = (World::new(lossy(1, 5, 1)), Node(0));
-    let build = |setup, now| lab::adversary::forgetter(Core::new(setup, now), 30 * MINUTE);
+    let build = |setup, now| checker::adversary::forgetter(Core::new(setup, now), 30 * MINUTE);
     world.set_build(cheat, Arc::new(build));
     world.nodes().for_each(|node| world.start(node));
     world.settle(60 * SECOND).unwrap();

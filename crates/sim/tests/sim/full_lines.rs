@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, NodeId, Now};
-use lab::adversary::{Filter, Pass, filter};
-use lab::workload::AdversaryKind;
+use checker::adversary::{Filter, Pass, filter};
+use checker::workload::AdversaryKind;
 use mesh::{Command, Core, Frame, Input, LinkId, Machine, Output, Start};
 use sim::{Node, Settings, World};
 
@@ -49,7 +49,7 @@ fn queue(
 ) {
     let build = move |setup, now| -> Box<dyn Machine> {
         let core = match kind {
-            Some(kind) => lab::adversary::wrap(kind, Core::new(setup, now)),
+            Some(kind) => checker::adversary::wrap(kind, Core::new(setup, now)),
             None => Box::new(Core::new(setup, now)),
         };
         Box::new(Queue { core, holds, delay, held: VecDeque::new() })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{Draft, Identity, Instant, Map, NodeId, Now, Size, Topic};
-use lab::adversary::{Filter, Pass, claim, filter};
+use checker::adversary::{Filter, Pass, claim, filter};
 use ledger::{OperatorReport, Standing};
 use membership::{Credential, View};
 use mesh::frame::{Attempt, Path, Request, ShortId, Target, Work};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use base::{Now, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Print, Work};
 use mesh::{Core, Frame, MAX_FRAME, Output, Start};
 use sim::{Build, Role, Settings, World};

@@ -8,7 +8,7 @@ mod operators;
 mod revoked;
 
 use base::NodeId;
-use lab::workload::{AdversaryKind, Joining};
+use checker::workload::{AdversaryKind, Joining};
 use ledger::PeerReport;
 use mesh::{Cell, Setup};
 use sim::{Blocks, Disk, Node, Role, Settings, World};

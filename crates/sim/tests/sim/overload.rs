@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Instant, NodeId, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Core, Frame, Input, Lane, LinkId};
 use sim::{Node, Settings, World};
 
@@ -171,7 +171,7 @@ fn crowd_a_small_home(allowances: bool, is_giver: bool) {
 fn a_freeloader_that_is_cut_off_hears_over_quota_even_under_overload() {
     let mut world = World::running(Settings { cells: Some(4), ..lossy(1, 8, 4) });
     let (honest, cheat) = (world.nodes().collect::<Vec<_>>(), world.add(sim::Role::Relay));
-    world.set_build(cheat, sim::adversary(lab::workload::AdversaryKind::Freeloader));
+    world.set_build(cheat, sim::adversary(checker::workload::AdversaryKind::Freeloader));
     world.start(cheat);
     offer(&mut world, &[cheat], 200, 60 * SECOND);
     for node in honest {

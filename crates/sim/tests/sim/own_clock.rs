@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{Now, Record, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Work;
 use mesh::{Command, Core, Frame, Input, Output, Reply};
 use sim::{Node, Role, Settings, World};

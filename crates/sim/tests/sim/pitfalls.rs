@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base::{NodeId, Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
-use lab::workload::AdversaryKind;
+use checker::adversary::{Filter, Pass, filter};
+use checker::workload::AdversaryKind;
 use ledger::{Config, Note, PeerReport, Standing};
 use mesh::frame::{Place, Welcome};
 use mesh::{Core, Frame, Input, Output};

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use base::{Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
-use lab::workload::AdversaryKind;
+use checker::adversary::{Filter, Pass, filter};
+use checker::workload::AdversaryKind;
 use mesh::{Core, Frame, Input, Output, Start};
 use sim::{Blocks, Node, Role, Settings, World};
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use base::{Instant, Map, NodeId, Now, TopicId};
-use lab::adversary::{Filter, Pass, claim, filter};
+use checker::adversary::{Filter, Pass, claim, filter};
 use ledger::Note;
 use mesh::frame::{Batch, Item, Request};
 use mesh::proof::Proof;

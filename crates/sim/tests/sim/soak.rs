@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use base::Map;
-use lab::workload::AdversaryKind;
+use checker::workload::AdversaryKind;
 use mesh::{Command, Reply, Start};
 use rayon::prelude::*;
 use sim::{Node, Role, Settings, World};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{Key, MessageId, NodeId, Now, Record, Stamp, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Found, Question, Work};
 use mesh::{Core, Frame, Input, Output, Start};
 use sim::{Node, World};

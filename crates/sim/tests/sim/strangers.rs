@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Map, Now};
-use lab::adversary::{Filter, Pass, filter};
-use lab::workload::AdversaryKind;
+use checker::adversary::{Filter, Pass, filter};
+use checker::workload::AdversaryKind;
 use ledger::Standing;
 use mesh::frame::Work;
 use mesh::{Frame, Input, LinkId, Output, Reply};

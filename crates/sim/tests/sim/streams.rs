@@ -15,7 +15,7 @@ mod stragglers;
 use std::sync::{Arc, Mutex};
 
 use base::{MessageId, Now, Refusal, Set, TopicId};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Question, Request, Work};
 use mesh::{Call, Cell, Command, Core, Cursor, Frame, Input, LinkId, Output, Reply, Start};
 use sim::{Node, Settings, Wires, World};

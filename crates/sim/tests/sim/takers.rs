@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{Map, NodeId, Now, Refusal, Size};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use ledger::{Limited, Standing};
 use membership::Allowance;
 use membership::mint::{self, Mint};
@@ -387,7 +387,10 @@ fn a_taker_gets_under_five_percent_of_a_small_disk_that_stands_in_for_a_large_on
 #[test]
 fn a_taker_whose_store_has_failed_its_audits_gets_under_five_percent_of_any_disk() {
     let (mut world, cheat) = (unstarted(lossy(1, 5, 1), &[0]), Node(0));
-    world.set_build(cheat, Arc::new(|setup, now| lab::adversary::discarder(Core::new(setup, now))));
+    world.set_build(
+        cheat,
+        Arc::new(|setup, now| checker::adversary::discarder(Core::new(setup, now))),
+    );
     let mut world = started(world);
     let (taker, honest) = (world.relays()[0], world.stores()[1..].to_vec());
     offer(&mut world, &honest, 2, 180 * SECOND);

@@ -1,6 +1,6 @@
 //! A fixed set of fault seeds, and proof that their checkers can fail.
 
-use lab::checker::Violation;
+use checker::Violation;
 use rayon::prelude::*;
 use sim::trial::{Case, Fault, Findings, Options, Sabotage, run};
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use base::{Instant, Key, Map, NodeId, Now, Record, Refusal, Size, Stamp, Topic, TopicId};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use membership::View;
 use mesh::frame::{
     Attempt, Interest, Path, Print, Question, Read, Request, Target, Upstream, Work,

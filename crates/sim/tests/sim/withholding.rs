@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use base::{Identity, MessageId, Now, Set};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use membership::View;
 use mesh::frame::{Item, Print, Report};
 use mesh::{Call, Cell, Core, Frame, Output, Setup, Start};

@@ -10,7 +10,7 @@ use mesh::{DEADLINE, Price, Urgency};
 
 use super::contents::{CHUNK_OVERHEAD, Chunk, Delay, Flow, Part};
 use super::{BATCH_COST, WINDOW};
-use crate::transport::handling::ACK_DELAY;
+use crate::handling::ACK_DELAY;
 
 /// In order, each with how often the window is halved for it, to leave room for those before.
 const URGENCIES: [(Urgency, u8); 6] = [

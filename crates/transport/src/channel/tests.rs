@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use mesh::{Urgency, Wait};
 
 use super::*;
-use crate::transport::Answer;
+use crate::Answer;
 
 const MS: Duration = Duration::from_millis(1);
 const ROOM: usize = 1200;

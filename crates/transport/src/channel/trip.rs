@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::{Fading, Instant};
 
-use crate::transport::lateness::{Delays, Lateness};
+use crate::lateness::{Delays, Lateness};
 
 /// The shortest round trip is remembered for between one and two epochs. An epoch lasts this long,
 /// and for this many samples.

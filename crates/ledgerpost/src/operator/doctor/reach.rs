@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use base::{Identity, NetworkId, NodeId};
 use client::{AddressStatus, Status};
-use node::transport::{Event, KERNEL_BUFFER, Options, Transport};
 use node::{Address, Config};
 use rustix::net::sockopt;
+use transport::{Event, KERNEL_BUFFER, Options, Transport};
 
 use super::{Finding, Report, Verdict};
 use crate::operator::address::{local_for, on_this_machine};
@@ -137,7 +137,7 @@ fn own_address(config: &Config, answered: Option<NodeId>, status: &Status) -> Re
 fn dial(listen: SocketAddr, network: NetworkId, addresses: &[SocketAddr]) -> Result<Answers> {
     let identity = Arc::new(Identity::from_seed(node::files::random()));
     let listen = local_for(listen, 0);
-    let (clock, uplink, impairment) = (node::Clock::start(), None, None);
+    let (clock, uplink, impairment) = (transport::Clock::start(), None, None);
     let options = Options { identity, network, listen, reachable: true, uplink, impairment, clock };
     let (mut poll, mut events) = (mio::Poll::new()?, mio::Events::with_capacity(1));
     let mut transport = Transport::bind(options, poll.registry(), mio::Token(0))?;

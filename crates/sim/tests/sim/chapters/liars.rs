@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use base::{Draft, Key, Map, MessageId, Now, Refusal, Stamp, Topic, TopicId, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Found, Item, Request, Work};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Node, Settings, World};

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use base::{Now, Stamp, Topic};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::keeping::KeeperNote;
 use mesh::{Core, Frame, Input, Output, Start};
 use sim::{Build, Disk, EPOCH, Node, Role, Settings, World};

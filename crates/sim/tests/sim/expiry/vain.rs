@@ -5,7 +5,7 @@ mod open;
 use std::sync::Arc;
 
 use base::{Now, Stamp, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Seal};
 use mesh::{Call, Command, Core, Cursor, Frame, Notice, Output, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use base::{Map, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use membership::Directory;
 use mesh::meeting::Note;
 use mesh::{Addresses, Command, Core, Frame, Input, LinkId, Output, Reply, Setup};

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lab::adversary::filter;
+use checker::adversary::filter;
 use mesh::{Command, Core, Input, Reply, Start};
 use sim::{Settings, World};
 

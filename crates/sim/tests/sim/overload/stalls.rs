@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Map, NodeId, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Core, Input, Output, Reply};
 use sim::{Node, Settings, World};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::Now;
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Blocks, Disk, Lie, Settings, World};
 use store::Answer;

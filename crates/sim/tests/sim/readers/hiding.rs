@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{MessageId, Now, Set};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Core, Frame, Input, Start};
 use sim::{Disk, Lie, Node, Settings, World};

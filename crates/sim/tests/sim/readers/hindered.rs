@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Request;
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Node, Settings, World};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Now, Set, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Finding;
 use mesh::{Command, Core, Frame, Output, Reply, Start};
 use sim::{Blocks, Build, Disk, Lie, Node, Settings, World};

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use base::{Key, MessageId, Now, Set, Stamp};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Cursor, Frame, Input, Reply, Start};
 use sim::{Disk, Settings, World};
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use base::{Now, Refusal, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Finding, Found};
 use mesh::{Call, Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Node, Settings, World};

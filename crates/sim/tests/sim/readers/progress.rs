@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::Now;
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Cursor, Output, Reply, Start};
 use rayon::prelude::*;
 use sim::{Disk, Lie, Node, Settings, World};

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use base::{Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Work;
 use mesh::{Command, Core, Frame, Input, Reply};
 use sim::{Node, Settings, World};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Lane, MAX_WIDE_PAGE, Output, Reply, Start};
 use sim::{Settings, Wires, World};
 

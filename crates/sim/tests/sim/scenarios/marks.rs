@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{NodeId, Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Upstream;
 use mesh::{Command, Core, Frame, Input, Output, Reply, Start};
 use sim::{Blocks, Disk, Node, Settings, World};

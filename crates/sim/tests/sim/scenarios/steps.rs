@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::Now;
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Frame, Input, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 use store::{Append, Store};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{MessageId, NodeId, Now, Refusal};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Command, Core, Input, Output, Setup};
 use sim::{Blocks, Disk, Node, Role, Settings, World};
 

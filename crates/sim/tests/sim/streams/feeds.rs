@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use base::{NodeId, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use membership::View;
 use mesh::frame::Upstream;
 use mesh::{Core, Frame, Input, LinkId, Output};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base::{Instant, Map, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Upstream;
 use mesh::{Command, Core, Frame, Input, Output, Reply};
 use sim::{Node, Settings, World};

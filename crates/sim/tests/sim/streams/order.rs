@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::{Instant, Key, Now};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Command, Core, Frame, Input, Reply, Start};
 use sim::{Blocks, Node, Settings, World};

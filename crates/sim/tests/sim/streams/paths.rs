@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use base::{Map, NodeId, Now, Set, Topic, TopicId};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Item;
 use mesh::{Call, Command, Core, Frame, Input, LinkId, Output, Reply, Setup};
 use sim::{Blocks, Node, Settings, World};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::Now;
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::Item;
 use mesh::{Cell, Command, Core, Frame, Input, Output};
 use sim::{Settings, World};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{Instant, Now, Record, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::frame::{Request, Work};
 use mesh::{Command, Core, Frame, Input, Start};
 use sim::{Blocks, Node, Role, Settings, World};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base::{MessageId, Now, Set, TopicId, codec};
-use lab::adversary::{Filter, Pass, filter};
+use checker::adversary::{Filter, Pass, filter};
 use mesh::{Call, Command, Core, Cursor, Input, Output, Reply, Start};
 use sim::{Blocks, Node, Settings, World};
 use store::{Answer, Query};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lab::adversary::filter;
+use checker::adversary::filter;
 use mesh::{Core, Cursor, Start};
 use sim::{Node, Settings, World};
 

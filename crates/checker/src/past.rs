@@ -5,7 +5,7 @@
 
 use fastrand::Rng;
 
-use crate::checker::Seen;
+use crate::Seen;
 use crate::payload;
 use crate::plan::{Plan, random};
 
@@ -38,7 +38,7 @@ impl Plan {
     }
 
     /// Which of them has this payload, if any.
-    pub(crate) fn past_index(&self, topic: u32, bytes: &[u8]) -> Option<u32> {
+    pub fn past_index(&self, topic: u32, bytes: &[u8]) -> Option<u32> {
         payload::number(bytes)?.checked_sub(FIRST).filter(|&index| {
             index < self.past_count(topic)
                 && payload::is_intact(bytes, FIRST + index, topic, self.past_len(topic, index))
@@ -46,12 +46,7 @@ impl Plan {
     }
 
     /// Whether a page skips some of them. It may reach the topic's first message, and its last.
-    pub(crate) fn lacks_past(
-        &self,
-        topic: u32,
-        page: &[Seen<'_>],
-        [first, last]: [bool; 2],
-    ) -> bool {
+    pub fn lacks_past(&self, topic: u32, page: &[Seen<'_>], [first, last]: [bool; 2]) -> bool {
         let count = self.past_count(topic);
         let held: Vec<u32> =
             page.iter().filter_map(|it| self.past_index(topic, it.payload)).collect();
