@@ -1,11 +1,11 @@
 """Runs a small network on a released program, and keeps its folders for later releases to open.
 
     python3 tools/sample.py make PROGRAM crates/node/tests/releases/NAME
-    python3 tools/sample.py open PROGRAM crates/node/tests/releases/NAME
+    python3 tools/sample.py open PROGRAM crates/node/tests/releases/NAME...
 
 The network has chapters, a store with further places, one that was voted out, a revoked operator, users, cursors,
-the key of a retry, messages that have expired, an IRC trail, and accounts with their rooms. `open` checks the last
-three, and `crates/node/tests/network/releases.rs` the rest.
+the key of a retry, messages that have expired, an IRC trail, accounts with their rooms, and access that was ended.
+`open` checks the last four, and `crates/node/tests/network/releases.rs` the rest.
 """
 
 import json
@@ -23,14 +23,17 @@ from pathlib import Path
 from typing import Any
 
 from check import irc, people
+from check.cases.stage import call
+from check.people import Person
 from check.record import Node
 
 # The saved directory names the stores' addresses, so they cannot be chosen afresh by whoever opens the sample.
 HOST, FIRST_PORT, IRC_PORT, RECEIVER_PORT = "127.77.0.3", 7800, 7898, 7899
 # Small stores soon close a segment, and give it its index.
 SIZES = ["1MB"] * 6 + ["4MB", "1MB", "1MB"]
-KEPT, LARGE, DEAD, REVOKED = range(7), 6, 7, 8
+KEPT, ENDING, LARGE, DEAD, REVOKED = range(7), 4, 6, 7, 8
 TOKEN = "0123456789abcdef0123456789abcdef"
+REPLACED_TOKEN = TOKEN[::-1]
 HOUR = 3600
 BRIEF = 'retention = "10s"\n'
 
@@ -70,13 +73,18 @@ class Network:
         self.run(f"invite op{n} --from founder.json")
         where = f"--address {address} --listen {address} --api {address}"
         self.run(f"join op{n}.json --config {n}/node.toml {where} --store {SIZES[n]}")
-        (self.folder / f"{n}/admin.token").write_text(TOKEN)
         config = self.folder / f"{n}/node.toml"
         text = config.read_text().replace("[store]\n", f'[store]\nvote_out_after = "15s"\n{BRIEF}')
         text = text.replace("[ledger]\n", '[ledger]\ncheckpoint_interval = "1s"\nallowances = false\n')
         text = text.replace("[api]\n", f'[api]\nnotifications.allowed_networks = ["{HOST}/32"]\n')
         text += f'\n[irc]\nlisten = "{HOST}:{IRC_PORT}"\n' if n == 0 else ""
         config.write_text(text + '\n[impairment]\nlargest_chapter = "32kB"\n')
+        if n == ENDING:
+            (self.folder / f"{n}/admin.token").write_text(REPLACED_TOKEN)
+            self.start(n)
+            until(lambda: self.call(n, "health") and self.call(n, "users", token=REPLACED_TOKEN))
+            self.stop(n)
+        (self.folder / f"{n}/admin.token").write_text(TOKEN)
         self.start(n)
 
     def start(self, n: int) -> None:
@@ -130,6 +138,38 @@ def leave_trail(net: Network) -> str:
     return seen[0]
 
 
+def end_access(net: Network, receiver: people.Receiver) -> dict[str, str]:
+    """Uses a sign-up link up, removes a webhook, and revokes a user who has a room."""
+    node = net.node(ENDING)
+    code = Person(node)("sign_up_link", expires_in="30d")["code"]
+    kim, lea = Person.at(node, Person(node)("sign_up", code=code, name="kim")["token"]), Person.new(node, "lea")
+    kim("remove_subscription", id=kim("add_webhook", url=f"{receiver.url}/removed")["id"])
+    lea("send", room=lea("create", name="Left behind")["room"], text="goodbye")
+    device, account = lea("add_device", name="phone")["token"], lea("me")["account"]
+    net.run(f"user revoke lea --config {ENDING}/node.toml")
+    return {"code": code, "kim": kim.node.token, "lea": lea.node.token, "device": device, "account": account}
+
+
+def revived(net: Network, ended: dict[str, str]) -> Iterator[str]:
+    node = net.node(ENDING)
+    for whose, token in [
+        ("replaced admin", REPLACED_TOKEN),
+        ("revoked user", ended["lea"]),
+        ("device", ended["device"]),
+    ]:
+        if (status := call(Person.at(node, token).node, "/v1/chat/me", b"{}")[0].status) != 401:
+            yield f"the token of the {whose} gets {status}"
+    if Person(node).attempt("sign_up", code=ended["code"], name="max")[0] // 100 == 2:
+        yield "a sign-up link that was used up works again"
+    if Person.at(node, ended["kim"])("subscriptions")["subscriptions"]:
+        yield "a removed webhook is back"
+    [export] = Person(node)("recover", user="lea")["accounts"]
+    heir = Person.new(net.node(ENDING + 1), "heir")
+    heir("import", account=export)
+    if heir("me")["account"] != ended["account"]:
+        yield "a revoked user's account cannot be recovered"
+
+
 def live(net: Network, receiver: people.Receiver) -> dict[str, Any]:
     net.run(f"found sample --bootstrap {HOST}:{FIRST_PORT}")
     for n in range(len(SIZES)):
@@ -180,13 +220,15 @@ def live(net: Network, receiver: people.Receiver) -> dict[str, Any]:
     with net.open(0, "topics/general/messages", "once", ada, **{"Idempotency-Key": "k1"}) as answer:
         topics["general"] = [[json.load(answer)["id"], "ada", "once"]]
     last_seen = leave_trail(net)
+    ended = end_access(net, receiver)
     past = people.settle(net.node(1), net.node(2), receiver)
     assert net.call(LARGE, "status")["store"]["replica"]["spans"] > len(KEPT), "the large store has one place"
     assert any(net.folder.glob("[0-6]/data/log/*.index")), "no segment was closed"
     net.stop(*KEPT)
     seen = {"user_token": ada, "revoked_token": bob, "topics": topics, "cursors": cursors, "gone": gone}
     assert any(net.folder.glob("0/data/trails/*")) and any(net.folder.glob("[0-6]/data/log/*.expired"))
-    return {**seen, "old_cursors": old_cursors, "last_seen": last_seen, "people": past, "stopped_at": int(time.time())}
+    seen |= {"old_cursors": old_cursors, "last_seen": last_seen, "people": past, "ended": ended}
+    return {**seen, "stopped_at": int(time.time())}
 
 
 def make(program: Path, kept: Path) -> None:
@@ -218,7 +260,7 @@ def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator
             (net.folder / f"{n}/data/stopped").unlink()
         net.start(n)
     net.settle(len(KEPT))
-    for n in (0, 1, 2):
+    for n in (0, 1, 2, ENDING):
         # To the node, the sample is a restored backup.
         net.run(f"user confirm --config {n}/node.toml")
     for topic, cursor in expected["old_cursors"].items():
@@ -231,6 +273,9 @@ def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator
         yield f"an IRC client that catches up gets {said}"
     yield from people.unchanged(net.node(1), net.node(2), expected["people"])
     yield from people.demand(net.node(1), net.node(2), net.node(3), receiver, expected["people"])
+    # The sample of 0.3.0 has none.
+    if "ended" in expected:
+        yield from revived(net, expected["ended"])
 
 
 def reopen(program: Path, kept: Path) -> None:
@@ -249,4 +294,5 @@ def reopen(program: Path, kept: Path) -> None:
 
 
 if __name__ == "__main__":
-    {"make": make, "open": reopen}[sys.argv[1]](*map(Path, sys.argv[2:]))
+    for sample in sys.argv[3:]:
+        {"make": make, "open": reopen}[sys.argv[1]](Path(sys.argv[2]), Path(sample))

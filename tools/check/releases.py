@@ -1,4 +1,4 @@
-"""Builds released programs from git's history. `python3 -m tools.check.releases COMMIT` prints the path of one."""
+"""Builds released programs from git's history. `python3 -m tools.check.releases COMMIT...` prints their paths."""
 
 import fcntl
 import os
@@ -10,8 +10,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-# 0.3.0, to which this source must link.
-LATEST = "3d626c98"
+# 0.4.0, to which this source must link.
+LATEST = "97f9fa98"
+# 0.3.0. What is older in a sample or a pin is as this release had it.
+FIRST_PINNED = "3d626c98"
 # Each has a folder for each release, with what that stored or sent.
 KEPT = ["crates/node/tests/releases", "crates/sim/tests/golden"]
 # Those that 0.3.0 came with.
@@ -26,8 +28,8 @@ def rewritten() -> Iterator[str]:
     """The files of a release that differ from the commit which brought them or their folder."""
     folders = [it for parent in KEPT for it in (ROOT / parent).iterdir() if it.is_dir()]
     for path in [*folders, *(ROOT / it for it in OWN_PINS)]:
-        since = git("rev-list", "--reverse", f"{LATEST}..HEAD", "--", path).decode().split()
-        first = LATEST if git("ls-tree", LATEST, path) else [*since, "HEAD"][0]
+        since = git("rev-list", "--reverse", f"{FIRST_PINNED}..HEAD", "--", path).decode().split()
+        first = FIRST_PINNED if git("ls-tree", FIRST_PINNED, path) else [*since, "HEAD"][0]
         for name in git("diff", "--name-only", first, "--", path).decode().split():
             yield f"{name} has changed, but what a release wrote is never written anew"
 
@@ -49,4 +51,5 @@ def built(commit: str) -> Path:
 
 
 if __name__ == "__main__":
-    print(built(sys.argv[1] if sys.argv[1:] else LATEST))
+    for commit in sys.argv[1:] or [LATEST]:
+        print(built(commit))
