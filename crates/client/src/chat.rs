@@ -39,8 +39,6 @@ const HARMLESS: &[&str] = &[
 ];
 /// How long a sign-up, or a file's calls, are retried while none of them succeeds.
 const PATIENCE: Duration = Duration::from_secs(60);
-const NO_RETRIES: &str =
-    "no answer, and this node's release cannot tell a retry from a new sign-up";
 
 impl Endpoint {
     /// Makes one of the calls in `docs/rooms.md`: an object with its fields, and its name as `type`.
@@ -59,15 +57,7 @@ impl Endpoint {
         loop {
             number += 1;
             let head = Request::builder().header("ledgerpost-try", format!("{id:016x}/{number}"));
-            let answer = match if number == 1 { Ok(true) } else { self.knows_tries().await } {
-                Ok(true) => self.try_chat(head, call).await,
-                Ok(false) => {
-                    let lost = crate::Refusal::new(Code::Unavailable, NO_RETRIES);
-                    return Err(Error::from(lost).unconfirmed());
-                }
-                Err(error) => Err(error),
-            };
-            match answer {
+            match self.try_chat(head, call).await {
                 Err(error) if error.may_have_stored() || (number > 1 && error.is_temporary()) => {
                     if start.elapsed() >= PATIENCE {
                         return Err(if error.may_have_stored() {
@@ -80,16 +70,6 @@ impl Endpoint {
                 }
                 answer => return answer,
             }
-        }
-    }
-
-    /// Release 0.3.0 ignores a try's number, and would make a user for each. So it misses a malformed one.
-    async fn knows_tries(&self) -> Result<bool, Error> {
-        let head = Request::builder().header("ledgerpost-try", "?");
-        let call = json!({ "type": "sign_up", "code": "none", "name": "none" });
-        match self.try_chat::<Value>(head, &call).await {
-            Err(error) if error.is_temporary() => Err(error),
-            answer => Ok(matches!(answer, Err(Error::Refused(it)) if it.code == Code::Invalid)),
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a node can do that release 0.3.0 cannot.
+//! What a node can do that release 0.4.0 cannot.
 
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};

@@ -1,14 +1,11 @@
 """One `ledgerpost room sign-up` makes one user, and spends one use of its link.
 
-The node runs 0.3.0, which does not know a retry of a sign-up. The first answer is lost, and the command tries again unasked.
-It succeeds, and has made two users. --control: the node runs this release. --python uses the Python client.
+The node runs 0.4.0. The first answer is lost, and the command tries again unasked. --control: the node runs this release.
 """
 
 import socket
 import subprocess
-import sys
 from contextlib import suppress
-from pathlib import Path
 
 from clients_net import Proxy
 from founded import network
@@ -21,11 +18,7 @@ with network() as net:
     code, line = Person(home, "admin", home.token).do("sign_up_link", uses=2)["code"], Proxy(home.api)
     users = lambda: [it for it in home.call("GET", "/v1/users")[1]["users"] if it["name"].startswith("Grace")]
     line.down.clear()
-    if "--python" in sys.argv:
-        program = f"import ledgerpost; ledgerpost.sign_up({line.url!r}, {code!r}, 'Grace')"
-        command = subprocess.Popen([sys.executable, "-Bc", program], cwd=Path(__file__).parents[3] / "python/src")
-    else:
-        command = subprocess.Popen([binary(), "room", "sign-up", "--api", line.url, "--", code, "Grace"])
+    command = subprocess.Popen([binary(), "room", "sign-up", "--api", line.url, "--", code, "Grace"])
     need(within(30, users), "set-up: the first try made no user")
     for link in list(line.links):
         with suppress(OSError):

@@ -1,6 +1,6 @@
 """An acknowledged invitation admits its account.
 
-Bob, a moderator, removes Cy, and she leaves. Ada, whose node runs 0.3.0, undoes all that he did, and invites Cy again. The node of
+Bob, a moderator, removes Cy, and she leaves. Ada, whose node runs 0.4.0, undoes all that he did, and invites Cy again. The node of
 Mo, another moderator, was off meanwhile. It starts, and removes Cy unasked, so her `accept` is refused. --control: Mo is a member.
 """
 

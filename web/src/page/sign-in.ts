@@ -6,7 +6,7 @@ import { button, h, submitted } from "./dom.ts";
 import { sentence } from "./format.ts";
 import { endPush } from "./push.ts";
 import { HOME, isSignedIn, SIGN_OUTS, store } from "./session.ts";
-import { closeVault, lockVaults, lossAtSignOut, takeOverOldTabs } from "./vault.ts";
+import { closeVault, lockVaults, lossAtSignOut } from "./vault.ts";
 
 /** The two pages take different tokens, so each keeps its own. */
 const tokenKey = (page: string) => `ledgerpost.token ${HOME.pathname}${page}`;
@@ -102,7 +102,6 @@ const briefly = (work?: Promise<unknown>) =>
 
 export function signOutButton(hasUnsent = () => false, tellNode?: () => Promise<void>): Element {
   const signOut = async () => {
-    takeOverOldTabs();
     const question = lossAtSignOut(hasUnsent());
     if (question && !confirm(question)) return;
     await briefly(tellNode?.());

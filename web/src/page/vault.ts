@@ -21,10 +21,6 @@ const remove = (keys: string[], storage = localStorage) =>
  * since only their stamps tell whether they may have been stored.
  */
 const closed = new Map<string, Map<string, string | null>>();
-let moveOld: (() => void) | undefined;
-
-/** Moves into this page's vault what a tab of an earlier release has written since it was opened. */
-export const takeOverOldTabs = () => moveOld?.();
 
 /** The question to ask before a sign-out, if that would lose something. A full storage lacks some. */
 export function lossAtSignOut(hasUnsent: boolean): string | undefined {
@@ -69,8 +65,7 @@ export class Vault {
     this.seal = new Seal(token);
     [this.prefix, this.tabPrefix] = [prefixOf(this.seal), plainPrefix(token)];
     closed.delete(this.prefix);
-    moveOld = () => moveOldVault(token, (name, value) => this.takeOver(name, value));
-    moveOld();
+    moveOldVault(token, (name, value) => this.takeOver(name, value));
     store(RESERVE, "");
   }
 
@@ -94,7 +89,7 @@ export class Vault {
     return true;
   }
 
-  /** Like `set`, for an earlier release's entry. Its tab goes on writing, without what was moved. */
+  /** Like `set`, for an earlier release's entry. Its tab may have written it after an earlier move. */
   takeOver(name: string, old: string): boolean {
     const ours = this.get(name);
     return this.set(name, ours === undefined ? old : this.merge(name, ours, old));

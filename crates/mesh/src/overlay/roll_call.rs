@@ -145,7 +145,7 @@ impl Overlay {
             it.sought.retain(|store| {
                 let Some((link, _)) = cx.links.to(store) else { return true };
                 self.send(link, Note::RollCall(it.number, Box::new(it.revocation.clone())));
-                // Release 0.3.0 answers only this.
+                // A store that has had too many questions answers only this.
                 self.send(link, Note::Ping);
                 it.asked.push(link);
                 false
