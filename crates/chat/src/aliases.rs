@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use chat_store::timeline::{ALWAYS, Aliases};
 use rooms::text::Mention;
 use rooms::{Account, AccountId};
+use sessions::clock;
 
 use super::engine::Engine;
 use super::notifications::ALIASES;
-use super::timeline::{ALWAYS, Aliases};
-use crate::service::clock;
 
 impl Engine {
     pub fn load_aliases(&mut self) -> Result<()> {

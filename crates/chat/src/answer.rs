@@ -6,10 +6,9 @@ use base::{NodeId, Stamp};
 use rooms::record::Role;
 use rooms::{AccountId, Kind, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
+use sessions::json::calendar_time;
 
 use super::lines::{Aside, LineId, Unfinished};
-use crate::json::calendar_time;
-use crate::service::users;
 
 #[derive(Serialize, Deserialize)]
 pub struct Me {
@@ -233,13 +232,6 @@ impl From<&users::Device> for Device {
         let users::Device { name, read_only, rooms, expires } = device.clone();
         Self { name, read_only, rooms, expires_at: expires.map(time) }
     }
-}
-
-/// The first `most` characters, on one line.
-pub(super) fn excerpt(text: &str, most: usize) -> String {
-    let mut chars = text.trim().chars().map(|it| if it.is_whitespace() { ' ' } else { it });
-    let start: String = chars.by_ref().take(most).collect();
-    start + if chars.next().is_some() { "…" } else { "" }
 }
 
 pub(super) fn time(at: Stamp) -> String {

@@ -4,13 +4,12 @@
 use std::str::FromStr;
 
 use anyhow::Result;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::registry::Registry;
 use super::{Call, Caller};
-use crate::service::invalid;
 
 /// The latest so many of each user are remembered.
 const MAX_RETRIED: u32 = 1024;

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Code, Refusal};
-use rooms::Kind;
-use rooms::Level;
 use rooms::record::Role;
+use rooms::{Kind, Level};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use users::Device;
 
 use super::Login;
 use super::lines::Unfinished;
-use crate::service::users::Device;
 
 // The flags are choices that belong to one call, and no switches: each is off because it takes more
 // away, or gives less, than was asked for. See journal/rooms-in-the-node.md.
@@ -240,7 +239,7 @@ pub enum Call {
     /// What adding a webhook or a push subscription comes to, once its address has been judged.
     #[command(skip)]
     #[serde(skip)]
-    Subscribe(super::notifications::Target),
+    Subscribe(push::Target),
 }
 
 /// As a browser's `PushSubscription` has it.

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Now;
+use chat_store::Database;
+use chat_store::timeline::{self, Timeline};
 use rooms::{Network, RoomId, Saved};
 use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
 
 use super::Chat;
-use super::database::Database;
 use super::registry::{self, Registry};
-use super::timeline::{self, Timeline};
 use super::uplink::Driver;
 
 const STALL: Duration = Duration::from_secs(5);

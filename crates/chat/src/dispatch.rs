@@ -4,17 +4,16 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use rooms::record::{About, Content};
 use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId};
 use serde_json::{Value, json};
+use sessions::clock;
+use users::{Device, Token, User};
 
 use super::engine::Engine;
 use super::reviewing::Held;
 use super::{Call, Errand, Reply, answer};
-use crate::Token;
-use crate::service::users::Device;
-use crate::service::{User, clock, invalid};
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 const UNDATED: &str = "Imported. An earlier release made this export, without dates. Wherever the \

@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Stamp;
+use chat_store::timeline::Kept;
 use rooms::record::Content;
 use rooms::{AccountId, Action, Message, RecordId, Request, RoomId};
+use sessions::clock;
 
 use super::engine::Engine;
-use super::timeline::Kept;
-use crate::service::clock;
 
 /// A room that has such edits is looked at so often in a retention, and at least this often.
 const CHECKS: u32 = 20;

@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base::Stamp;
+use chat_store::timeline::{Aliases, Damaged, Room, Timeline};
 use client::{Code, Refusal};
 use mesh::Command;
 use rooms::{AccountId, Message, Output, RoomId, Scope, Ticket};
 use serde_json::Value;
+use sessions::{Service, clock};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
+use users::{Revoked, User};
 
 use super::dispatch::Pending;
 use super::edits::Edits;
@@ -24,14 +27,11 @@ use super::registry::{Owner, Registry};
 use super::reviewing::Held;
 use super::searches::Searches;
 use super::shares::Shares;
-use super::timeline::{Aliases, Damaged, Room, Timeline};
 use super::turns::Turns;
 use super::unread::Tallies;
 use super::uplink::{Driver, Uplink, network};
 use super::work::{Party, Work};
-use super::{Errand, Reply, damage};
-use crate::service::users::Revoked;
-use crate::service::{Service, User, clock};
+use super::{Chat, Errand, Reply, damage};
 
 /// How often revocations, blocks and the driver's timers are looked at.
 const TICK: Duration = Duration::from_millis(500);
@@ -41,6 +41,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(600);
 pub(super) const OUT_OF_SERVICE: &str = "this node cannot serve rooms now; tell its operator";
 
 pub struct Engine {
+    pub chat: Arc<Chat>,
     pub service: Arc<Service>,
     pub driver: Driver,
     pub registry: Registry,
@@ -86,24 +87,24 @@ pub struct Engine {
 }
 
 /// The thread ends when the sender is dropped.
-pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHandle<()>) {
+pub(super) fn start(chat: Arc<Chat>) -> (UnboundedSender<Errand>, JoinHandle<()>) {
     let (sender, mut errands) = unbounded_channel();
     let work = async move {
         let mut next_report = Instant::now();
         while let Err(error) =
-            async { Engine::open(service.clone()).await?.run(&mut errands).await }.await
+            async { Engine::open(chat.clone()).await?.run(&mut errands).await }.await
         {
             if let Some(Damaged(room)) = error.downcast_ref()
-                && service.chat.faults.lock().rooms.insert(*room)
+                && chat.faults.lock().rooms.insert(*room)
             {
                 continue;
             }
-            let error = match damage::renew(&service.chat, &error) {
+            let error = match damage::renew(&chat, &error) {
                 Ok(true) => continue,
                 Ok(false) => error,
                 Err(cause) => error.context(format!("{cause:#}")),
             };
-            service.chat.faults.lock().failure = Some(format!("{error:#}"));
+            chat.faults.lock().failure = Some(format!("{error:#}"));
             if Instant::now() >= next_report {
                 next_report = Instant::now() + REPORT_INTERVAL;
                 tracing::error!("rooms are out of service: {error:#}");
@@ -124,16 +125,17 @@ pub(super) fn start(service: Arc<Service>) -> (UnboundedSender<Errand>, JoinHand
 }
 
 impl Engine {
-    async fn open(service: Arc<Service>) -> Result<Self> {
+    async fn open(chat: Arc<Chat>) -> Result<Self> {
+        let service = chat.service.clone();
         let mesh::Reply::Membership(membership) = service.ask(Command::Membership).await? else {
             bail!("the core has not told its membership");
         };
         let now = clock::now();
-        let registry = Registry::open(&service.chat.registry)?;
+        let registry = Registry::open(&chat.registry)?;
         registry.claim_sign_ups(service.users.open_links().inherited)?;
-        let remedy = || format!("if {} is damaged, remove it", service.chat.timeline.display());
-        let mut timeline = Timeline::open(&service.chat.timeline, now.wall).with_context(remedy)?;
-        service.chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
+        let remedy = || format!("if {} is damaged, remove it", chat.timeline.display());
+        let mut timeline = Timeline::open(&chat.timeline, now.wall).with_context(remedy)?;
+        chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
         let mut engine = Self {
             driver: damage::open_driver(
                 network(&service, *membership),
@@ -143,6 +145,7 @@ impl Engine {
             )?,
             uplink: Uplink::new(service.clone()),
             service,
+            chat,
             registry,
             timeline,
             turns: Turns::new(),
@@ -210,7 +213,7 @@ impl Engine {
         let (mut next_tick, mut batch) = (Instant::now(), Vec::new());
         let mailbox = self.uplink.line.mailbox.clone();
         loop {
-            self.service.chat.faults.lock().busy_since = Some(std::time::Instant::now());
+            self.chat.faults.lock().busy_since = Some(std::time::Instant::now());
             if Instant::now() >= next_tick {
                 next_tick = Instant::now() + TICK;
                 self.tick()?;
@@ -223,7 +226,7 @@ impl Engine {
             self.commit()?;
             self.start_searches()?;
             self.notify()?;
-            self.service.chat.faults.lock().busy_since = None;
+            self.chat.faults.lock().busy_since = None;
             tokio::select! {
                 mail = mailbox.take() => self.take_mail(mail?),
                 count = errands.recv_many(&mut batch, 1) => if count == 0 {
@@ -251,22 +254,22 @@ impl Engine {
         let export = self.driver.account(id).map(|account| account.export(self.driver.network()));
         self.registry.retire(&owner.name, &export.unwrap_or_default())?;
         self.accounts.remove(&owner.key);
-        self.service.chat.users.lock().remove(&id);
+        self.chat.users.lock().remove(&id);
         self.driver.drop_account(id);
         Ok(())
     }
 
     fn seat(&mut self, account: AccountId, owner: Owner, user: Option<Arc<User>>) {
         self.accounts.insert(owner.key.clone(), account);
-        self.service.chat.users.lock().extend(user.clone().map(|user| (account, user)));
+        self.chat.users.lock().extend(user.clone().map(|user| (account, user)));
         self.owners.insert(account, (owner, user));
         self.accounts_with_news.insert(account);
     }
 
     fn tick(&mut self) -> Result<()> {
-        self.service.chat.faults.lock().report(&self.registry, &self.timeline);
+        self.chat.faults.lock().report(&self.registry, &self.timeline);
         self.uplink.ask_for_membership();
-        let crate::Blocked { accounts, messages, origins: nodes, .. } =
+        let sessions::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
         self.driver.set_blocked(rooms::Blocked { accounts, messages, nodes });
         self.notifier.ages.note(clock::now().instant, self.timeline.number());
@@ -284,7 +287,7 @@ impl Engine {
             let mut users = self.service.users.by_key();
             self.owners.values_mut().for_each(|(owner, user)| *user = users.remove(&owner.key));
             let known = self.owners.iter().filter_map(|(id, (_, user))| Some((*id, user.clone()?)));
-            *self.service.chat.users.lock() = known.collect();
+            *self.chat.users.lock() = known.collect();
             let orphans = self.owners.iter().filter(|(_, (_, user))| user.is_none());
             orphans
                 .map(|(id, _)| *id)
@@ -454,18 +457,18 @@ impl Engine {
         self.registry.0.commit()?;
         self.timeline.commit()?;
         self.uplink.release();
-        self.service.chat.faults.lock().failure = None;
+        self.chat.faults.lock().failure = None;
         self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));
         while let Some(room) = self.timeline.news.pop_first() {
             self.accounts_with_news.extend(self.driver.joined(room));
         }
         while let Some(account) = self.accounts_with_news.pop_first() {
             if let Some((owner, _)) = self.owners.get(&account) {
-                self.service.chat.bell(&owner.key).send_replace(true);
+                self.chat.bell(&owner.key).send_replace(true);
             }
             self.wake_subscriptions(account)?;
         }
-        let chat = &self.service.chat;
+        let chat = &self.chat;
         if !*chat.is_loaded.borrow() {
             self.unserved.iter().for_each(|key| _ = chat.bell(key).send_replace(true));
             chat.is_loaded.send_replace(true);

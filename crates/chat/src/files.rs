@@ -5,17 +5,14 @@
 use base::Draft;
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use bytes::Bytes;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use mesh::{Command, Cursor, Reply, Start};
 use rooms::file::{File, Hash, MAX_FILE_NAME, MAX_PIECE, MAX_PIECES, MAX_SIZE, Piece};
 use serde_json::{Value, json};
+use sessions::{DEADLINE, Item, Line, Read, Service, clock, refused, too_late};
 
 use super::uplink::Charge;
 use super::{Call, Caller};
-use crate::service::mailbox::Item;
-use crate::service::reads::Read;
-use crate::service::switch::Line;
-use crate::service::{DEADLINE, Service, clock, invalid, refused, too_late};
 
 pub fn too_large() -> Refusal {
     let megabytes = MAX_SIZE / 1_000_000;
@@ -45,14 +42,14 @@ impl Caller {
             return Err(too_large());
         }
         self.ask::<Value>(Call::Upload { room, size, data: String::new(), name: None }).await?;
-        let piece = self.service.chat.uploads.run(self.user.number, self.store(&data)).await?;
+        let piece = self.chat.uploads.run(self.user.number, self.store(&data)).await?;
         self.spare_rate(piece);
         Ok(json!({ "piece": piece.to_string() }))
     }
 
     pub(super) async fn download(self, call: Call) -> Result<Value, Refusal> {
         let piece = self.ask::<String>(call).await?.parse().map_err(invalid)?;
-        let data = self.service.chat.downloads.run(self.user.number, self.fetch(piece)).await?;
+        let data = self.chat.downloads.run(self.user.number, self.fetch(piece)).await?;
         self.spare_rate(piece);
         Ok(json!({ "data": BASE64_STANDARD.encode(data) }))
     }
@@ -66,7 +63,7 @@ impl Caller {
     }
 
     async fn store(&self, data: &[u8]) -> Result<Piece, Refusal> {
-        let (Service { id, stamper, topics, switch, .. }, mut salt) = (&*self.service, [0; _]);
+        let (Service { id, stamper, topics, switch, .. }, mut salt) = (&*self.chat.service, [0; _]);
         aws_lc_rs::rand::fill(&mut salt).expect("the system supplies randomness");
         let (payload, sent_at) = (&Piece::payload(salt, data), stamper.next(clock::wall_clock()));
         let hash = Hash::of(payload);
@@ -91,7 +88,7 @@ impl Caller {
     }
 
     async fn fetch(&self, piece: Piece) -> Result<Bytes, Refusal> {
-        let (topic, line) = (piece.hash.topic(), self.service.switch.connect_user(&self.user));
+        let (topic, line) = (piece.hash.topic(), self.chat.service.switch.connect_user(&self.user));
         // A page before a cursor includes the message at it.
         let (place, start) = (topic.id().into(), Start::Before(Cursor::at(topic.id(), piece.key)));
         let command = Command::History {
@@ -101,7 +98,7 @@ impl Caller {
             max_bytes: base::MAX_RECORD,
             partial: false,
         };
-        self.service.switch.read(
+        self.chat.service.switch.read(
             &self.user,
             line.call(0),
             Read { topic: place, command, opening: None },

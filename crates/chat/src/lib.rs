@@ -19,7 +19,9 @@
 //! | `files`, `window` | the pieces of files, and how many are under way |
 //! | `shares` | how much of the thread's time an account's reads may take |
 //! | `uplink`, `reads` | the driver's publishes, reads and streams, and who pays for them |
-//! | `registry`, `timeline`, `database` | the accounts and the messages on disk |
+//! | `registry` | the accounts on disk; `chat-store` has the messages |
+//! | `aliases` | the names by which an account has been mentioned |
+//! | [`lines`], [`wrapping`] | a message as short lines, each with an id |
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 
 mod aliases;
@@ -27,7 +29,6 @@ pub mod answer;
 mod attempts;
 mod call;
 mod damage;
-mod database;
 mod dispatch;
 mod edits;
 mod engine;
@@ -46,7 +47,6 @@ mod reviewing;
 mod searches;
 mod shares;
 mod succession;
-mod timeline;
 mod turns;
 mod unread;
 mod updates;
@@ -55,31 +55,33 @@ mod view;
 mod window;
 mod words;
 mod work;
+pub mod wrapping;
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use client::{Code, Refusal};
+use base::Identity;
+use chat_store::timeline;
+use client::{Code, Refusal, invalid};
 use parking_lot::Mutex;
+use push::{Notifications, Target};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use sessions::{DEADLINE, REQUEST_COST, Service, Session, clock, too_late};
 use tokio::sync::{Semaphore, mpsc, watch};
+use users::{Lease, Token, User, Users};
 
 pub use attempts::Attempt;
 pub use call::Call;
 pub use names::{find, handle};
-pub use registry::{FILE as ACCOUNTS_FILE, check as check_accounts};
+pub use registry::check as check_accounts;
 pub use updates::Login;
 pub use words::lines;
 
-use super::session::REQUEST_COST;
-use super::{DEADLINE, Lease, Service, Session, User, Users, clock, invalid, too_late};
-use crate::{Config, Host, Notifications, Token};
 use answer::Updates;
-use notifications::Target;
 use reply::Reply;
 use window::Window;
 
@@ -89,6 +91,7 @@ const LONG_POLL: Duration = Duration::from_secs(8);
 const MAX_SIGN_UPS: usize = 4;
 
 pub struct Chat {
+    pub service: Arc<Service>,
     registry: PathBuf,
     timeline: PathBuf,
     notifications: Notifications,
@@ -107,31 +110,38 @@ pub struct Chat {
 }
 
 /// A call on its way to the engine. Only a sign-up has no user.
-pub struct Errand {
+struct Errand {
     user: Option<Arc<User>>,
     call: Call,
     reply: Reply,
 }
 
 impl Chat {
-    pub(super) fn new(config: &Config, host: &Host) -> Self {
-        Self {
-            registry: host.home.join(registry::FILE),
-            timeline: host.data.join(timeline::FILE),
-            notifications: config.notifications.clone(),
+    pub fn new(
+        service: Arc<Service>,
+        notifications: Notifications,
+        identity: &Identity,
+        home: &Path,
+        data: &Path,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            service,
+            registry: home.join(registry::FILE),
+            timeline: data.join(timeline::FILE),
+            notifications,
             engine: Mutex::default(),
             bells: Mutex::default(),
-            is_loaded: watch::Sender::new(!host.home.join(registry::FILE).exists()),
+            is_loaded: watch::Sender::new(!home.join(registry::FILE).exists()),
             users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
-            sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &host.identity.seed()[..]),
+            sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &identity.seed()[..]),
             uploads: Window::default(),
             downloads: Window::default(),
             faults: Mutex::default(),
-        }
+        })
     }
 
-    pub(super) fn fault(&self) -> Option<String> {
+    pub fn fault(&self) -> Option<String> {
         self.faults.lock().warning()
     }
 
@@ -145,12 +155,10 @@ impl Chat {
     fn bell(&self, user_key: &str) -> watch::Sender<bool> {
         self.bells.lock().entry(user_key.to_owned()).or_default().clone()
     }
-}
 
-impl Service {
     /// Rooms must be read and renewed though none of their users is here.
-    pub(super) fn resume_chat(self: &Arc<Self>) {
-        if self.chat.registry.exists() {
+    pub fn resume(self: &Arc<Self>) {
+        if self.registry.exists() {
             self.errands();
         }
     }
@@ -163,28 +171,30 @@ impl Service {
         name: String,
         attempt: Option<Attempt>,
     ) -> Result<Value, Refusal> {
-        let busy = |_| self.shed(Code::Overloaded, "too many people are signing up; retry shortly");
-        let _turn = self.chat.sign_ups.try_acquire().map_err(busy)?;
-        if self.chat.engine.lock().is_none() {
+        let busy = |_| {
+            self.service.shed(Code::Overloaded, "too many people are signing up; retry shortly")
+        };
+        let _turn = self.sign_ups.try_acquire().map_err(busy)?;
+        if self.engine.lock().is_none() {
             return Err(dispatch::no_sign_up());
         }
-        self.users.await_trust().await?;
+        self.service.users.await_trust().await?;
         let user = names::user_name(&name, &Token::generate().0);
         let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
             let call = base::codec::encode(&(&code, &name, call));
-            Token(hex::encode(&blake3::keyed_hash(&self.chat.sign_up_key, &call).as_bytes()[..24]))
+            Token(hex::encode(&blake3::keyed_hash(&self.sign_up_key, &call).as_bytes()[..24]))
         });
         let mut is_new = false;
-        while !is_new && !self.users.has_token(&token) {
+        while !is_new && !self.service.users.has_token(&token) {
             let find = Call::SignUp { code: code.clone(), name: name.clone() };
             let unspent = match self.run_errand(None, find, None).await {
-                Err(_) if self.users.has_token(&token) => break,
+                Err(_) if self.service.users.has_token(&token) => break,
                 found => serde_json::from_value(found?).map_err(invalid)?,
             };
             let (user, token) = (user.clone(), token.clone());
             is_new = self.with_users(move |users| users.sign_up(user, unspent, &token)).await?;
         }
-        let user = self.authenticate(&token.0)?;
+        let user = self.service.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
         if is_new
             && let Err(refusal) =
@@ -192,12 +202,12 @@ impl Service {
         {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
         }
-        self.await_revocations().await;
+        self.service.await_revocations().await;
         Ok(json!({ "user": user.name, "token": token }))
     }
 
     fn errands(self: &Arc<Self>) -> mpsc::UnboundedSender<Errand> {
-        self.chat.engine.lock().get_or_insert_with(|| engine::start(self.clone())).0.clone()
+        self.engine.lock().get_or_insert_with(|| engine::start(self.clone())).0.clone()
     }
 
     async fn run_errand(
@@ -221,7 +231,7 @@ impl Service {
         self: &Arc<Self>,
         work: impl FnOnce(&Users) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let service = self.clone();
+        let service = self.service.clone();
         tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())?
     }
 }
@@ -229,19 +239,18 @@ impl Service {
 /// Makes calls with one token.
 #[derive(Clone)]
 pub struct Caller {
-    service: Arc<Service>,
+    chat: Arc<Chat>,
     user: Arc<User>,
     /// That of its call, which the engine may still have after the client has left.
     memory: Option<Arc<Lease>>,
 }
 
-impl Session {
-    pub fn caller(&self) -> Caller {
-        Caller { service: self.service.clone(), user: self.user.clone(), memory: None }
-    }
-}
-
 impl Caller {
+    /// With the token of `session`.
+    pub fn new(chat: &Arc<Chat>, session: &Session) -> Self {
+        Self { chat: chat.clone(), user: session.user.clone(), memory: None }
+    }
+
     /// Answers a client's call, which counts in its user's rate.
     pub async fn call(self, call: Call) -> Result<Value, Refusal> {
         self.attempt(call, None).await
@@ -252,7 +261,7 @@ impl Caller {
         self.check_rate().map_err(Refusal::unsent)?;
         let memory = self.lease(REQUEST_COST + call.size()).map_err(Refusal::unsent)?;
         self.memory = Some(memory.into());
-        let Self { service, user, .. } = &self;
+        let Self { chat, user, .. } = &self;
         user.check()?;
         user.device.iter().try_for_each(|device| call.check(device))?;
         if let Some(attempt) = attempt {
@@ -267,34 +276,35 @@ impl Caller {
                 let none = || self.ask(call(after));
                 if let Ok(news) = news { Ok(json!(news?)) } else { none().await }
             }
-            Call::SignUp { code, name } => service.sign_up(code, name, attempt).await,
+            Call::SignUp { code, name } => chat.sign_up(code, name, attempt).await,
             Call::Upload { room, size, data, name } => {
                 name.iter().try_for_each(|it| files::check_name(it))?;
                 detached(self.upload(room, size, data)).await
             }
             Call::Download { .. } | Call::Preview { .. } => detached(self.download(call)).await,
             Call::AddWebhook { url } => self.subscribe(Target::webhook(&url)?).await,
-            Call::AddPush(push) => self.subscribe(Target::push(&push)?).await,
+            Call::AddPush(call::Push { endpoint, p256dh, auth, site }) => {
+                self.subscribe(Target::push(&endpoint, &p256dh, &auth, site.as_deref())?).await
+            }
             Call::Devices {} => {
-                let devices = service.with_users(move |users| users.devices(&owner)).await?;
+                let devices = chat.with_users(move |users| users.devices(&owner)).await?;
                 Ok(
                     json!({ "devices": devices.iter().map(answer::Device::from).collect::<Vec<_>>() }),
                 )
             }
             Call::AddDevice { .. } => {
                 let device = self.ask(call).await?;
-                let token =
-                    service.with_users(move |users| users.add_device(&owner, device)).await?;
+                let token = chat.with_users(move |users| users.add_device(&owner, device)).await?;
                 Ok(json!({ "token": token }))
             }
             Call::RevokeDevice { name } => {
-                service.with_users(move |users| users.revoke_device(&owner, &name)).await?;
-                service.await_revocations().await;
+                chat.with_users(move |users| users.revoke_device(&owner, &name)).await?;
+                chat.service.await_revocations().await;
                 Ok(json!({}))
             }
             Call::CloseSignUps {} => {
                 let answer = self.ask(call).await?;
-                service.await_revocations().await;
+                chat.service.await_revocations().await;
                 Ok(answer)
             }
             call => self.ask(call).await,
@@ -302,9 +312,11 @@ impl Caller {
     }
 
     fn check_rate(&self) -> Result<(), Refusal> {
-        let Self { service, user, .. } = self;
+        let Self { chat, user, .. } = self;
         if user.rate.as_ref().is_some_and(|rate| !rate.allow(clock::monotonic(Instant::now()), 1)) {
-            return Err(service.shed(Code::Throttled, "this user is past their rate; slow down"));
+            return Err(chat
+                .service
+                .shed(Code::Throttled, "this user is past their rate; slow down"));
         }
         Ok(())
     }
@@ -312,7 +324,7 @@ impl Caller {
     /// Memory for a call, or for its answer.
     pub fn lease(&self, bytes: usize) -> Result<Lease, Refusal> {
         let busy =
-            || self.service.shed(Code::Overloaded, "this user has too many unanswered calls");
+            || self.chat.service.shed(Code::Overloaded, "this user has too many unanswered calls");
         self.user.in_flight.take(bytes).ok_or_else(busy)
     }
 
@@ -326,13 +338,13 @@ impl Caller {
     /// A call that a protocol makes for its own needs.
     pub async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T, Refusal> {
         let answer =
-            self.service.run_errand(Some(self.user.clone()), call, self.memory.clone()).await?;
+            self.chat.run_errand(Some(self.user.clone()), call, self.memory.clone()).await?;
         serde_json::from_value(answer).map_err(invalid)
     }
 
     /// Waits until the user has an account. Any call would make one.
     pub async fn await_account(&self) {
-        _ = self.service.chat.bell(&self.user.key).subscribe().wait_for(|has_one| *has_one).await;
+        _ = self.chat.bell(&self.user.key).subscribe().wait_for(|has_one| *has_one).await;
     }
 
     /// Waits until there is news after the cursor `after`, asking with `call`.
@@ -341,7 +353,7 @@ impl Caller {
         mut after: u64,
         call: impl Fn(u64) -> Call,
     ) -> Result<Updates, Refusal> {
-        let mut bell = self.service.chat.bell(&self.user.key).subscribe();
+        let mut bell = self.chat.bell(&self.user.key).subscribe();
         loop {
             bell.mark_unchanged();
             let updates: Updates = self.ask(call(after)).await?;

@@ -4,14 +4,14 @@
 use std::fmt;
 
 use anyhow::Result;
+use chat_store::timeline::Kept;
 use rooms::record::Content;
 use rooms::{AccountId, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use super::answer::{Message, Reacted};
 use super::engine::Engine;
-use super::timeline::Kept;
-use crate::irc::Post;
+use super::wrapping::{MOST_LINES, most_lines};
 
 /// One answer names about so many lines of a deleted message, and the next goes on.
 const MAX_DELETED_LINES: usize = 2000;
@@ -165,14 +165,13 @@ impl Engine {
     /// A line has the text that its message had when it was shown, whichever record it is of.
     fn most_lines(&self, kept: &Kept) -> Result<usize> {
         let is_plain = matches!(kept.message.post.body.content, Content::Text(_));
-        let length =
-            |it: &Kept| Some(Post::most_lines(it.message.post.body.content.text()?, is_plain));
-        let (mut most, mut edits) = (length(kept).unwrap_or(Post::MOST_LINES), 0);
+        let length = |it: &Kept| Some(most_lines(it.message.post.body.content.text()?, is_plain));
+        let (mut most, mut edits) = (length(kept).unwrap_or(MOST_LINES), 0);
         self.timeline.walk_amendments(kept, 0, |it| {
             let Some(lines) = length(&it) else { return false };
             edits += 1;
-            most = if edits < MAX_DELETED_LINES { most.max(lines) } else { Post::MOST_LINES };
-            most < Post::MOST_LINES
+            most = if edits < MAX_DELETED_LINES { most.max(lines) } else { MOST_LINES };
+            most < MOST_LINES
         })?;
         Ok(most)
     }

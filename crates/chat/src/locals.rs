@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use client::{Code, Refusal};
 use rooms::AccountId;
+use sessions::DEADLINE;
+use users::{Lease, User};
 
 use super::answer::Me;
 use super::engine::OUT_OF_SERVICE;
-use super::{Call, Caller};
-use crate::service::{DEADLINE, Lease, Service, User};
+use super::{Call, Caller, Chat};
 
-impl Service {
+impl Chat {
     /// The operator has added this user. If they were lost with `users.json`, they get their account back.
     pub async fn hand_back(self: &Arc<Self>, name: String) {
-        if self.chat.engine.lock().is_some()
+        if self.engine.lock().is_some()
             && let Ok(Some(user)) = self.with_users(move |users| Ok(users.named(&name))).await
             && let Err(refusal) = self.run_errand(Some(user.clone()), Call::HandBack {}, None).await
         {
@@ -27,7 +28,7 @@ impl Service {
 
     /// The operator has revoked this user. Waits until `accounts.db` says so, as its next backup must.
     pub async fn retire(self: &Arc<Self>, user: String) {
-        if self.chat.engine.lock().is_some()
+        if self.engine.lock().is_some()
             && let Ok(admin) = self.with_users(|users| Ok(users.named(&users.admin_name()))).await
         {
             _ = self.run_errand(admin, Call::Recover { user }, None).await;
@@ -38,20 +39,20 @@ impl Service {
 impl Caller {
     /// `None` for an account of another node, or of a user who has been revoked.
     pub fn user_of(&self, account: AccountId) -> Option<String> {
-        let users = self.service.chat.users.lock();
+        let users = self.chat.users.lock();
         users.get(&account).filter(|it| it.is_admin || it.check().is_ok()).map(|it| it.name.clone())
     }
 
     /// Until the accounts have been loaded, anybody may.
     pub fn may_have_account(&self) -> bool {
-        let chat = &self.service.chat;
+        let chat = &self.chat;
         !*chat.is_loaded.borrow() || *chat.bell(&self.user.key).borrow()
     }
 
     /// Waits until the node knows who has an account, or says why it does not.
     pub async fn await_load(&self) -> Result<(), Refusal> {
-        let mut is_loaded = self.service.chat.is_loaded.subscribe();
-        let has_failed = || self.service.chat.faults.lock().failure.is_some();
+        let mut is_loaded = self.chat.is_loaded.subscribe();
+        let has_failed = || self.chat.faults.lock().failure.is_some();
         if !has_failed() {
             _ = tokio::time::timeout(DEADLINE, is_loaded.wait_for(|it| *it)).await;
         }
@@ -66,21 +67,20 @@ impl Caller {
     /// Memory for what a connection keeps of its user's rooms.
     pub fn remember(&self, bytes: usize) -> Result<Lease, Refusal> {
         let problem = "this user's connections follow too many rooms and members; close some";
-        self.user.seats.take(bytes).ok_or_else(|| self.service.shed(Code::Overloaded, problem))
+        self.user.seats.take(bytes).ok_or_else(|| self.chat.service.shed(Code::Overloaded, problem))
     }
 
     /// It counts in the caller's rate, so that nobody goes through all names.
     pub async fn user_named(&self, name: &str) -> Result<Option<Arc<User>>, Refusal> {
         self.check_rate()?;
         let name = name.to_owned();
-        self.service.with_users(move |users| Ok(users.named(&name))).await
+        self.chat.with_users(move |users| Ok(users.named(&name))).await
     }
 
     /// One who has made no call yet gets their account now, so that they can be invited.
     pub async fn account_of(&self, user: Arc<User>) -> Result<AccountId, Refusal> {
-        let known =
-            self.service.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
-        let other = Self { service: self.service.clone(), user, memory: None };
+        let known = self.chat.users.lock().iter().find(|it| it.1.key == user.key).map(|it| *it.0);
+        let other = Self { chat: self.chat.clone(), user, memory: None };
         match known {
             Some(account) => Ok(account),
             None => Ok(other.ask::<Me>(Call::Me {}).await?.account),

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::Range;
 
-use client::{Code, Refusal};
+use chat_store::timeline::Kept;
+use client::{Code, Refusal, invalid};
 use rooms::file::Piece;
 use rooms::text::SHORT_ID as SHORT;
 use rooms::{AccountId, Action, Error, MAX_ROOMS, RecordId, Request, RoomId};
 
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::Kept;
-use crate::service::invalid;
 
 /// In bytes, so that a handle fits a nick in IRC, and the other a user's name.
 const MAX_STEM: usize = 34;
@@ -176,7 +175,7 @@ impl Engine {
             let ignored = self.account(asker).ignored.range(least..).copied();
             rooms.flat_map(move |it| it.people_from(least).take(2)).chain(ignored.take(2))
         };
-        let users = self.service.chat.users.lock();
+        let users = self.chat.users.lock();
         let mut named = users.iter().filter(|(_, it)| it.name.eq_ignore_ascii_case(name));
         let local = named.find(|(id, _)| known_from(**id).any(|it| it == **id)).map(|it| *it.0);
         drop(users);

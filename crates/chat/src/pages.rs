@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 
-use client::Refusal;
+use chat_store::timeline::{Direction, Kept, Places};
+use client::{Refusal, invalid};
 use rooms::{Error, RoomId};
 
 use super::answer::{Message, Page};
 use super::call::PageQuery;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::{Direction, Kept, Places};
 use super::view::{MAX_BYTES, size};
-use crate::service::invalid;
 
 const USUAL_PAGE: usize = 50;
 

@@ -1,15 +1,15 @@
 //! What a message, an edit or a reaction publishes, and what its sender is answered.
 
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use rooms::file::{File, MAX_CAPTION};
 use rooms::record::Content;
 use rooms::{AccountId, Action, Error, RecordId, RoomId, text};
+use sessions::clock;
 
 use super::answer::Message;
 use super::call::Attachment;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use crate::service::{clock, invalid};
 
 impl Attachment {
     pub(super) fn action(&self, answers: Option<(RecordId, AccountId)>) -> Result<Action, Refusal> {

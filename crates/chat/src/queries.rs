@@ -1,14 +1,13 @@
 //! The calls that look at an account and at a room's members.
 
-use client::Refusal;
+use client::{Refusal, invalid};
 use rooms::record::Role;
 use rooms::{Account, RoomId, Standing, text};
+use users::Kind;
 
 use super::answer::{self, Invitation, Me, Members, Person, Unread};
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use crate::service::invalid;
-use crate::service::usage::Kind;
 
 const MAX_PEOPLE: usize = 1000;
 

@@ -6,13 +6,12 @@ use std::path::Path;
 
 use anyhow::Result;
 use base::{NodeId, Stamp};
+use chat_store::{Database, integer};
 use rooms::AccountId;
 use rusqlite::Params;
+use users::{OpenLinks, SignUp};
 
-use super::database::{Database, integer};
-use crate::service::users::{OpenLinks, SignUp};
-
-pub const FILE: &str = "accounts.db";
+pub const FILE: &str = users::ACCOUNTS_FILE;
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS owners_by_user ON owners (user COLLATE NOCASE);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use client::{Code, Refusal};
 use serde_json::Value;
 use tokio::sync::oneshot;
+use users::{Lease, User};
 
 use super::Call;
-use crate::service::{Lease, User};
 
 /// Roughly the memory of a JSON value in an object, beside its text.
 const A_VALUE: usize = 96;

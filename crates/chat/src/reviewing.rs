@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use chat_store::timeline::Kept;
 use client::Refusal;
 use rooms::{Done, Error, RoomId};
 
 use super::dispatch::Asker;
 use super::engine::Engine;
-use super::timeline::Kept;
 use super::{Call, Errand};
 
 pub enum Held {

@@ -7,7 +7,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use client::{Code, Refusal};
+use chat_store::timeline::{Kept, Lookup, Places, Query};
+use client::{Code, Refusal, invalid};
 use rooms::{AccountId, RoomId, Standing, Subject};
 use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -19,10 +20,8 @@ use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
 use super::pages::page_limit;
 use super::shares::Shares;
-use super::timeline::{Kept, Lookup, Places, Query};
 use super::view::MAX_BYTES;
 use super::work::Party;
-use crate::service::invalid;
 
 const MAX_WORDS: usize = 32;
 /// In bytes. It holds that many of the longest words in any script.

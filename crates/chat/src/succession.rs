@@ -9,12 +9,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use client::{Code, Refusal};
 use rooms::{Account, AccountId};
+use users::{User, succession};
 
 use super::dispatch::Failure;
 use super::engine::Engine;
 use super::registry::Owner;
-use crate::service::User;
-use crate::service::user_file::succession;
 
 const UNREAD: &str =
     "this node must read its revocations from the network before it knows your account; retry";
@@ -41,7 +40,7 @@ impl Engine {
         });
         let has_all_users = !users.are_restored() && *users.revocations().borrow() == 0;
         let only = owners.pop().filter(|_| owners.is_empty()).map(|(_, it)| it.key);
-        Ok(only.filter(|name| has_all_users || *name == crate::Config::default().admin_name))
+        Ok(only.filter(|name| has_all_users || *name == users::Config::default().admin_name))
     }
 
     /// Whether the file had witnessed every revocation by the node's start. If not, any user who is gone

@@ -4,12 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use base::Stamp;
+use chat_store::timeline::{Direction, Query};
 use rooms::{AccountId, Entered, Error, Kind, Mark, RoomId};
 
 use super::answer::Unread;
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
-use super::timeline::{Direction, Query};
 
 /// Counting stops here, which bounds what one room can cost.
 pub const MAX_UNREAD: u32 = 999;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Stamp;
+use chat_store::timeline::Kept;
 use client::{Code, Refusal};
 use rooms::record::Amendment;
 use rooms::{AccountId, Kind, RecordId, Request, RoomId};
@@ -13,7 +14,6 @@ use super::answer::{Deleted, Reacted, RoomUnread, Updates};
 use super::dispatch::{Asker, Failure};
 use super::engine::Engine;
 use super::lines::{Aside, Unfinished};
-use super::timeline::Kept;
 use super::view::{MAX_BYTES, size};
 
 /// One answer looks at so many numbers.

@@ -8,13 +8,10 @@ use base::{Draft, Key, Stamp, Topic, TopicId};
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Extent, Network, RoomId, Ticket};
+use sessions::{Line, MESSAGE_OVERHEAD, Service, clock, refused, size};
+use users::{Kind, RingPosition, User};
 
 use super::reads::Reads;
-use crate::service::focus::RingPosition;
-use crate::service::mailbox::{MESSAGE_OVERHEAD, size};
-use crate::service::switch::Line;
-use crate::service::usage::Kind;
-use crate::service::{Service, User, clock, refused};
 
 pub type Driver = rooms::Driver<Refusal>;
 

@@ -1,14 +1,13 @@
 //! A message as one account is shown it: with its latest text, what it answers, and its reactions.
 
 use anyhow::Result;
-use rooms::text;
-use rooms::{RecordId, RoomId};
+use chat_store::timeline::Kept;
+use rooms::{RecordId, RoomId, text};
+use sessions::MESSAGE_OVERHEAD;
 
 use super::answer::{self, Message, Quote, Reaction};
 use super::dispatch::Asker;
 use super::engine::Engine;
-use super::timeline::Kept;
-use crate::service::mailbox::MESSAGE_OVERHEAD;
 
 /// An answer stops growing at this many bytes of messages, so that as JSON it fits a WebSocket's message.
 pub const MAX_BYTES: usize = 96 << 10;
@@ -70,7 +69,8 @@ impl Engine {
             return Ok(Quote { id, name: None, text: None });
         };
         let file = kept.message.post.body.content.file().map(|it| it.name.clone());
-        let text = file.or(self.timeline.text(&kept)?.0).map(|it| answer::excerpt(&it, QUOTED));
+        let text =
+            file.or(self.timeline.text(&kept)?.0).map(|it| rooms::text::excerpt(&it, QUOTED));
         Ok(Quote { id, name: Some(kept.message.post.body.name), text })
     }
 

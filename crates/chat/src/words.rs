@@ -4,11 +4,12 @@ use std::fmt;
 
 use client::notifications::{Subscription, Subscriptions};
 use rooms::Kind;
+use rooms::text::excerpt;
 use serde::Serialize;
 use serde_json::{Value, from_value, json};
 
 use super::answer::{
-    Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates, excerpt,
+    Device, Found, Invitation, Me, Members, Message, Page, Quote, Unread, Updates,
 };
 use super::lines::{STORED_NOTICE, Said};
 use super::unread::MAX_UNREAD;

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use chat_store::timeline::Timeline;
 use rooms::{RoomId, Scope, Subject, Ticket};
+use sessions::{Mail, size};
 
 use super::Errand;
 use super::engine::Engine;
-use super::timeline::Timeline;
-use crate::service::mailbox::{Mail, size};
 
 /// A turn takes up no more work after this time, or after so many bytes of messages.
 const TURN: Duration = Duration::from_millis(5);

@@ -145,3 +145,17 @@ impl Error {
         })
     }
 }
+
+/// A node's refusal of bad input. A parser's error may quote all of its input, so only
+/// the two ends of a long `cause` are kept.
+#[doc(hidden)]
+pub fn invalid(cause: impl ToString) -> Refusal {
+    const END: usize = 250;
+    let mut cause = cause.to_string();
+    if cause.len() > 2 * END {
+        let (head, tail) =
+            (cause.floor_char_boundary(END), cause.ceil_char_boundary(cause.len() - END));
+        cause = [&cause[..head], "...", &cause[tail..]].concat();
+    }
+    Refusal::new(Code::Invalid, cause)
+}

@@ -32,7 +32,7 @@ pub use admin::{
 };
 pub use client::Client;
 pub use endpoint::{Endpoint, system_trust};
-pub use error::{Code, Error, Refusal};
+pub use error::{Code, Error, Refusal, invalid};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};
 pub use subscription::{Event, Subscription};

@@ -11,11 +11,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::either::Either;
 
-use crate::door::Seat;
+use crate::door::{Door, Seat};
 use crate::tcp::Socket;
 use crate::tls::Certificate;
 use crate::workers::{Placement, Workers};
-use crate::{Config, Port};
 
 /// Lets thousands of clients reconnect at once.
 const ACCEPT_QUEUE: u32 = 4096;
@@ -28,10 +27,20 @@ const MAX_UNSENT: u32 = 128 << 10;
 /// Accepting fails when files run out, and would then fail again at once.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
-/// A write fails once the client has read nothing for [`Config::write_timeout`].
+/// A write fails once the client has read nothing for [`Entrance::write_timeout`].
 pub type Stream = Pin<Box<TimeoutWriter<Socket>>>;
 
+/// What all of a node's ports share.
+#[derive(Clone)]
+pub struct Entrance {
+    pub workers: Arc<Workers>,
+    pub door: Arc<Door>,
+    pub write_timeout: Duration,
+}
+
 pub struct Listener {
+    workers: Arc<Workers>,
+    door: Arc<Door>,
     socket: TcpSocket,
     transport: Transport,
 }
@@ -45,7 +54,7 @@ struct Transport {
 impl Listener {
     pub fn bind(
         address: SocketAddr,
-        config: &Config,
+        entrance: &Entrance,
         tls: Option<Certificate>,
     ) -> anyhow::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -54,24 +63,24 @@ impl Listener {
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "tokens will cross the network in the clear; set api.tls or api.acme");
         }
-        Ok(Self { socket, transport: Transport { tls, write_timeout: config.write_timeout } })
+        let Entrance { workers, door, write_timeout } = entrance.clone();
+        Ok(Self { workers, door, socket, transport: Transport { tls, write_timeout } })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    /// Starts to run `protocol` on each connection, on one of `port`'s threads.
-    pub fn serve<P, F>(self, port: &Port, protocol: P) -> io::Result<()>
+    /// Starts to run `protocol` on each connection, on one of the workers' threads.
+    pub fn serve<P, F>(self, protocol: P) -> io::Result<()>
     where
         P: Fn(Stream, Arc<Seat>) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = ()> + Send,
     {
-        let Self { socket, transport } = self;
-        let _runtime = port.workers.first().enter();
+        let Self { workers, door, socket, transport } = self;
+        let _runtime = workers.first().enter();
         let listener = socket.listen(ACCEPT_QUEUE)?;
-        let (workers, door) = (port.workers.clone(), port.door.clone());
-        port.workers.spawn(async move {
+        workers.clone().spawn(async move {
             loop {
                 let (tcp, from, placement) = accept(&listener, &workers).await;
                 let seat = door.enter(from.ip()).await;

@@ -5,21 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use users::{Pool, Pools};
 
-use super::Pool;
 use crate::door::Door;
-use crate::service::Service;
 
 /// Time for the connections that were ended to give their memory back.
 const PAUSE: Duration = Duration::from_millis(20);
 
-impl Service {
+impl Door {
     /// Must run, or slow clients could leave no memory for the others.
-    pub async fn reclaim(self: Arc<Self>, door: Arc<Door>) {
-        let pools = &self.pools;
+    pub async fn reclaim(self: Arc<Self>, pools: Pools) {
         let watch = async |pool: &Pool, spared| loop {
             pool.run_short().await;
-            relieve(&door, pool, spared);
+            relieve(&self, pool, spared);
             tokio::time::sleep(PAUSE).await;
         };
         // A crowd that resumes takes turns, with a short page each.

@@ -1,15 +1,16 @@
 //! The `[api]` section of a node's config file.
 
-use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use base::NodeId;
 use bytesize::ByteSize;
+use door::{Acme, Tls};
+use push::Notifications;
 use serde::{Deserialize, Serialize};
-use tokio_rustls::rustls::pki_types::DnsName;
+use sessions::Blocked;
+use users::{DefaultQuota, Token};
 
 /// Relative paths start at the folder of the config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,25 +67,25 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         let count = |count| NonZero::new(count).expect("it is not zero");
-        const USER_RATE: NonZero<u32> = NonZero::new(100).unwrap();
+        let sessions::Config { users, max_keys, blocked } = sessions::Config::default();
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7700).into(),
-            token: None,
-            token_file: "admin.token".into(),
-            admin_name: "admin".into(),
+            token: users.token,
+            token_file: users.token_file,
+            admin_name: users.admin_name,
             threads: count(4),
             max_connections: count(50_000),
-            max_subscriptions: count(1_000_000),
-            max_in_flight: ByteSize::mib(256),
-            max_buffers: ByteSize::mib(128),
-            max_backlog: ByteSize::mib(32),
+            max_subscriptions: users.max_subscriptions,
+            max_in_flight: users.max_in_flight,
+            max_buffers: users.max_buffers,
+            max_backlog: users.max_backlog,
             write_timeout: Duration::from_secs(30),
-            max_keys: 4_000_000,
-            user_rate: USER_RATE,
-            user_connections: count(512),
-            user_subscriptions: count(10_000),
-            user_quota: DefaultQuota::default(),
-            blocked: Blocked::default(),
+            max_keys,
+            user_rate: users.user_rate,
+            user_connections: users.user_connections,
+            user_subscriptions: users.user_subscriptions,
+            user_quota: users.user_quota,
+            blocked,
             tls: None,
             acme: None,
             notifications: Notifications::default(),
@@ -93,6 +94,29 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The admin token, from the config or its file. Creates that file if it is missing.
+    pub fn admin_token(&self, home: &Path) -> anyhow::Result<Token> {
+        self.sessions().users.admin_token(home)
+    }
+
+    /// The keys that the layers below read.
+    pub(crate) fn sessions(&self) -> sessions::Config {
+        let users = users::Config {
+            token: self.token.clone(),
+            token_file: self.token_file.clone(),
+            admin_name: self.admin_name.clone(),
+            max_subscriptions: self.max_subscriptions,
+            max_in_flight: self.max_in_flight,
+            max_buffers: self.max_buffers,
+            max_backlog: self.max_backlog,
+            user_rate: self.user_rate,
+            user_connections: self.user_connections,
+            user_subscriptions: self.user_subscriptions,
+            user_quota: self.user_quota,
+        };
+        sessions::Config { users, max_keys: self.max_keys, blocked: self.blocked.clone() }
+    }
+
     /// An error starts with the key whose value cannot work.
     pub fn validate(&self) -> Result<(), String> {
         self.notifications.validate()?;
@@ -109,123 +133,5 @@ impl Config {
             }
             None => self.acme.as_ref().map_or(Ok(()), Acme::validate),
         }
-    }
-}
-
-/// The most in any 30 days.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct DefaultQuota {
-    pub publish: ByteSize,
-    pub read: ByteSize,
-}
-
-impl Default for DefaultQuota {
-    fn default() -> Self {
-        Self { publish: ByteSize::gib(1), read: ByteSize::gib(50) }
-    }
-}
-
-impl DefaultQuota {
-    pub(crate) fn amounts(self) -> [u64; 2] {
-        [self.publish.as_u64(), self.read.as_u64()]
-    }
-}
-
-/// What this node does not serve to its own users. It still relays and stores it for others.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Blocked {
-    pub topics: BTreeSet<String>,
-    /// Nodes whose messages are left out.
-    pub origins: BTreeSet<NodeId>,
-    /// Accounts and single messages that are left out of rooms.
-    pub accounts: BTreeSet<rooms::AccountId>,
-    pub messages: BTreeSet<rooms::RecordId>,
-}
-
-/// Web Push and webhooks, for which the node calls addresses that its users name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Notifications {
-    pub enabled: bool,
-    // Empty by default. It lets webhooks reach a bot on the node's own network, over plain HTTP too. It
-    // is empty because every user could then post to every port there. List only addresses where that
-    // does no harm. See journal/notifications.md.
-    pub allowed_networks: Vec<ipnet::IpNet>,
-    /// How push services reach the operator. Without it they are given the chat page's site.
-    pub contact: Option<String>,
-}
-
-impl Default for Notifications {
-    fn default() -> Self {
-        Self { enabled: true, allowed_networks: Vec::new(), contact: None }
-    }
-}
-
-impl Notifications {
-    fn is_default(&self) -> bool {
-        *self == Self::default()
-    }
-
-    fn validate(&self) -> Result<(), String> {
-        match &self.contact {
-            Some(it) if !it.starts_with("mailto:") && !it.starts_with("https://") => {
-                Err("api.notifications.contact must be a mailto: or an https:// URL".into())
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-/// PEM files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Tls {
-    /// The node's certificate, followed by the rest of its chain.
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-}
-
-/// Where to order a certificate. Setting it accepts that authority's terms.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Acme {
-    pub domains: Vec<String>,
-    /// The authority's URL. It has no default, so that a node calls nobody whom its operator has not named.
-    pub directory: String,
-    pub email: Option<String>,
-}
-
-impl Acme {
-    fn validate(&self) -> Result<(), String> {
-        if self.domains.is_empty()
-            || self.domains.iter().any(|it| DnsName::try_from(&**it).is_err())
-        {
-            Err("api.acme.domains must list host names, such as chat.example.org".into())
-        } else if !self.directory.starts_with("https://") {
-            Err("api.acme.directory must be an https:// URL".into())
-        } else {
-            Ok(())
-        }
-    }
-}
-
-/// A secret that stays out of logs.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Token(pub String);
-
-impl Token {
-    pub fn generate() -> Self {
-        let mut bytes = [0; 24];
-        aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies randomness");
-        Self(hex::encode(bytes))
-    }
-}
-
-impl std::fmt::Debug for Token {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Token(..)")
     }
 }

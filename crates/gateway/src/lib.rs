@@ -1,45 +1,28 @@
-//! The doors through which a node's own users reach its core.
+//! A node's HTTP API and web pages. It starts the layers below, which IRC shares.
 //!
 //! | module | job |
 //! |---|---|
 //! | `port` | the boundary with the shell's event loop |
-//! | `service` | everything that does not depend on the protocol: users, limits, subscriptions, rooms |
-//! | `http` | HTTP, server-sent events and WebSocket over that service |
-//! | `irc` | IRCv3 over the same service |
-//! | `door`, `listener`, `tcp`, `tls`, `workers` | connections, sockets, TLS and threads |
+//! | `http` | HTTP, server-sent events and WebSocket over `sessions` and `chat` |
 //! | `config`, `reload` | settings, and changing them while it runs |
 
 mod config;
-mod door;
 mod http;
-mod irc;
-mod json;
-mod listener;
 mod port;
 mod reload;
-mod service;
-mod tcp;
-mod tls;
-mod workers;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use chat::Chat;
+use door::{Certificate, Door, Entrance, Files, Listener, Tls, Workers};
+use sessions::Service;
 
-pub use config::{Acme, Blocked, Config, DefaultQuota, Notifications, Tls, Token};
-pub use irc::IrcConfig;
-pub use port::{Host, Port, Traffic};
+pub use config::Config;
+pub use port::Port;
 pub use reload::Reloader;
-pub use service::chat;
-pub use service::chat::ACCOUNTS_FILE;
-pub use service::{Trail, metrics_token, revocations_topic, token_with_pass, vouch_for_new_key};
-
-use door::Door;
-use listener::Listener;
-use service::Service;
-use tls::Certificate;
-use workers::Workers;
+pub use sessions::Host;
 
 /// Opens the API on threads of its own. It serves until the [`Port`] is dropped.
 pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
@@ -47,27 +30,31 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let door = Door::new(config.max_connections.get(), files.try_into().unwrap_or(usize::MAX));
     let workers = Arc::new(Workers::start(config.threads)?);
-    let certificate = Certificate::open(config, &host, &workers)?;
+    let (identity, home, data) = (host.identity.clone(), host.home.clone(), host.data.clone());
+    let certificate =
+        Certificate::open(config.tls.as_ref(), config.acme.as_ref(), &home, &data, &workers)?;
+    let entrance = Entrance { workers, door, write_timeout: config.write_timeout };
     let listener =
-        Listener::bind(config.listen, config, certificate.clone()).context("api.listen")?;
-    let service = Arc::new(Service::open(config, host, door.capacity_for_users())?);
+        Listener::bind(config.listen, &entrance, certificate.clone()).context("api.listen")?;
+    let service =
+        Arc::new(Service::open(&config.sessions(), host, entrance.door.capacity_for_users())?);
+    let chat = Chat::new(service.clone(), config.notifications.clone(), &identity, &home, &data);
     let (address, irc_certificate) = (listener.address()?, Default::default());
-    let port =
-        Port { service: service.clone(), workers, door, address, certificate, irc_certificate };
-    port.workers.spawn(service.clone().run());
-    port.workers.spawn(service.clone().reclaim(port.door.clone()));
-    let router = http::router(service);
-    listener.serve(&port, move |stream, seat| http::serve(router.clone(), stream, seat))?;
+    let port = Port { service, chat, entrance, address, certificate, irc_certificate };
+    let Port { service, chat, entrance: Entrance { workers, door, .. }, .. } = &port;
+    chat.resume();
+    workers.spawn(service.clone().run());
+    workers.spawn(door.clone().reclaim(service.pools.clone()));
+    let router = http::router(chat.clone());
+    listener.serve(move |stream, seat| http::serve(router.clone(), stream, seat))?;
     Ok(port)
 }
 
 /// Fails as [`start`] would for a file in `home`, but changes nothing.
-pub fn check_files(config: &Config, irc: Option<&IrcConfig>, home: &Path) -> anyhow::Result<()> {
-    for (key, tls) in
-        [("api.tls", config.tls.as_ref()), ("irc.tls", irc.and_then(|it| it.tls.as_ref()))]
-    {
-        tls.map(|tls| tls::Files::load(tls, home)).transpose().context(key)?;
+pub fn check_files(config: &Config, irc: Option<&Tls>, home: &Path) -> anyhow::Result<()> {
+    for (key, tls) in [("api.tls", config.tls.as_ref()), ("irc.tls", irc)] {
+        tls.map(|tls| Files::load(tls, home)).transpose().context(key)?;
     }
-    config.check_users(home)?;
-    service::chat::check_accounts(home)
+    config.sessions().users.check_users(home)?;
+    chat::check_accounts(home)
 }

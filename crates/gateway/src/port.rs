@@ -1,44 +1,24 @@
 //! The boundary between the gateway's threads and the shell's event loop.
 //!
 //! The shell calls [`start`](crate::start)`(&config, host)`, which returns the [`Port`]. Whenever
-//! [`Host::wake`] is called it drains [`Port::take_commands`] into the core, and after each batch
+//! [`Host::wake`](crate::Host::wake) is called it drains [`Port::take_commands`] into the core, and after each batch
 //! of the core's outputs it calls [`Port::deliver`]. Neither call blocks.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use base::Identity;
+use anyhow::Context;
+use chat::Chat;
+use door::{Certificate, Entrance, Files, Listener, Tls};
 use mesh::{Call, Command, Reply};
-
-use crate::door::Door;
-use crate::service::Service;
-use crate::tls::Certificate;
-use crate::workers::Workers;
-
-/// What the gateway needs from the node around it.
-pub struct Host {
-    /// Signs what users publish.
-    pub identity: Identity,
-    pub namespace: membership::Namespace,
-    /// The folder of the config file. Tokens and users are kept here.
-    pub home: PathBuf,
-    /// The node's data folder. Idempotency keys and what users have used are kept here.
-    pub data: PathBuf,
-    /// Called from any thread when the queue of commands stops being empty.
-    pub wake: Box<dyn Fn() + Send + Sync>,
-    pub traffic: Traffic,
-}
-
-/// Reads the shell's totals since it started, shown among the core's in `/v1/status` and `/metrics`.
-pub type Traffic = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
+use sessions::Service;
 
 /// The shell's end of a running gateway. Dropping it closes the API.
 pub struct Port {
     pub(crate) service: Arc<Service>,
-    pub(crate) workers: Arc<Workers>,
-    pub(crate) door: Arc<Door>,
+    pub(crate) chat: Arc<Chat>,
+    pub(crate) entrance: Entrance,
     pub(crate) address: SocketAddr,
     pub(crate) certificate: Option<Certificate>,
     pub(crate) irc_certificate: OnceLock<Certificate>,
@@ -48,6 +28,27 @@ impl Port {
     /// Where the API listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn chat(&self) -> Arc<Chat> {
+        self.chat.clone()
+    }
+
+    /// A listener for IRC, on the API's threads and within its limits. Without `tls` it has the API's certificate.
+    pub fn bind_irc(
+        &self,
+        address: SocketAddr,
+        tls: Option<&Tls>,
+        home: &Path,
+    ) -> anyhow::Result<Listener> {
+        let certificate = match tls {
+            Some(tls) => Some(Files::load(tls, home).context("irc.tls")?.into()),
+            None => self.certificate.clone(),
+        };
+        let listener =
+            Listener::bind(address, &self.entrance, certificate.clone()).context("irc.listen")?;
+        certificate.into_iter().for_each(|it| _ = self.irc_certificate.set(it));
+        Ok(listener)
     }
 
     pub fn has_commands(&self) -> bool {
@@ -67,7 +68,8 @@ impl Port {
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.workers.stop();
+        self.entrance.workers.stop();
+        self.chat.close();
         self.service.close();
     }
 }

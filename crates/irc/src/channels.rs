@@ -6,14 +6,14 @@ use ::client::Refusal;
 use ::client::wire::{Notice, Request, Tag};
 use base::{Key, Stamp};
 use futures_util::FutureExt;
+use sessions::{Delivery, Session};
 
 use super::caps::Cap;
 use super::client::Client;
 use super::names::{CHANNEL_RULE, Channel, parse_timestamp, time};
-use super::numeric;
 use super::output::{Batch, Label, Output};
-use super::rooms;
-use crate::service::{Delivery, Session};
+use super::post::Post;
+use super::{numeric, rooms};
 
 /// A user at the default rate can join this many at once.
 pub const MAX_CHANNELS: usize = 100;
@@ -211,7 +211,8 @@ impl Channels {
         let Some(index) = self.index(tag) else { return };
         let seat = &mut self.seats[index];
         if own.is_none() {
-            out.post(delivery.irc(&out.node));
+            let render = || Post::new(delivery.topic.name(), &delivery.message, &out.node);
+            out.post(delivery.lines(render));
         } else if own == Some(true) {
             tell_of_refused(&seat.channel, key, out);
         } else if seat.flow == Flow::Overtaken(key) {

@@ -4,9 +4,12 @@
 //! not depend on each other, so they run together. Any other waits until they are answered.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ::client::wire::Tag;
+use chat::{Caller, Chat};
 use futures_util::future::BoxFuture;
+use sessions::{Outcome, Session};
 
 use super::channels::{Channels, Marked};
 use super::history::{Edge, Query};
@@ -15,7 +18,6 @@ use super::output::Output;
 use super::publish::Publish;
 use super::rooms::Rooms;
 use super::{Goodbye, info};
-use crate::service::{Outcome, Session};
 
 /// Enough for 5,000 messages a second at 200 ms each.
 const MAX_PUBLISHES: usize = 1024;
@@ -36,11 +38,11 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(mut session: Session) -> Self {
+    pub fn new(mut session: Session, chat: &Arc<Chat>) -> Self {
         session.give_whole_pages();
         let (channels, publishes, queries, edges, last_tag) = Default::default();
         Self {
-            rooms: Rooms::new(session.caller()),
+            rooms: Rooms::new(Caller::new(chat, &session)),
             session,
             channels,
             publishes,

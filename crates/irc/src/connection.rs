@@ -5,6 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use chat::Chat;
+use door::{Seat, Stream};
 use futures_util::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,9 +16,6 @@ use super::client::Client;
 use super::guest::Guest;
 use super::input::{Command, Input};
 use super::output::Output;
-use crate::door::Seat;
-use crate::listener::Stream;
-use crate::service::Service;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a client has to take its last lines.
@@ -24,10 +23,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Output is written once there is this much, even if more is ready.
 const FULL_OUTPUT: usize = 64 << 10;
 
-pub async fn serve(service: Arc<Service>, ping_after: Duration, stream: Stream, seat: Arc<Seat>) {
+pub async fn serve(chat: Arc<Chat>, ping_after: Duration, stream: Stream, seat: Arc<Seat>) {
     let mut connection =
-        Connection { stream, input: Input::default(), out: Output::new(service.id) };
-    let Err(Goodbye(reason)) = connection.run(Guest::new(service, seat), ping_after).await;
+        Connection { stream, input: Input::default(), out: Output::new(chat.service.id) };
+    let Err(Goodbye(reason)) = connection.run(Guest::new(chat, seat), ping_after).await;
     tracing::debug!(user = connection.out.nick, reason, "an IRC client left");
     // A client that is gone, or still not reading, cannot be told.
     let _ = timeout(CLOSE_TIMEOUT, connection.close(&reason)).await;
@@ -108,7 +107,7 @@ impl Connection {
                 let session = Command::parse(line).map(obey).transpose()?.flatten();
                 self.input.skip(line.len());
                 if let Some(session) = session {
-                    return Ok(Client::new(session));
+                    return Ok(Client::new(session, &guest.chat));
                 }
             }
             self.flush().await?;

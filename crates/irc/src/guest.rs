@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use chat::Chat;
+use door::Seat;
+use sessions::Session;
+use users::User;
 
 use super::caps::{self, Cap};
 use super::input::{Command, Flaw};
 use super::output::Output;
 use super::{Goodbye, info, numeric};
-use crate::door::Seat;
-use crate::service::{Service, Session, User};
 
 /// A piece of a SASL response. One of just this length is followed by another.
 const SASL_PIECE: usize = 400;
@@ -20,7 +22,7 @@ const MAX_COMMANDS: u32 = 100;
 const NO_TOKEN: &str = "Log in with your token, as the SASL PLAIN password or the server password";
 
 pub struct Guest {
-    service: Arc<Service>,
+    pub chat: Arc<Chat>,
     seat: Arc<Seat>,
     negotiating: bool,
     sent_nick: bool,
@@ -35,9 +37,9 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn new(service: Arc<Service>, seat: Arc<Seat>) -> Self {
+    pub fn new(chat: Arc<Chat>, seat: Arc<Seat>) -> Self {
         Self {
-            service,
+            chat,
             seat,
             negotiating: false,
             sent_nick: false,
@@ -93,13 +95,15 @@ impl Guest {
         }
         let user = match (self.account.take(), &self.password) {
             (Some(user), _) => Ok(user),
-            (None, Some(password)) => self.service.authenticate(password).map_err(|it| it.message),
+            (None, Some(password)) => {
+                self.chat.service.authenticate(password).map_err(|it| it.message)
+            }
             (None, None) => Err(NO_TOKEN.into()),
         };
         let user = user.inspect_err(|cause| out.reply(numeric::PASSWORD_MISMATCH, &[cause]))?;
         out.nick.clone_from(&user.name);
         self.seat.claim(&user)?;
-        let mut session = Session::open(self.service.clone(), user)?;
+        let mut session = Session::open(self.chat.service.clone(), user)?;
         session.resume_for_client(self.username.as_deref().unwrap_or_default());
         info::welcome(out);
         Ok(session)
@@ -156,7 +160,7 @@ impl Guest {
         let [role, name, token] = fields[..] else {
             return Err("Expected a PLAIN response in base64".into());
         };
-        let user = self.service.authenticate(token).map_err(|refusal| refusal.message)?;
+        let user = self.chat.service.authenticate(token).map_err(|refusal| refusal.message)?;
         if [role, name].iter().all(|it| it.is_empty() || it.eq_ignore_ascii_case(&user.name)) {
             return Ok(user);
         }

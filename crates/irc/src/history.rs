@@ -1,7 +1,7 @@
 //! `CHATHISTORY`. Every form is one or more scans of a range of keys, which run together.
 //!
 //! `AFTER` and `LATEST` also owe what came late. They read that from a cursor: where the connection's last
-//! answer ended, or else the one that the channel's [trail](crate::Trail) has for the named message.
+//! answer ended, or else the one that the channel's [trail](Trail) has for the named message.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included};
@@ -12,14 +12,15 @@ use ::client::wire::{Request, Start, Tag};
 use ::client::{Code, Refusal};
 use base::{Key, Message, NodeId, TopicId};
 use mesh::{Cursor, Page};
+use sessions::{Blocked, Session};
+use trail::millisecond;
+use users::Lease;
 
 use super::Post;
 use super::channels::MAX_CHANNELS;
 use super::client::Client;
 use super::names::{self, CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
-use crate::Blocked;
-use crate::service::{Lease, Session, millisecond};
 
 pub const MAX_MESSAGES: usize = 200;
 /// Clients take a short answer for the end of history, so a short page is followed by more.

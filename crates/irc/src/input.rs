@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
-
-use super::MAX_LINE;
+use chat::wrapping::MAX_LINE;
 
 /// With the `@` and the closing space.
 const MAX_TAGS: usize = 4096;

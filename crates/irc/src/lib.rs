@@ -1,4 +1,4 @@
-//! IRCv3 over the gateway's service. `docs/irc.md` describes it for users.
+//! IRCv3 over a node's sessions and its chat. `docs/irc.md` describes it for users.
 //!
 //! | module | job |
 //! |---|---|
@@ -25,25 +25,19 @@ mod publish;
 mod rooms;
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use chat::Chat;
+use door::{Listener, Tls};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use post::{MAX_LINES, Post};
-
-use crate::listener::Listener;
-use crate::tls::Files;
-use crate::{Config, Port, Tls};
-
-/// Without tags, with the line ending.
-const MAX_LINE: usize = 512;
+use post::Post;
 
 /// The `[irc]` section of a node's config file. Users and limits are those of `[api]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct IrcConfig {
+pub struct Config {
     pub listen: SocketAddr,
     /// A client that is silent for this long is pinged, and after as long again disconnected.
     #[serde(with = "base::duration")]
@@ -55,35 +49,26 @@ pub struct IrcConfig {
     pub tls: Option<Tls>,
 }
 
-impl Default for IrcConfig {
+impl Default for Config {
     fn default() -> Self {
         let listen = (Ipv4Addr::LOCALHOST, 6667).into();
         Self { listen, ping_after: Duration::from_secs(120), tls: None }
     }
 }
 
-impl Port {
-    /// Serves IRC beside the API, until this port is dropped. Returns where it listens.
-    pub fn open_irc(
-        &self,
-        irc: &IrcConfig,
-        api: &Config,
-        home: &Path,
-    ) -> anyhow::Result<SocketAddr> {
-        let certificate = match irc.tls.as_ref().or(api.tls.as_ref()) {
-            Some(tls) => Some(Files::load(tls, home).context("irc.tls")?.into()),
-            None => self.certificate.clone(),
-        };
-        let listener =
-            Listener::bind(irc.listen, api, certificate.clone()).context("irc.listen")?;
-        let address = listener.address()?;
-        certificate.into_iter().for_each(|it| _ = self.irc_certificate.set(it));
-        let (service, ping_after) = (self.service.clone(), irc.ping_after);
-        listener.serve(self, move |stream, seat| {
-            connection::serve(service.clone(), ping_after, stream, seat)
-        })?;
-        Ok(address)
+impl Config {
+    /// Takes from `new` the settings that need no restart.
+    pub fn adopt(&mut self, new: &Self) {
+        self.tls = Tls::adopt(self.tls.take(), new.tls.clone());
     }
+}
+
+/// Serves IRC until the listener's threads stop. Returns where it listens.
+pub fn serve(config: &Config, listener: Listener, chat: Arc<Chat>) -> std::io::Result<SocketAddr> {
+    let (address, ping_after) = (listener.address()?, config.ping_after);
+    listener
+        .serve(move |stream, seat| connection::serve(chat.clone(), ping_after, stream, seat))?;
+    Ok(address)
 }
 
 /// Ends a connection, with the reason that the client is told.

@@ -72,7 +72,7 @@ pub fn parse_msgid(text: &str) -> Option<Key> {
 }
 
 pub fn time(at: Stamp) -> String {
-    humantime::format_rfc3339_millis(crate::json::calendar_time(at.0)).to_string()
+    humantime::format_rfc3339_millis(sessions::json::calendar_time(at.0)).to_string()
 }
 
 pub fn parse_timestamp(param: &str) -> Option<Stamp> {

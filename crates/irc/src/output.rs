@@ -2,12 +2,13 @@
 
 use ::client::Refusal;
 use base::{NodeId, Stamp};
+use chat::wrapping::MAX_LINE;
+use users::Lease;
 
 use super::caps::{Cap, Caps};
 use super::input::{Command, Flaw};
 use super::post::Post;
-use super::{Goodbye, MAX_LINE, names, numeric};
-use crate::service::Lease;
+use super::{Goodbye, names, numeric};
 
 /// A client's own word, quoted in a reply, is cut to leave room for the explanation.
 const MAX_WORD: usize = names::MAX_CHANNEL;

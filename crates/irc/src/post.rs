@@ -1,21 +1,12 @@
 //! A message as `PRIVMSG` lines. No payload can end a line, overrun one or make a client act.
 
 use base::{Message, NodeId, Stamp};
+use chat::lines::{LineId, Origin, Said};
+use chat::wrapping::wrap;
 
 use super::caps::{Cap, Caps};
+use super::names;
 use super::output::Output;
-use super::{MAX_LINE, names};
-use crate::service::chat::lines::{LineId, Origin, Said};
-
-/// One payload of short lines must not flood a channel.
-pub const MAX_LINES: usize = 50;
-/// How an action is stored, so that it reads well outside IRC.
-const STORED_ACTION: &str = "/me ";
-const ACTION: &str = "\x01ACTION ";
-const CTCP: &str = "\x01";
-/// Tab, and IRC's codes for bold, colours, reset, monospace, reverse, italic, strike and underline.
-const FORMATTING: [char; 10] =
-    ['\t', '\x02', '\x03', '\x04', '\x0f', '\x11', '\x16', '\x1d', '\x1e', '\x1f'];
 
 pub struct Post {
     time: String,
@@ -26,9 +17,6 @@ pub struct Post {
 }
 
 impl Post {
-    /// With the note of how much was left out.
-    pub const MOST_LINES: usize = MAX_LINES + 1;
-
     /// `topic` is that of a valid channel.
     pub fn new(topic: &str, message: &Message, here: &NodeId) -> Self {
         let source =
@@ -75,18 +63,6 @@ impl Post {
         post
     }
 
-    /// The most that a room's message with this text takes, whatever the names in its lines. Unless it
-    /// `is_plain`, a quote, a file or both stand before the text.
-    pub fn most_lines(text: &str, is_plain: bool) -> usize {
-        /// Of a source, a verb and a target.
-        const LONGEST_START: usize = 170;
-        const NOTE_LINES: usize = 5;
-        let longest = format!("(delayed) (edited) {text} [{:032}]", 0);
-        let (lines, rest) = wrap(&" ".repeat(LONGEST_START), &longest);
-        let notes = usize::from(!rest.is_empty()) + if is_plain { 0 } else { NOTE_LINES };
-        (lines.len() + notes).min(Self::MOST_LINES)
-    }
-
     fn of([source, verb, target]: [&str; 3], payload: &[u8], at: Stamp) -> Self {
         let start = [":", source, " ", verb, " ", target, " :"].concat();
         let note = |note: String| [&start, "[", &note, "]\r\n"].concat();
@@ -124,48 +100,14 @@ impl Post {
     }
 }
 
-/// What to store for the text of a `PRIVMSG`. `None` for any CTCP but an action.
-pub fn payload(text: &str) -> Option<String> {
-    match text.strip_prefix(ACTION) {
-        Some(action) => Some([STORED_ACTION, action.trim_end_matches(CTCP)].concat()),
-        None => (!text.starts_with(CTCP)).then(|| text.to_owned()),
-    }
-}
-
-/// Returns the lines, each beginning with `start`, and the text that they leave out.
-fn wrap<'a>(start: &str, text: &'a str) -> (Vec<String>, &'a str) {
-    let action = text.strip_prefix(STORED_ACTION).filter(|rest| !rest.trim().is_empty());
-    let (open, close) = if action.is_some() { (ACTION, CTCP) } else { ("", "") };
-    let room = MAX_LINE - start.len() - open.len() - close.len() - "\r\n".len();
-    let (mut lines, mut rest) = (Vec::new(), action.unwrap_or(text));
-    loop {
-        rest = rest.trim_start_matches(['\r', '\n']);
-        if rest.is_empty() || lines.len() == MAX_LINES {
-            return (lines, rest);
-        }
-        let piece;
-        (piece, rest) = rest.split_at(line_length(rest, room));
-        lines.push([start, open, &piece.replace(is_unsafe, "?"), close, "\r\n"].concat());
-    }
-}
-
-/// Up to a line break, or else after the last space or character that fits.
-fn line_length(text: &str, room: usize) -> usize {
-    let fits = &text[..text.floor_char_boundary(room)];
-    let after_space = || fits.rfind(' ').filter(|_| fits.len() < text.len()).map(|at| at + 1);
-    fits.find(['\r', '\n']).or_else(after_space).unwrap_or(fits.len())
-}
-
-fn is_unsafe(char: char) -> bool {
-    char.is_control() && !FORMATTING.contains(&char)
-}
-
 #[cfg(test)]
 mod tests {
     use base::Key;
+    use chat::wrapping::{most_lines, payload};
+    use sessions::MAX_LINES;
 
     use super::*;
-    use crate::irc::input::Command;
+    use crate::input::Command;
 
     /// The text of each line, once that has been checked to be a valid `PRIVMSG`.
     fn shown(topic: &str, sender: &str, payload: &[u8]) -> Vec<String> {
@@ -214,7 +156,7 @@ mod tests {
             let (text, quote) = (words(3000), words(430).replace('\n', " "));
             let shown = [if is_plain { "" } else { &quote }, &text].concat();
             let post = Post::of([&source, "PRIVMSG", &"t".repeat(44)], shown.as_bytes(), Stamp(0));
-            assert!(post.lines.len() <= Post::most_lines(&text, is_plain), "{shown:?}");
+            assert!(post.lines.len() <= most_lines(&text, is_plain), "{shown:?}");
         }
     }
 

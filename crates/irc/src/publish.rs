@@ -8,14 +8,16 @@ use std::time::Duration;
 use ::client::wire::Tag;
 use ::client::{Code, Refusal};
 use base::{Key, Message};
+use chat::wrapping;
+use client::invalid;
+use sessions::Time;
 use tokio::time::Instant;
 
 use super::caps::Cap;
 use super::client::Client;
 use super::names::{CHANNEL_RULE, Channel};
 use super::output::{Label, Output};
-use super::{Post, numeric, post};
-use crate::service::{Time, invalid};
+use super::{Post, numeric};
 
 /// The longest from a command to its echo, if only the channel is late. A command is answered in 10 s.
 const ECHO_WAIT: Duration = Duration::from_secs(8);
@@ -64,7 +66,7 @@ impl Client {
         out: &Output,
     ) {
         let tag = self.new_tag();
-        let payload = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"));
+        let payload = wrapping::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"));
         let started = payload.and_then(|payload| {
             let key = self.session.publish(tag, channel.topic(), Time::Node, payload.as_bytes())?;
             self.channels.expect_own(&channel, key);

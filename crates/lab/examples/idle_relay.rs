@@ -179,13 +179,13 @@ fn spawn(
         impairment: None,
         ..network.config(address)
     };
-    (config.api.listen, config.api.token) = (address, Some(gateway::Token(TOKEN.into())));
+    (config.api.listen, config.api.token) = (address, Some(users::Token(TOKEN.into())));
     let home = &config.home;
     std::fs::create_dir(home)?;
     files::write_key(&config.resolve(&config.key), &identity)?;
     files::write_json(&config.resolve(&config.charter), network.mint.charter())?;
     files::write_json(&home.join("credential.json"), &credential)?;
-    gateway::vouch_for_new_key(home, &identity)?;
+    users::vouch_for_new_key(home, &identity)?;
     config.save(&home.join("node.toml"))?;
     let mut command = Command::new(binary);
     Process::spawn(

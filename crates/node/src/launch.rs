@@ -87,7 +87,7 @@ impl Launch {
         let Self { config, charter, identity, .. } = self;
         let data = config.resolve(&config.data);
         crate::disk::check_labels(&data, charter, identity.id(), config.store.is_some())?;
-        gateway::check_files(&config.api, config.irc.as_ref(), &config.home)
+        gateway::check_files(&config.api, config.irc_tls(), &config.home)
     }
 
     /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
@@ -194,7 +194,10 @@ fn start_api(
     };
     let port = gateway::start(&config.api, host).context("cannot start the API")?;
     if let Some(irc) = &config.irc {
-        let address = port.open_irc(irc, &config.api, &config.home).context("cannot start IRC")?;
+        let listener = port.bind_irc(irc.listen, irc.tls.as_ref(), &config.home);
+        let address = listener
+            .and_then(|it| Ok(irc::serve(irc, it, port.chat())?))
+            .context("cannot start IRC")?;
         tracing::info!(%address, "serving IRC");
     }
     Ok(Api { port, traffic })

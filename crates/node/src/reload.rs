@@ -22,7 +22,7 @@ fn try_reload(running: &mut Config, api: &Reloader) -> Result<Vec<String>> {
     next.api.adopt(&wanted.api);
     next.irc.iter_mut().zip(&wanted.irc).for_each(|(irc, wanted)| irc.adopt(wanted));
     let waiting = differences(&Table::try_from(&next)?, &Table::try_from(&wanted)?);
-    api.reload(&next.api, next.irc.as_ref(), &next.home)?;
+    api.reload(&next.api, next.irc_tls(), &next.home)?;
     *running = next;
     Ok(waiting)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use http_body_util::Full;
 use hyper::Request;
 use hyper::header::{HOST, USER_AGENT};
@@ -20,7 +20,6 @@ use tokio_util::either::Either;
 use url::{Position, Url};
 
 use super::addresses::may_dial;
-use crate::service::invalid;
 
 const MAX_URL: usize = 2048;
 /// All that is read in a try, TLS included. A receiver could send interim heads without end.

@@ -9,10 +9,11 @@ use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD as BASE64_URL, Engine};
 use bytes::Bytes;
-use client::Refusal;
 use client::notifications::Notification;
+use client::{Refusal, invalid};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, DATE, RETRY_AFTER};
 use hyper::{HeaderMap, Method, Request};
+use rooms::text::excerpt;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use url::Url;
@@ -20,10 +21,9 @@ use web_push_native::p256::PublicKey;
 
 use super::sender;
 use crate::Notifications;
-use crate::service::chat::answer::excerpt;
-use crate::service::chat::call::Push;
-use crate::service::{clock, invalid};
 
+/// Nothing notifies that the node has had for longer, and a push service keeps a push as long.
+pub const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
 /// The characters of text in a push. With each escaped, it still fits [`MAX_PUSH`] bytes.
 const PUSHED: usize = 300;
 const MAX_PUSH: u32 = 4096;
@@ -80,13 +80,18 @@ impl Target {
         Ok(Self { url: sender::parse(url)?, keys: Keys::Webhook { secret: random() } })
     }
 
-    pub fn push(Push { endpoint, p256dh, auth, site }: &Push) -> Result<Self, Refusal> {
+    pub fn push(
+        endpoint: &str,
+        p256dh: &str,
+        auth: &str,
+        site: Option<&str>,
+    ) -> Result<Self, Refusal> {
         let decode = |text: &str| BASE64_URL.decode(text.trim_end_matches('=')).ok();
         let p256dh = decode(p256dh).filter(|it| PublicKey::from_sec1_bytes(it).is_ok());
         let (p256dh, auth) = p256dh
             .zip(decode(auth).and_then(|it| it.try_into().ok()))
             .ok_or_else(|| invalid("give p256dh and auth in base64url, as the browser does"))?;
-        let site = site.as_deref().map(sender::parse).transpose()?;
+        let site = site.map(sender::parse).transpose()?;
         let site = site.filter(|it| it.scheme() == "https").map(|it| origin(&it));
         Ok(Self { url: sender::parse(endpoint)?, keys: Keys::Push { p256dh, auth, site } })
     }
@@ -157,7 +162,7 @@ impl Delivery {
             (Request::builder().method(Method::POST), clock::wall_clock().0 / 1_000_000);
         Ok(match &self.target.keys {
             Keys::Webhook { secret } => {
-                let body = crate::json::encode(&self.notification);
+                let body = serde_json::to_string(&self.notification)?;
                 let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
                 let signature = hmac::sign(&key, format!("{}.{now}.{body}", self.id).as_bytes());
                 request
@@ -186,7 +191,7 @@ impl Delivery {
                     )
                     .header(CONTENT_TYPE, "application/octet-stream")
                     .header(CONTENT_ENCODING, "aes128gcm")
-                    .header("ttl", super::ages::MAX_AGE.as_secs())
+                    .header("ttl", MAX_AGE.as_secs())
                     .header("urgency", "high")
                     .header("topic", &topic.to_hex()[..32])
                     .body(body.into())?

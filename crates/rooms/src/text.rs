@@ -208,6 +208,13 @@ pub fn emoji(name: &str) -> Option<&'static str> {
         .map(|it| it.as_str())
 }
 
+/// The first `most` characters, on one line.
+pub fn excerpt(text: &str, most: usize) -> String {
+    let mut chars = text.trim().chars().map(|it| if it.is_whitespace() { ' ' } else { it });
+    let start: String = chars.by_ref().take(most).collect();
+    start + if chars.next().is_some() { "…" } else { "" }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

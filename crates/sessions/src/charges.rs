@@ -4,12 +4,11 @@
 //! pays for it. Any other try that leaves the node counts only in the node's own traffic.
 
 use base::Key;
+use users::{Kind, RingPosition};
 
 use super::clock;
-use super::focus::RingPosition;
 use super::mailbox::MESSAGE_OVERHEAD;
 use super::session::{Session, Wait};
-use super::usage::Kind;
 
 #[derive(Clone, Copy)]
 pub(super) struct Charge {

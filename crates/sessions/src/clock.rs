@@ -3,15 +3,14 @@
 //! The wall clock may be stepped at any moment, and stepped back again. So it only names times:
 //! ages and timers use the monotonic clock, and no reading outlives its correction.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use base::{Now, Stamp};
-use client::Refusal;
+use client::{Refusal, invalid};
 use tokio::sync::watch;
 
-use super::invalid;
+pub use clock::{monotonic, now, wall_clock};
 
 /// A retry within this time is the same message.
 pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
@@ -27,19 +26,6 @@ const MAX_HOLD: Duration = Duration::from_secs(60);
 const MAX_DRIFT: Duration = Duration::from_secs(1);
 /// Clients hear of a step of this size. A smaller one is hidden by the time that a publish takes.
 const LEAST_STEP: Duration = Duration::from_millis(5);
-
-pub fn wall_clock() -> Stamp {
-    Stamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-pub fn now() -> Now {
-    Now { instant: monotonic(Instant::now()), wall: wall_clock() }
-}
-
-pub fn monotonic(instant: Instant) -> base::Instant {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    base::Instant(0) + instant.saturating_duration_since(*START)
-}
 
 /// What the wall clock would show at `instant`, had nobody set it since `then`.
 pub fn reckon(then: Now, instant: base::Instant) -> Stamp {

@@ -8,6 +8,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use client::wire;
 use serde::{Serialize, Serializer};
 
+pub use users::json::encode;
+
 #[derive(Serialize)]
 pub struct Message<'a> {
     id: MessageId,
@@ -102,10 +104,6 @@ impl<'a> Receipt<'a> {
     pub fn new(receipt: &'a wire::Receipt) -> Self {
         Self { id: receipt.id, sent_at: receipt.sent_at, copies: &receipt.copies }
     }
-}
-
-pub fn encode(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("our types encode without error")
 }
 
 fn rfc3339<S: Serializer>(micros: &u64, serializer: S) -> Result<S::Ok, S::Error> {

@@ -25,15 +25,15 @@ use std::time::Duration;
 
 use anyhow::Context;
 use base::{Instant, NodeId, Now, Record, Stamp};
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use mesh::{Call, Command};
 use parking_lot::Mutex;
+use users::{Lease, Pool, Share};
 
 use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
-use super::limits::{self, Lease, Pool, Share};
+use super::refused;
 use super::switch::Switch;
-use super::{invalid, refused};
 use crate::Config;
 
 const EXTENSION: &str = "v2";
@@ -104,7 +104,7 @@ impl Keys {
         config: &Config,
         queue: mpsc::SyncSender<Box<Queued>>,
     ) -> Self {
-        let room = Pool::new(usize::MAX).share(limits::bytes(config.max_in_flight));
+        let room = Pool::new(usize::MAX).share(users::bytes(config.users.max_in_flight));
         Self {
             table,
             max_keys: config.max_keys,
@@ -398,7 +398,7 @@ mod tests {
                 Arc::default(),
             )
         };
-        let fitting = limits::bytes(config.max_in_flight).div_ceil(record.bytes().len());
+        let fitting = users::bytes(config.users.max_in_flight).div_ceil(record.bytes().len());
         for _ in 0..2 {
             assert_eq!((0..).take_while(|&number| publish(number)).count(), fitting);
             unwritten.try_iter().for_each(drop);
@@ -416,8 +416,7 @@ mod tests {
             let (then, file) = files(&folder).unwrap().remove(0);
             let users = fs::read(home.join("users.json")).unwrap();
             let mut users: serde_json::Value = serde_json::from_slice(&users).unwrap();
-            let ada: super::super::user_file::Account =
-                serde_json::from_value(users["users"][0].take()).unwrap();
+            let ada: users::Account = serde_json::from_value(users["users"][0].take()).unwrap();
             let key =
                 KeyId::new(ada.key(), charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then.wall };

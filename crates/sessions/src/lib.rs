@@ -2,40 +2,44 @@
 //!
 //! A protocol calls [`Service::authenticate`], opens a [`Session`], and moves requests in and
 //! [`Outcome`]s out.
+//!
+//! | module | job |
+//! |---|---|
+//! | `session` | one connection's requests, and what becomes of them |
+//! | `switch`, `mailbox` | the way to the core, and what waits for each caller |
+//! | `publishing`, `topics`, [`clock`] | a publish, its seal and its time |
+//! | `key_log`, `key_table`, `tries` | what makes a retry the same message |
+//! | `reads`, `shared_pages` | pages, and their turns |
+//! | `subscriptions`, `hub`, `remembered` | live messages, shared among users, and resuming |
+//! | `trails` | where IRC's channels have been |
+//! | `charges`, `brake`, `screening` | what a request costs, when it must wait, and what is left out |
+//! | `revocations` | revoked tokens, kept in the network |
+//! | `activity` | the console's history of the node's work |
+//! | `config`, `host`, [`json`] | settings, the node around, and the shapes of answers |
 
 mod activity;
-mod admin_marks;
 mod brake;
 mod charges;
-pub mod chat;
 pub mod clock;
-mod continuity;
-mod focus;
+mod config;
+mod host;
 mod hub;
+pub mod json;
 mod key_log;
 mod key_table;
-mod limits;
 mod mailbox;
-mod mark;
-mod metrics_token;
 mod publishing;
 mod reads;
 mod remembered;
 mod revocations;
-mod revoked_tokens;
 mod screening;
 mod session;
 mod shared_pages;
 mod subscriptions;
 mod switch;
 mod topics;
-mod trail;
 mod trails;
 mod tries;
-mod usage;
-mod user;
-mod user_file;
-mod users;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -44,31 +48,26 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use base::NodeId;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use mesh::{Call, Command, Reply};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
+use users::{KEYS_FOLDER, Pools, Purpose, User, Users};
 
-pub use continuity::{token_with_pass, vouch_for_new_key};
-pub use limits::Lease;
-pub use mailbox::Delivery;
-pub use metrics_token::metrics_token;
+pub use config::{Blocked, Config};
+pub use host::{Host, Traffic};
+pub use mailbox::{Delivery, Item, MAX_LINES, MESSAGE_OVERHEAD, Mail, size};
 pub use publishing::Time;
+pub use reads::Read;
 pub use revocations::revocations_topic;
-pub use session::{Outcome, Session};
-pub use switch::Switch;
-pub use trail::{Trail, millisecond};
-pub use usage::Quota;
-pub use user::User;
-pub use users::{Profile, Purpose, Users};
+pub use session::{Outcome, REQUEST_COST, Session};
+pub use switch::{Line, Switch};
 
-use crate::{Blocked, Config, Host, Traffic};
 use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::{Stamper, Steps};
 use hub::{Hub, Shown};
 use key_log::Keys;
-use limits::Pools;
 use revocations::Revocations;
 use topics::Topics;
 use trails::Trails;
@@ -77,7 +76,7 @@ use tries::Tries;
 /// How long the health check waits for a neighbour.
 const PING_TIME: Duration = Duration::from_secs(4);
 /// The core answers sooner. This holds when the core or the disk is stuck.
-const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
+pub const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// A deleted `users.json` is written again within this.
@@ -86,25 +85,23 @@ const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const SAVE_PAUSE: Duration = Duration::from_millis(10);
 /// Health checks need no token, so they must not be able to flood the core.
 const MAX_REPORTS: usize = 8;
-const KEYS_FOLDER: &str = "idempotency";
 const TOPIC_TIMES_FILE: &str = "topic-times";
 
 pub struct Service {
     pub id: NodeId,
     pub users: Users,
-    pub chat: chat::Chat,
     pub switch: Arc<Switch>,
     pub activity: Mutex<Activity>,
-    blocked: Arc<ArcSwap<Blocked>>,
+    pub blocked: Arc<ArcSwap<Blocked>>,
     pub trails: Arc<Trails>,
-    hub: Hub,
+    pub hub: Hub,
     keys: Keys,
     revocations: Revocations,
     tries: Mutex<Tries>,
-    stamper: Stamper,
+    pub stamper: Stamper,
     steps: Steps,
-    topics: Topics,
-    pools: Pools,
+    pub topics: Topics,
+    pub pools: Pools,
     reports: Semaphore,
     traffic: Traffic,
     totals: Totals,
@@ -134,11 +131,11 @@ struct Usage {
 impl Service {
     /// Users share `connections` among them.
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
-        let (topics, chat) = (Topics::open(&host)?, chat::Chat::new(config, &host));
-        let pools = Pools::new(config, connections);
+        let topics = Topics::open(&host)?;
+        let pools = Pools::new(&config.users, connections);
         let trails = Trails::open(host.data.join(trails::FOLDER))?;
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
-        let max_backlog = limits::bytes(config.max_backlog);
+        let max_backlog = users::bytes(config.users.max_backlog);
         let blocked = Arc::new(ArcSwap::from_pointee(config.blocked.clone()));
         let switch =
             Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone(), blocked.clone()));
@@ -149,9 +146,14 @@ impl Service {
                 &host.data,
             ),
             topics,
-            users: Users::open(config, &host.home, &host.data, &host.identity, pools.clone())?,
+            users: Users::open(
+                &config.users,
+                &host.home,
+                &host.data,
+                &host.identity,
+                pools.clone(),
+            )?,
             blocked,
-            chat,
             hub: Hub::new(switch.clone(), trails.clone(), shown),
             trails,
             keys: Keys::open(host.data.join(KEYS_FOLDER), config, switch.clone())?,
@@ -169,7 +171,6 @@ impl Service {
 
     /// Must run for subscribers to hear anything.
     pub async fn run(self: Arc<Self>) {
-        self.resume_chat();
         tokio::join!(
             self.users.expire_devices(),
             self.hub.run(),
@@ -187,14 +188,13 @@ impl Service {
 
     /// Saves what the next start needs. No request may follow.
     pub fn close(&self) {
-        self.chat.close();
         self.users.close();
         self.trails.save();
         self.hub.shown.save(clock::wall_clock());
     }
 
     pub fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
-        self.users.reload(config, home)?;
+        self.users.reload(&config.users, home)?;
         self.blocked.store(Arc::new(config.blocked.clone()));
         Ok(())
     }
@@ -205,7 +205,7 @@ impl Service {
         loop {
             tokio::time::sleep(pause).await;
             pause = USAGE_INTERVAL.min(2 * pause);
-            _ = self.status().await;
+            _ = self.status(|| None).await;
         }
     }
 
@@ -255,12 +255,16 @@ impl Service {
         self.users.find(token, Purpose::Any)
     }
 
-    pub async fn status(&self) -> Result<Box<mesh::Status>, Refusal> {
+    /// `fault` tells of any in a layer above, for the status's warning.
+    async fn status(
+        &self,
+        fault: impl Fn() -> Option<String>,
+    ) -> Result<Box<mesh::Status>, Refusal> {
         match self.ask(Command::Status).await? {
             Reply::Status(mut status) => {
                 let own = self.users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
                 let owed = || self.owes_revocations().then(|| client::REVOCATIONS_OWED.into());
-                status.warning = own.or(status.warning).or_else(|| self.chat.fault()).or_else(owed);
+                status.warning = own.or(status.warning).or_else(fault).or_else(owed);
                 status.not_ready = status.not_ready.or(self.users.doubt().map(str::to_owned));
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
@@ -278,8 +282,11 @@ impl Service {
     }
 
     /// The core's status, with the shell's and the gateway's figures added.
-    pub async fn report(&self) -> Result<serde_json::Value, Refusal> {
-        let mut report = serde_json::json!(self.status().await?);
+    pub async fn report(
+        &self,
+        fault: impl Fn() -> Option<String>,
+    ) -> Result<serde_json::Value, Refusal> {
+        let mut report = serde_json::json!(self.status(fault).await?);
         for more in [serde_json::json!((self.traffic)()), serde_json::json!(self.totals)] {
             for (name, value) in more.as_object().into_iter().flatten() {
                 report["counters"][name] = value.clone();
@@ -314,7 +321,7 @@ impl Service {
     }
 
     pub async fn leave(&self) -> Result<(), Refusal> {
-        let status = self.status().await?;
+        let status = self.status(|| None).await?;
         let Some(store) = status.store else {
             return Err(invalid("this node stores nothing, so it can simply be stopped"));
         };
@@ -326,10 +333,13 @@ impl Service {
     }
 
     /// The status once a neighbour has lately been heard, or none answers.
-    pub async fn tested_status(&self) -> Result<Box<mesh::Status>, Refusal> {
+    pub async fn tested_status(
+        &self,
+        fault: impl Fn() -> Option<String>,
+    ) -> Result<Box<mesh::Status>, Refusal> {
         let began = std::time::Instant::now();
         loop {
-            let mut status = self.status().await?;
+            let mut status = self.status(&fault).await?;
             if status.is_unheard && began.elapsed() > PING_TIME {
                 status
                     .not_ready
@@ -381,7 +391,7 @@ impl Service {
         }
     }
 
-    async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
+    pub async fn ask(&self, command: Command) -> Result<Reply, Refusal> {
         let answer = async {
             let _turn = self.reports.acquire().await;
             self.call(command).await
@@ -405,22 +415,10 @@ impl Service {
     }
 
     /// Counts a request that is turned away at the door.
-    fn shed(&self, code: Code, message: &'static str) -> Refusal {
+    pub fn shed(&self, code: Code, message: &'static str) -> Refusal {
         self.totals.api_requests_shed.fetch_add(1, Relaxed);
         Refusal::new(code, message)
     }
-}
-
-/// A parser's error may quote all of its input, so only the two ends of a long `cause` are kept.
-pub fn invalid(cause: impl ToString) -> Refusal {
-    const END: usize = 250;
-    let mut cause = cause.to_string();
-    if cause.len() > 2 * END {
-        let (head, tail) =
-            (cause.floor_char_boundary(END), cause.ceil_char_boundary(cause.len() - END));
-        cause = [&cause[..head], "...", &cause[tail..]].concat();
-    }
-    Refusal::new(Code::Invalid, cause)
 }
 
 pub fn too_late() -> Refusal {
@@ -439,7 +437,7 @@ pub fn too_large() -> Refusal {
 }
 
 /// Puts the network's reason in the API's terms.
-fn refused(refusal: base::Refusal) -> Refusal {
+pub fn refused(refusal: base::Refusal) -> Refusal {
     let code = match refusal {
         base::Refusal::Throttled | base::Refusal::NearAllowance => Code::Throttled,
         base::Refusal::OverQuota | base::Refusal::OverAllowance => Code::OverQuota,

@@ -3,26 +3,28 @@
 //! A client takes its mail a bite at a time. So all that a stalled client holds is still in its
 //! mailbox, and closing that frees it.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
-use base::{Message, NodeId, Topic};
+use base::{Message, Topic};
 use client::{Code, Refusal};
 use mesh::{Cursor, Reply};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use users::{Kind, Lease, Pool, Revocable, Usage};
 
-use super::limits::{Lease, Pool};
-use super::usage::{Kind, Usage};
-use crate::{Blocked, irc, json};
+use crate::{Blocked, json};
 
 /// A client takes this weight of live messages at a time, or one message that is heavier.
 pub const BITE: usize = 64 << 10;
 /// The memory that a message takes beside its payload, roughly.
 pub const MESSAGE_OVERHEAD: usize = 256;
+/// The most lines of IRC that show a message. One payload of short lines must not flood a channel.
+pub const MAX_LINES: usize = 50;
 /// A bite has no more letters than this, however light.
 const MAX_BITE_LETTERS: usize = 4096;
 /// The memory of a place in a mailbox, whose queue doubles as it grows.
@@ -40,7 +42,7 @@ pub fn weight(message: &Message) -> usize {
     const LINE: usize = 256;
     let is_special = |&byte: &u8| usize::from((byte < b' ') | (byte == b'"') | (byte == b'\\'));
     let special: usize = message.payload.iter().map(is_special).sum();
-    let inflation = ESCAPE * special + LINE * special.min(irc::MAX_LINES);
+    let inflation = ESCAPE * special + LINE * special.min(MAX_LINES);
     2 * size(message) + inflation
 }
 
@@ -53,18 +55,19 @@ pub struct Delivery {
     /// The message's [`weight`].
     pub weight: usize,
     json: OnceLock<String>,
-    irc: OnceLock<irc::Post>,
+    lines: OnceLock<Box<dyn Any + Send + Sync>>,
 }
 
 impl Delivery {
     pub(super) fn new(topic: &Topic, message: Message, cursor: &Cursor) -> Arc<Self> {
-        let (topic, cursor, (json, irc)) = (topic.clone(), cursor.encode(), Default::default());
-        Arc::new(Self { weight: weight(&message), topic, message, cursor, json, irc })
+        let (topic, cursor, (json, lines)) = (topic.clone(), cursor.encode(), Default::default());
+        Arc::new(Self { weight: weight(&message), topic, message, cursor, json, lines })
     }
 
-    /// The message as IRC lines for users of the node `here`, rendered once.
-    pub fn irc(&self, here: &NodeId) -> &irc::Post {
-        self.irc.get_or_init(|| irc::Post::new(self.topic.name(), &self.message, here))
+    /// The message as IRC's lines, rendered once.
+    pub fn lines<T: Any + Send + Sync>(&self, render: impl FnOnce() -> T) -> &T {
+        let lines = self.lines.get_or_init(|| Box::new(render()));
+        lines.downcast_ref().expect("only IRC renders lines")
     }
 
     /// The message as JSON, encoded once.
@@ -178,6 +181,12 @@ pub struct Accounts {
 struct State {
     mail: Mail,
     closed: Option<Refusal>,
+}
+
+impl Revocable for Mailbox {
+    fn revoke(&self, reason: Refusal) {
+        self.close(reason);
+    }
 }
 
 impl Mailbox {

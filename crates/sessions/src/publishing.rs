@@ -6,16 +6,16 @@ use std::time::Instant;
 
 use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
-use client::{Code, Id, Refusal};
+use client::{Code, Id, Refusal, invalid};
 use foldhash::HashSet;
 use mesh::Call;
+use users::Kind;
 
 use super::charges::Charge;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
-use super::usage::Kind;
-use super::{Service, clock, invalid, refused, too_large};
+use super::{Service, clock, refused, too_large};
 
 const MAX_KEY: usize = 255;
 /// A session remembers of so many topics that its client is behind.

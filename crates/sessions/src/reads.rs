@@ -16,12 +16,10 @@ use base::MAX_RECORD;
 use client::{Code, Refusal};
 use foldhash::HashMap;
 use mesh::{Call, Command, Page};
+use users::{Kind, Lease, RingPosition, Share, User};
 
-use super::focus::RingPosition;
-use super::limits::{Lease, Share};
 use super::mailbox::{MESSAGE_OVERHEAD, size, weight};
-use super::usage::Kind;
-use super::{DEADLINE, User, clock, too_late};
+use super::{DEADLINE, clock, too_late};
 
 /// A user has as many pages under way as would fill this, going by their last ones.
 const WINDOW: usize = 512 << 10;

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use base::{Key, MessageId};
 use foldhash::HashSet;
-
-use super::limits::{Lease, Share};
+use users::{Lease, Share};
 
 /// To give nothing twice, a stream keeps the keys of its messages. It keeps the older ones for longer
 /// than this, and in less room, which comes to about the same.
@@ -111,12 +110,12 @@ impl Generations {
 
 #[cfg(test)]
 mod tests {
-    use super::super::limits::Pools;
     use super::*;
+    use users::Pools;
 
     #[test]
     fn streams_that_have_long_been_idle_leave_room_for_another() {
-        let pool = Pools::new(&crate::Config::default(), 1).buffers;
+        let pool = Pools::new(&users::Config::default(), 1).buffers;
         let (start, share) = (Instant::now(), pool.share(pool.quarter()));
         let read = |now| {
             let mut stream = Remembered::new(now, &share);
@@ -129,7 +128,7 @@ mod tests {
 
     #[test]
     fn one_stream_fits_at_any_rate_and_a_quiet_one_for_any_time() {
-        let pool = Pools::new(&crate::Config::default(), 1).buffers;
+        let pool = Pools::new(&users::Config::default(), 1).buffers;
         for (pause, most) in [(Duration::ZERO, pool.quarter()), (Duration::from_secs(1), 20_000)] {
             let start = Instant::now();
             let mut stream = Remembered::new(start, &pool.share(pool.quarter()));

@@ -7,9 +7,9 @@ use std::time::Instant;
 use base::Message;
 use client::wire::{Start, Tag};
 use client::{Code, Refusal};
+use users::Kind;
 
 use super::session::{Outcome, Session};
-use super::usage::Kind;
 use crate::Blocked;
 
 impl Session {

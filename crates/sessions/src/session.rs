@@ -12,27 +12,25 @@ use std::time::{Duration, Instant};
 
 use base::{Key, Stamp, Topic, TopicId};
 use client::wire::{self, Hello, Receipt, Request, Tag};
-use client::{Code, Id, Refusal};
+use client::{Code, Id, Refusal, invalid};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesh::{Call, Command, Cursor, MAX_PAGE, Reply, Start};
 use tokio::time::Sleep;
+use users::{Kind, Lease, RingPosition, User};
 
 use super::brake::{self, Brake};
 use super::charges::Charge;
-use super::focus::RingPosition;
 use super::key_table::KeyId;
-use super::limits::Lease;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
 use super::publishing::{Publishes, Time, published};
 use super::reads::Read;
 use super::subscriptions::Subscriptions;
 use super::switch::Line;
-use super::usage::Kind;
-use super::{DEADLINE, Service, User, clock, invalid, no_buffers, refused, too_late};
+use super::{DEADLINE, Service, clock, no_buffers, refused, too_late};
 
 /// The memory that a request takes in the gateway and the core, beside its payload, roughly.
-pub(super) const REQUEST_COST: usize = 512;
+pub const REQUEST_COST: usize = 512;
 /// Overdue requests are looked for at most this often.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// So many pages that are asked for together count as one request.
@@ -54,7 +52,7 @@ pub enum Outcome {
 
 pub struct Session {
     pub(super) service: Arc<Service>,
-    pub(super) user: Arc<User>,
+    pub user: Arc<User>,
     pub(super) line: Line,
     pub(super) subscriptions: Subscriptions,
     /// By the number of their calls, which mostly begin and end in order.

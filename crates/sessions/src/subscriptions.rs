@@ -11,16 +11,16 @@ use std::time::Instant;
 
 use base::{Message, Topic};
 use client::wire::{self, Tag};
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use foldhash::HashMap;
 use mesh::{Command, Cursor, MAX_WIDE_PAGE, Notice, Page};
+use users::Lease;
 
 use super::hub::{Found, Listener, Seeker};
-use super::limits::Lease;
 use super::mailbox::{BITE, Bundle, Delivery, MESSAGE_OVERHEAD, size};
 use super::remembered::{Had, Remembered};
 use super::session::{Outcome, Session, Wait, cursor};
-use super::{clock, invalid, refused};
+use super::{clock, refused};
 
 pub const BACKLOG_PAGE: usize = 200;
 /// A client that has taken this many pages of a backlog gets wide ones.

@@ -15,12 +15,12 @@ use foldhash::HashMap;
 use mesh::{Call, Command, Reply};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
+use users::{Pool, User};
 
-use super::limits::Pool;
 use super::mailbox::{Accounts, Item, Mailbox, fell_behind};
 use super::reads::{Read, Reads, Turns};
 use super::shared_pages::{self, SharedPages};
-use super::{User, too_late};
+use super::too_late;
 use crate::Blocked;
 
 /// New work is refused while a command has waited this long for the core.
@@ -72,11 +72,11 @@ impl Switch {
     }
 
     /// A line for the node itself. Its mailbox closes if more than `max_backlog` bytes wait in it.
-    pub(super) fn connect(self: &Arc<Self>, max_backlog: usize) -> Line {
+    pub fn connect(self: &Arc<Self>, max_backlog: usize) -> Line {
         self.add_line(0, Mailbox::new(max_backlog, None))
     }
 
-    pub(super) fn connect_user(self: &Arc<Self>, user: &User) -> Line {
+    pub fn connect_user(self: &Arc<Self>, user: &User) -> Line {
         let accounts = Accounts {
             unread: self.unread.clone(),
             usage: user.usage.clone(),
@@ -98,7 +98,7 @@ impl Switch {
     }
 
     /// Submits a read when it has its turn.
-    pub(super) fn read(&self, user: &Arc<User>, call: Call, read: Read) {
+    pub fn read(&self, user: &Arc<User>, call: Call, read: Read) {
         let mut turns = Turns::default();
         let mut reads = self.reads.lock();
         let had_queue = reads.has_waiting_backlogs();
@@ -181,7 +181,7 @@ impl Switch {
         }
     }
 
-    pub(super) fn submit(&self, batch: impl IntoIterator<Item = (Call, Command)>) {
+    pub fn submit(&self, batch: impl IntoIterator<Item = (Call, Command)>) {
         let mut commands = self.commands.lock();
         let was_empty = commands.is_empty();
         commands.extend(batch);

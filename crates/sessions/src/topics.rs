@@ -7,10 +7,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use base::{Batch, Draft, Identity, Record, Stamp, Topic};
 use bytes::BytesMut;
-use client::Refusal;
+use client::{Refusal, invalid};
 use membership::Namespace;
 
-use super::{clock, invalid};
+use super::clock;
 use crate::Host;
 
 /// A thread seals its records end to end in blocks of this size.
@@ -76,7 +76,7 @@ fn signs_since(host: &Host) -> anyhow::Result<Stamp> {
             text => (text.parse().map(Stamp))
                 .with_context(|| format!("{} is damaged; remove it", path.display()))?,
         },
-        None if durable::exists(&host.data.join(super::KEYS_FOLDER))? => clock::wall_clock(),
+        None if durable::exists(&host.data.join(users::KEYS_FOLDER))? => clock::wall_clock(),
         None => Stamp(0),
     };
     // A node must start on a full disk, or with its config on a read-only one.

@@ -1,4 +1,4 @@
-//! The [trails](super::trail) of all channels, each with a file. No delivery waits for the disk, though
+//! The [trails](trail) of all channels, each with a file. No delivery waits for the disk, though
 //! the answer to a read mark does.
 
 use std::io;
@@ -12,11 +12,11 @@ use client::{Code, Refusal};
 use foldhash::{HashMap, HashSet};
 use mesh::Cursor;
 use parking_lot::{Mutex, MutexGuard};
+use trail::{Trail, user_of};
+use users::{Kind, User};
 
 use super::mailbox::Delivery;
-use super::trail::{Trail, user_of};
-use super::usage::Kind;
-use super::{Session, User, clock};
+use super::{Session, clock};
 
 pub const FOLDER: &str = "trails";
 const FORMAT: u8 = 3;

@@ -148,7 +148,7 @@ impl Trail {
     }
 
     /// Moves on the read mark that a user's devices share, and returns it. One who has never joined has none.
-    pub(super) fn mark(&mut self, device: &str, read: Option<Stamp>) -> Option<Stamp> {
+    pub fn mark(&mut self, device: &str, read: Option<Stamp>) -> Option<Stamp> {
         let user = user_of(device);
         let all = self.members.range_mut(user.to_owned()..).take_while(|it| user_of(it.0) == user);
         let marks: Vec<_> = all.map(|(_, member)| &mut member.read).collect();
@@ -157,7 +157,7 @@ impl Trail {
         read
     }
 
-    pub(super) fn has_marks(&self) -> bool {
+    pub fn has_marks(&self) -> bool {
         self.members.values().any(|it| it.read.is_some())
     }
 
@@ -247,15 +247,15 @@ impl Trail {
     }
 
     /// Those who are not joined, and when they last were.
-    pub(super) fn absent(&self) -> impl Iterator<Item = (&str, Stamp)> {
+    pub fn absent(&self) -> impl Iterator<Item = (&str, Stamp)> {
         self.members.iter().filter(|it| it.1.seats == 0).map(|it| (&**it.0, it.1.last_seen))
     }
 
-    pub(super) fn forget(&mut self, device: &str) {
+    pub fn forget(&mut self, device: &str) {
         self.members.remove(device);
     }
 
-    pub(super) fn members(&self) -> usize {
+    pub fn members(&self) -> usize {
         self.members.len()
     }
 
@@ -275,7 +275,7 @@ impl Member {
 }
 
 /// A device's name is its user's key, a space, and its own part.
-pub(super) fn user_of(device: &str) -> &str {
+pub fn user_of(device: &str) -> &str {
     device.split_once(' ').map_or(device, |it| it.0)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A disk that is rolled back whole shows no sign of it. So the node keeps a digest of its revocations
 //! in shared memory, which is in no backup. A start that finds no such note, or another, is in doubt
-//! until the node has read [those in the network](super::revocations). So is one that finds an old note,
+//! until the node has read those in the network. So is one that finds an old note,
 //! since the node may have run from a copy meanwhile.
 
 use std::os::unix::fs::MetadataExt;

@@ -1,7 +1,5 @@
 //! Keeps one user from starving the others.
 
-mod reclaim;
-
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -35,12 +33,12 @@ impl Pool {
         self.used.load(Relaxed)
     }
 
-    fn free(&self) -> usize {
+    pub fn free(&self) -> usize {
         self.capacity.saturating_sub(self.used())
     }
 
     /// Returns once less than a quarter is free.
-    async fn run_short(&self) {
+    pub async fn run_short(&self) {
         while self.free() >= self.quarter() {
             self.bell.notified().await;
         }
@@ -98,7 +96,7 @@ impl Pools {
 
 /// One user's part of a pool. A user may take more only while holding less than is left free,
 /// so one greedy user gets half at most, and two a third each. A dozen who come one after the other
-/// would leave nothing, so the pool has a reserve, and slow clients [lose](reclaim) theirs.
+/// would leave nothing, so the pool has a reserve, and slow clients lose theirs.
 pub struct Share {
     pool: Arc<Pool>,
     ceiling: usize,
@@ -213,6 +211,11 @@ impl RateLimit {
 
 pub fn bytes(size: ByteSize) -> usize {
     size.as_u64().try_into().unwrap_or(usize::MAX)
+}
+
+/// Open files that are kept for notifications whose answers are late, if the process has plenty.
+pub fn files_for_silent_receivers(max_files: usize) -> usize {
+    (max_files.saturating_sub(1024) / 4).min(1152)
 }
 
 #[cfg(test)]

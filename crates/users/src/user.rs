@@ -7,39 +7,43 @@ use client::{Code, Refusal};
 use parking_lot::Mutex;
 
 use super::limits::{Pool, Pools, RateLimit, Share};
-use super::mailbox::Mailbox;
 use super::usage::{Kind, Usage};
 use super::user_file::Account;
 use super::users::Device;
 use crate::Config;
 
+/// What ends with a user's token.
+pub trait Revocable: Send + Sync + 'static {
+    fn revoke(&self, reason: Refusal);
+}
+
 pub struct User {
     pub name: String,
     pub is_admin: bool,
     /// `None` for the user's own token.
-    pub(super) device: Option<Device>,
+    pub device: Option<Device>,
     /// See [`Account::key`].
-    pub(super) key: String,
-    pub(super) token_hash: String,
+    pub key: String,
+    pub token_hash: String,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
-    pub(super) rate: Option<Arc<RateLimit>>,
-    pub(super) usage: Arc<Usage>,
-    pub(super) subscriptions: Arc<Share>,
-    pub(super) in_flight: Arc<Share>,
-    pub(super) backlogs: Arc<Share>,
+    pub rate: Option<Arc<RateLimit>>,
+    pub usage: Arc<Usage>,
+    pub subscriptions: Arc<Share>,
+    pub in_flight: Arc<Share>,
+    pub backlogs: Arc<Share>,
     /// `None` for the admin.
-    pub(super) buffers: Option<Arc<Share>>,
+    pub buffers: Option<Arc<Share>>,
     /// For what resumed streams remember. `None` for the admin.
-    pub(super) streams: Option<Arc<Share>>,
+    pub streams: Option<Arc<Share>>,
     /// For what IRC connections know of rooms. It is in no pool, since it lasts as long as they do.
-    pub(super) seats: Arc<Share>,
+    pub seats: Arc<Share>,
     /// The bytes of the longest page lately.
-    pub(super) recent_page: AtomicUsize,
+    pub recent_page: AtomicUsize,
     is_revoked: AtomicBool,
     /// Those of open sessions.
-    mailboxes: Mutex<Vec<Weak<Mailbox>>>,
+    mailboxes: Mutex<Vec<Weak<dyn Revocable>>>,
 }
 
 impl User {
@@ -110,18 +114,18 @@ impl User {
     }
 
     /// The memory of `pool` that this user's connections hold.
-    pub(super) fn memory(&self, pool: &Pool) -> usize {
+    pub fn memory(&self, pool: &Pool) -> usize {
         let shares = [&self.in_flight, &self.backlogs].into_iter().chain(&self.buffers);
         shares.map(|share| share.used_of(pool)).sum()
     }
 
     /// Whether this token reaches topics, in the way of `kind`.
-    pub(super) fn check_topics(&self, kind: Kind) -> Result<(), Refusal> {
+    pub fn check_topics(&self, kind: Kind) -> Result<(), Refusal> {
         self.device.iter().try_for_each(|device| device.check_topics(kind))
     }
 
     /// Arranges for `mailbox` to be closed when this user is revoked.
-    pub(super) fn enrol(&self, mailbox: &Arc<Mailbox>) -> Result<(), Refusal> {
+    pub fn enrol(&self, mailbox: &Arc<impl Revocable>) -> Result<(), Refusal> {
         let mut mailboxes = self.mailboxes.lock();
         self.check()?;
         if mailboxes.len() == mailboxes.capacity() {
@@ -129,14 +133,14 @@ impl User {
             let open = mailboxes.len();
             mailboxes.reserve(open);
         }
-        mailboxes.push(Arc::downgrade(mailbox));
+        mailboxes.push(Arc::downgrade(mailbox) as _);
         Ok(())
     }
 
     pub(super) fn revoke(&self) {
         self.is_revoked.store(true, Relaxed);
         let mailboxes = std::mem::take(&mut *self.mailboxes.lock());
-        mailboxes.iter().filter_map(Weak::upgrade).for_each(|mailbox| mailbox.close(revoked()));
+        mailboxes.iter().filter_map(Weak::upgrade).for_each(|mailbox| mailbox.revoke(revoked()));
     }
 }
 

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use anyhow::Context;
 use base::{Identity, NodeId, Stamp};
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -27,13 +27,12 @@ pub use sign_ups::{OpenLinks, SignUp};
 pub use succession::Revoked;
 use usage_files::UsageFiles;
 
-use super::admin_marks;
 use super::continuity::Continuity;
 use super::limits::Pools;
 use super::metrics_token::MetricsToken;
 use super::usage::{Commons, Days, Kind, Quota, Usage};
 use super::user_file::{Account, FILE, UserFile};
-use super::{User, clock, invalid};
+use super::{User, admin_marks};
 use crate::{Config, Token};
 
 const MAX_USERS: usize = 1_000_000;
@@ -69,7 +68,7 @@ pub enum Purpose {
 
 pub struct Users {
     metrics_token: MetricsToken,
-    pub(super) commons: Arc<Commons>,
+    pub commons: Arc<Commons>,
     pools: Pools,
     home: PathBuf,
     continuity: Continuity,
@@ -78,7 +77,7 @@ pub struct Users {
     revocations: watch::Sender<usize>,
     revoked: Mutex<Revoked>,
     /// [`Revoked::users`], as this run found it.
-    pub(super) revoked_at_start: u64,
+    pub revoked_at_start: u64,
     has_read_revocations: AtomicBool,
     restored: AtomicBool,
     suspended: AtomicBool,
@@ -98,7 +97,7 @@ struct State {
 }
 
 impl Users {
-    pub(super) fn open(
+    pub fn open(
         config: &Config,
         home: &Path,
         data: &Path,
@@ -162,7 +161,7 @@ impl Users {
     }
 
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
-    pub(super) fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
+    pub fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
         let mut state = self.state.lock();
         let is_deleted = state.config.token.is_none()
             && home.join(&state.config.token_file).try_exists().is_ok_and(|exists| !exists);
@@ -201,7 +200,7 @@ impl Users {
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
-    pub(super) fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
+    pub fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
         let users = self.by_token_hash.read();
         let find = |(token, has_pass)| Some((users.get(&hash(token))?, has_pass));
         let found = find((token, false)).or_else(|| find(self.continuity.split_pass(token)?));
@@ -240,12 +239,12 @@ impl Users {
     }
 
     /// Why no token is served yet, if so.
-    pub(super) fn doubt(&self) -> Option<&'static str> {
+    pub fn doubt(&self) -> Option<&'static str> {
         self.continuity.is_in_doubt().then_some(IN_DOUBT)
     }
 
     /// How many tokens are known to be revoked.
-    pub(super) fn revocations(&self) -> watch::Receiver<usize> {
+    pub fn revocations(&self) -> watch::Receiver<usize> {
         self.revocations.subscribe()
     }
 
@@ -257,13 +256,13 @@ impl Users {
     }
 
     /// Those after the first `count`, and the digest of all. May wait for the disk.
-    pub(super) fn revoked_after(&self, count: usize) -> (Vec<String>, [u8; 16]) {
+    pub fn revoked_after(&self, count: usize) -> (Vec<String>, [u8; 16]) {
         let file = &self.state.lock().file;
         (file.revoked().iter().skip(count).cloned().collect(), file.digest())
     }
 
     /// Takes revocations from the network. The last that it has end any doubt. Waits for the disk.
-    pub(super) fn adopt_revocations(&self, mut token_hashes: Vec<String>, are_last: bool) {
+    pub fn adopt_revocations(&self, mut token_hashes: Vec<String>, are_last: bool) {
         let state = &mut *self.state.lock();
         token_hashes.retain(|it| !state.file.is_revoked(it));
         if !token_hashes.is_empty() {
@@ -303,11 +302,11 @@ impl Users {
     }
 
     /// Why no user but the admin is served, if so.
-    pub(super) fn suspension(&self) -> Option<&'static str> {
+    pub fn suspension(&self) -> Option<&'static str> {
         self.suspended.load(Relaxed).then_some(SUSPENDED)
     }
 
-    pub(super) fn are_restored(&self) -> bool {
+    pub fn are_restored(&self) -> bool {
         self.restored.load(Relaxed)
     }
 
@@ -425,20 +424,20 @@ impl Users {
     }
 
     /// Waits for the disk.
-    pub(super) fn keep_file(&self) {
+    pub fn keep_file(&self) {
         let kept = self.state.lock().file.replace_if_deleted();
         kept.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
     }
 
     /// Saves the revocations for which that failed, and renews the note. Waits for the disk.
-    pub(super) fn refresh_revocations(&self) {
+    pub fn refresh_revocations(&self) {
         let file = &mut self.state.lock().file;
         file.list_or_warn(&[]);
         self.note_revocations(file);
     }
 
     /// Takes the time by the neighbours' clocks.
-    pub(super) fn confirm_time(&self, theirs: base::Stamp) {
+    pub fn confirm_time(&self, theirs: base::Stamp) {
         self.commons.confirm_time(theirs);
         if self.commons.limit_lapse(theirs) {
             let now = clock::wall_clock();
@@ -447,7 +446,7 @@ impl Users {
     }
 
     /// Lets old use lapse, and saves the rest: all of it, if this is the `last` chance. Waits for the disk.
-    pub(super) fn roll_usage(&self, last: bool) {
+    pub fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
         let is_own = |user: &&Arc<User>| user.device.is_none();
         let users: Vec<_> = self.by_token_hash.read().values().filter(is_own).cloned().collect();

@@ -17,8 +17,6 @@ use anyhow::{Context, Result, bail, ensure};
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
 
-use crate::json;
-
 /// Format 1 has no lines. SQLite changed it in place, with a journal beside it.
 pub const FORMAT: u32 = 2;
 /// A file of up to this size is written anew at each commit, which costs little more than a line.
@@ -264,7 +262,7 @@ impl Image {
             }
             End::Open(file) => file,
         };
-        let statements = json::encode(&self.statements);
+        let statements = serde_json::to_string(&self.statements).expect("they are plain data");
         let line = format!("{} {statements}\n", blake3::hash(statements.as_bytes()));
         file.write_all_at(line.as_bytes(), size)?;
         file.sync_data()?;

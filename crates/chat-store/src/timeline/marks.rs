@@ -12,7 +12,6 @@ use rooms::{AccountId, Mark, RecordId, RoomId};
 use rusqlite::Row;
 
 use super::{Timeline, integer, number, unsigned};
-use crate::service::clock;
 
 /// A mark names so many messages. Then the export of an account in the most rooms still fits a call.
 const NAMED: usize = 32;

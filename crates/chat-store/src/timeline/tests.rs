@@ -7,7 +7,6 @@ use rooms::record::{Content, Post};
 use rooms::{AccountId, RecordId, Scope};
 
 use super::*;
-use crate::service::clock;
 
 const ROOM: RoomId = RoomId(MessageId([1; 16]));
 const HOUR: Duration = Duration::from_secs(3600);

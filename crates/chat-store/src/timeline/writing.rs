@@ -9,7 +9,6 @@ use rooms::record::{Amendment, Content, Ids};
 use rooms::{AccountId, Message, RecordId, RoomId, text};
 
 use super::{AWAITED, Kept, LATEST, Room, Timeline, integer};
-use crate::service::clock;
 
 /// A message is late if one that was sent so long after it stands above it. Clocks may differ by less.
 const LATE: Duration = Duration::from_secs(10);

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::Instant;
+use push::MAX_AGE;
 
-/// Nothing notifies that the node has had for longer, and a push service keeps a push as long.
-pub const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
 const INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Default)]

@@ -4,18 +4,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::notifications::{self, SubscriptionId, Subscriptions, Webhook};
-use client::{Code, Id, Refusal};
+use client::{Code, Id, Refusal, invalid};
+use push::{Target, random};
 use rooms::{Level, Request, RoomId};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use super::tables::{FLOORS, PLAIN_FLOORS, SUBSCRIPTIONS};
-use super::target::random;
-use super::{Active, Subscriber, Subscription, Target, sender};
-use crate::service::chat::dispatch::{Asker, Failure};
-use crate::service::chat::engine::Engine;
-use crate::service::chat::{Call, Caller, find};
-use crate::service::invalid;
+use super::{Active, Subscriber, Subscription};
+use crate::dispatch::{Asker, Failure};
+use crate::engine::Engine;
+use crate::{Call, Caller, find};
 
 /// An account's, and those of one token that has limits.
 const MAX_SUBSCRIPTIONS: usize = 32;
@@ -27,14 +26,14 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 impl Caller {
     /// Each try judges the address. This only tells the user at once, so nobody's slow names keep others out.
     pub(crate) async fn subscribe(&self, target: Target) -> Result<Value, Refusal> {
-        let (url, config) = (target.url.clone(), self.service.chat.notifications.clone());
+        let (url, config) = (target.url.clone(), self.chat.notifications.clone());
         if !config.enabled {
             return Err(turned_off());
         }
         let lookup = async {
             let turn = LOOKUPS.acquire().await;
             tokio::task::spawn_blocking(move || {
-                (sender::resolve(&url, &config.allowed_networks), turn)
+                (push::resolve(&url, &config.allowed_networks), turn)
             })
             .await
         };
@@ -71,7 +70,7 @@ impl Engine {
     }
 
     pub fn push_key(&mut self) -> Result<String, Failure> {
-        self.service.chat.notifications.enabled.then_some(()).ok_or_else(turned_off)?;
+        self.chat.notifications.enabled.then_some(()).ok_or_else(turned_off)?;
         if super::tables::VAPID_KEY.is_damaged(&self.registry.0, &()) {
             return Err(rooms::Error::Damaged.into());
         }

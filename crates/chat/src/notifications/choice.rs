@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use chat_store::timeline::Kept;
 use client::Id;
 use client::notifications::{Notification, Subject};
 use rooms::{Account, AccountId, Level, RecordId, RoomId};
 use serde::{Deserialize, Serialize};
+use sessions::clock;
 
 use super::Notifier;
 use super::tables::{FLOORS, PROGRESS};
-use crate::service::chat::answer::{self, Unread};
-use crate::service::chat::dispatch::Asker;
-use crate::service::chat::engine::Engine;
-use crate::service::chat::timeline::Kept;
-use crate::service::chat::words::word;
-use crate::service::clock;
+use crate::answer::{self, Unread};
+use crate::dispatch::Asker;
+use crate::engine::Engine;
+use crate::words::word;
 
 /// One look reads so many posts.
 const MAX_POSTS: usize = 32;

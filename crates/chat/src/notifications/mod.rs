@@ -1,4 +1,4 @@
-//! Web Push and webhooks. `docs/notifications.md` describes them for users.
+//! Web Push and webhooks. `docs/notifications.md` describes them for users, and `push` sends them.
 //!
 //! There is no queue. A subscription is a cursor in the timeline, with at most one request under way.
 //!
@@ -7,39 +7,31 @@
 //! | `calls` | what users ask |
 //! | `choice`, `ages` | what notifies, and for how long |
 //! | `schedule` | when each subscription is served, and retried |
-//! | `target` | the two protocols |
-//! | `sender`, `addresses` | one request, and where it may go |
 //! | `tables` | what is on disk |
 
-mod addresses;
 mod ages;
 mod calls;
 mod choice;
 mod schedule;
-mod sender;
 mod tables;
-mod target;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::Result;
 use client::notifications::SubscriptionId;
+use push::{Target, Vapid};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-pub use target::Target;
+use users::{RateLimit, User};
 
 use super::engine::Engine;
-use crate::service::User;
-use crate::service::limits::RateLimit;
 use ages::Ages;
 use choice::Progress;
 use schedule::{Schedule, State};
 pub(super) use tables::ALIASES;
 use tables::{FLOORS, LEVELS, PLAIN_FLOORS, PROGRESS, SUBSCRIPTIONS, VAPID_KEY};
-use target::Vapid;
 
 #[derive(Default)]
 pub struct Notifier {

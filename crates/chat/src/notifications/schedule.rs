@@ -9,21 +9,20 @@ use std::time::Duration;
 use anyhow::Result;
 use base::MessageId;
 use client::notifications::{Notification, SubscriptionId};
+use push::{Delivery, Outcome};
 use rooms::{AccountId, RoomId};
+use sessions::clock;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
+use users::{RateLimit, files_for_silent_receivers};
 
 use super::Active;
 use super::choice::Progress;
 use super::tables::PROGRESS;
-use super::target::{Delivery, Outcome};
-use crate::door::files_for_silent_receivers;
-use crate::service::chat::dispatch::Asker;
-use crate::service::chat::engine::Engine;
-use crate::service::clock;
-use crate::service::limits::RateLimit;
+use crate::dispatch::Asker;
+use crate::engine::Engine;
 
 /// A push waits so long, so that a message which is read on one device does not ring on another.
 const GRACE: Duration = Duration::from_secs(2);
@@ -229,7 +228,7 @@ impl Engine {
             return self.end_subscription(id);
         }
         let asker = Asker { user: it.user.clone(), account: it.subscription.account };
-        if !self.service.chat.notifications.enabled
+        if !self.chat.notifications.enabled
             || self.service.blocked.load().accounts.contains(&asker.account)
             || asker.may_read().is_err()
         {
@@ -256,13 +255,13 @@ impl Engine {
             return Ok(());
         }
         progress.tried = Some(notification.data.id);
-        asker.charge(crate::service::chat::view::size(&notification));
+        asker.charge(crate::view::size(&notification));
         let name = blake3::hash(&[id.0, notification.data.room.0, notification.data.id.0].concat());
         let delivery = Delivery {
             target: self.active(id).subscription.target.clone(),
             id: format!("msg_{:.32}", name.to_hex()),
             notification,
-            config: self.service.chat.notifications.clone(),
+            config: self.chat.notifications.clone(),
             vapid: self.vapid()?,
         };
         let request = async move {

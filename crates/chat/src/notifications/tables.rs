@@ -5,17 +5,17 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use anyhow::Result;
+use chat_store::Database;
 use client::notifications::SubscriptionId;
 use rooms::text::Mention;
 use rooms::{AccountId, Level, RoomId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sessions::json::encode;
 use std::collections::BTreeMap;
 
 use super::Subscription;
 use super::choice::Progress;
-use crate::json::encode;
-use crate::service::chat::database::Database;
 
 /// In the registry.
 pub const SUBSCRIPTIONS: Table<SubscriptionId, Subscription> = Table("subscriptions", PhantomData);

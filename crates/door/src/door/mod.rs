@@ -16,19 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
+use users::{Lease, User, files_for_silent_receivers};
 
-use crate::service::{Lease, User};
 use guests::{Guests, MAX_HEARD, Origin};
 
 /// For the log's segments and the node's other files, unless that is over half of all.
 const RESERVED_FILES: usize = 384;
 /// A guest that has been shown out is gone sooner than this.
 const LEAVING: Duration = Duration::from_millis(500);
-
-/// Further ones are kept for notifications whose answers are late, if the process has plenty.
-pub fn files_for_silent_receivers(max_files: usize) -> usize {
-    (max_files.saturating_sub(1024) / 4).min(1152)
-}
 
 pub struct Door {
     capacity: usize,

@@ -3,6 +3,7 @@
 mod acme;
 mod files;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -13,7 +14,7 @@ use tokio_rustls::rustls::{ConfigBuilder, ServerConfig, crypto};
 pub use files::Files;
 
 use crate::workers::Workers;
-use crate::{Config, Host};
+use crate::{Acme, Tls};
 
 #[derive(Clone)]
 pub enum Certificate {
@@ -23,10 +24,16 @@ pub enum Certificate {
 
 impl Certificate {
     /// The API's, if it has one.
-    pub fn open(config: &Config, host: &Host, workers: &Workers) -> Result<Option<Self>> {
-        Ok(match (&config.tls, &config.acme) {
-            (Some(tls), _) => Some(Files::load(tls, &host.home).context("api.tls")?.into()),
-            (_, Some(acme)) => Some(Self::Acme(acme::start(acme, &host.data, workers)?)),
+    pub fn open(
+        tls: Option<&Tls>,
+        acme: Option<&Acme>,
+        home: &Path,
+        data: &Path,
+        workers: &Workers,
+    ) -> Result<Option<Self>> {
+        Ok(match (tls, acme) {
+            (Some(tls), _) => Some(Files::load(tls, home).context("api.tls")?.into()),
+            (_, Some(acme)) => Some(Self::Acme(acme::start(acme, data, workers)?)),
             (None, None) => None,
         })
     }

@@ -1,23 +1,22 @@
 //! The operator's calls.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use base::NodeId;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use serde_json::{Value, json};
+use users::{Profile, Quota, Users};
 
+use super::Api;
 use super::error::Result;
 use super::extract::{self, Admin};
-use crate::service::{Profile, Quota, Service, Users, invalid};
 
-pub async fn health(State(service): State<Arc<Service>>, uri: Uri) -> Result<Json<Value>> {
+pub async fn health(State(Api(chat)): State<Api>, uri: Uri) -> Result<Json<Value>> {
     extract::check_query(&Method::GET, &uri)?;
-    let status = service.tested_status().await?;
+    let status = chat.service.tested_status(|| chat.fault()).await?;
     match (status.not_ready, status.warning) {
         (None, None) => Ok(Json(json!({ "ready": true }))),
         (None, Some(warning)) => Ok(Json(json!({ "ready": true, "warning": warning }))),
@@ -26,7 +25,8 @@ pub async fn health(State(service): State<Arc<Service>>, uri: Uri) -> Result<Jso
 }
 
 pub async fn status(admin: Admin) -> Result<Json<Value>> {
-    Ok(Json(admin.service()?.report().await?))
+    let chat = admin.chat()?;
+    Ok(Json(chat.service.report(|| chat.fault()).await?))
 }
 
 pub async fn peers(admin: Admin) -> Result<Json<Value>> {
@@ -91,7 +91,7 @@ pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
     let profile: Profile = admin.json(body).await?;
     let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
-    admin.service()?.hand_back(profile.name.clone()).await;
+    admin.chat()?.hand_back(profile.name.clone()).await;
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))
@@ -101,8 +101,8 @@ pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
     let user = name.clone();
     on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
-    let service = admin.service()?;
-    tokio::join!(service.retire(user), service.await_revocations());
+    let chat = admin.chat()?;
+    tokio::join!(chat.retire(user), chat.service.await_revocations());
     Ok(StatusCode::NO_CONTENT)
 }
 

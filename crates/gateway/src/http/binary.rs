@@ -1,9 +1,8 @@
 //! The WebSocket's binary form, whose types are in [`client::wire`].
 
 use client::wire::{self, Answer, Request, Tag};
-use client::{Id, Refusal};
-
-use crate::service::{Outcome, invalid};
+use client::{Id, Refusal, invalid};
+use sessions::Outcome;
 
 // The client crate stands alone, so it repeats these.
 const _: () = assert!(wire::MAX_TOPIC == base::MAX_TOPIC && wire::MAX_PAYLOAD == base::MAX_PAYLOAD);

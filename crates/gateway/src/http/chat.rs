@@ -7,18 +7,18 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, Uri};
 use axum::response::Response;
+use chat::{Attempt, Call, Caller, Chat};
 use client::wire::{CONNECTION, HEARTBEAT, Tag};
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Map, Value};
+use sessions::{Session, clock};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
 
 use super::error::Result;
 use super::framing::{self, Framed, Message};
-use super::{extract, pieces, text};
-use crate::service::chat::{Attempt, Call};
-use crate::service::{Service, Session, clock, invalid};
+use super::{Api, extract, pieces, text};
 
 /// Holds the longest message with every byte escaped, and the export of an account in the most rooms.
 const MAX_BODY: usize = 1 << 20;
@@ -28,19 +28,25 @@ const MAX_CALLS: usize = 64;
 
 type Fields = Map<String, Value>;
 
-pub async fn call(session: Session, uri: Uri, headers: HeaderMap, body: Body) -> Result<Response> {
+pub async fn call(
+    State(Api(chat)): State<Api>,
+    session: Session,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response> {
     let _memory = session.lease(extract::most_bytes(&body, MAX_BODY)).map_err(Refusal::unsent)?;
     let call = read_call(&uri, body, MAX_BODY).await?;
-    let answer = session.caller().attempt(call, attempt(&headers)?).await?;
+    let answer = Caller::new(&chat, &session).attempt(call, attempt(&headers)?).await?;
     let mut answer = answer.to_string().into_bytes();
     answer.shrink_to_fit();
-    let memory = session.caller().hold(answer.len());
+    let memory = Caller::new(&chat, &session).hold(answer.len());
     Ok(pieces::json([answer].into_iter(), vec![memory]))
 }
 
 /// The one call that needs no token.
 pub async fn sign_up(
-    State(service): State<Arc<Service>>,
+    State(Api(chat)): State<Api>,
     uri: Uri,
     headers: HeaderMap,
     body: Body,
@@ -50,8 +56,7 @@ pub async fn sign_up(
     };
     let attempt = attempt(&headers)?;
     // A client that leaves must not leave half a user.
-    let task =
-        tokio::spawn(async move { service.sign_up(code.trim().into(), name, attempt).await });
+    let task = tokio::spawn(async move { chat.sign_up(code.trim().into(), name, attempt).await });
     Ok(Json(task.await.expect("the task is not cancelled while its runtime runs")?))
 }
 
@@ -72,12 +77,17 @@ async fn read_call(uri: &Uri, body: Body, most: usize) -> Result<Call> {
     Ok(serde_json::from_value(fields.into()).map_err(invalid)?)
 }
 
-pub async fn upgrade(mut session: Session, request: Request) -> Result<Response> {
+pub async fn upgrade(
+    State(Api(chat)): State<Api>,
+    mut session: Session,
+    request: Request,
+) -> Result<Response> {
     let response = framing::handshake(&request, &[text::PROTOCOL])
         .map_err(|problem| invalid(format!("this path takes a WebSocket: {problem}")))?;
     framing::serve(request, session.buffer_lease(), |mut socket| async move {
         let mut writes = Vec::new();
-        if let Ok(Some(refusal)) = Box::pin(converse(&mut socket, &mut session, &mut writes)).await
+        if let Ok(Some(refusal)) =
+            Box::pin(converse(&mut socket, &chat, &mut session, &mut writes)).await
         {
             let message = format!("it may have taken effect, but {}", refusal.message);
             for tag in writes {
@@ -95,6 +105,7 @@ pub async fn upgrade(mut session: Session, request: Request) -> Result<Response>
 /// that are under way, for which a lasting refusal would be untrue.
 async fn converse(
     socket: &mut Framed,
+    chat: &Arc<Chat>,
     session: &mut Session,
     writes: &mut Vec<Tag>,
 ) -> std::result::Result<Option<Refusal>, framing::Error> {
@@ -105,7 +116,7 @@ async fn converse(
     let mut next = Some(hello(session, CONNECTION));
     loop {
         if let Some(frame) = next {
-            let _memory = session.caller().hold(frame.capacity());
+            let _memory = Caller::new(chat, session).hold(frame.capacity());
             socket.feed(Data::Text, frame).await?;
             socket.flush().await?;
         }
@@ -126,7 +137,7 @@ async fn converse(
                     (tag, Ok(None)) => Some(hello(session, tag)),
                     (tag, Ok(Some(call))) => {
                         writes.extend((!call.only_reads()).then_some(tag));
-                        let answer = session.caller().call(call);
+                        let answer = Caller::new(chat, session).call(call);
                         calls.push(async move { (tag, answer.await) });
                         None
                     }

@@ -4,9 +4,8 @@ use axum::Json;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use client::{Code, Refusal};
-
-use crate::service::{invalid, too_late};
+use client::{Code, Refusal, invalid};
+use sessions::too_late;
 
 pub type Result<T> = std::result::Result<T, Failure>;
 

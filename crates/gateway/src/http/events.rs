@@ -9,12 +9,11 @@ use axum::response::{IntoResponse, Response};
 use client::wire::{FULL_FRAME, HEARTBEAT, Request};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use sessions::{Outcome, Session, json};
 
 use super::error::Result;
 use super::extract;
 use super::messages::ONLY;
-use crate::json;
-use crate::service::{Outcome, Session};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -9,13 +9,16 @@ use axum::http::header::{AUTHORIZATION, SEC_WEBSOCKET_PROTOCOL};
 use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, Method, Uri};
 use base::MAX_PAYLOAD;
-use client::{Code, Refusal};
+use chat::Chat;
+use client::{Code, Refusal, invalid};
+use door::Seat;
 use http_body_util::{BodyExt, Limited};
 use serde::de::DeserializeOwned;
+use sessions::{Service, Session, too_large};
+use users::{Purpose, User};
 
+use super::Api;
 use super::error::{Failure, Result};
-use crate::door::Seat;
-use crate::service::{Purpose, Service, Session, User, invalid, too_large};
 
 /// A browser cannot set a WebSocket's headers, so it offers its token as a subprotocol.
 const TOKEN_PROTOCOL: &str = "bearer.";
@@ -24,10 +27,11 @@ const TOKEN_PROTOCOL: &str = "bearer.";
 const MAX_DISCARDED: usize = 32 << 20;
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
-impl FromRequestParts<Arc<Service>> for Session {
+impl FromRequestParts<Api> for Session {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let service = &api.0.service;
         let user = user(&parts.headers, service, Purpose::Any).await?;
         seat(&parts.extensions).claim(&user)?;
         check_query(&parts.method, &parts.uri)?;
@@ -38,13 +42,17 @@ impl FromRequestParts<Arc<Service>> for Session {
 /// The service, for the holder of the admin token, and only while it is that.
 #[derive(Clone)]
 pub struct Admin {
-    service: Arc<Service>,
+    chat: Arc<Chat>,
     user: Arc<User>,
 }
 
 impl Admin {
     pub fn service(&self) -> Result<&Arc<Service>> {
-        Ok(self.user.check().map(|()| &self.service)?)
+        Ok(&self.chat()?.service)
+    }
+
+    pub fn chat(&self) -> Result<&Arc<Chat>> {
+        Ok(self.user.check().map(|()| &self.chat)?)
     }
 
     /// The token may be replaced while a body comes.
@@ -54,10 +62,11 @@ impl Admin {
     }
 }
 
-impl FromRequestParts<Arc<Service>> for Admin {
+impl FromRequestParts<Api> for Admin {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let service = &api.0.service;
         let only_looks = parts.method.is_safe() && !parts.uri.path().starts_with("/v1/users");
         let purpose = if only_looks { Purpose::Monitoring } else { Purpose::Any };
         let user = user(&parts.headers, service, purpose).await?;
@@ -67,23 +76,24 @@ impl FromRequestParts<Arc<Service>> for Admin {
             return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
         }
         check_query(&parts.method, &parts.uri)?;
-        Ok(Self { service: service.clone(), user })
+        Ok(Self { chat: api.0.clone(), user })
     }
 }
 
-/// The service, for the holder of the metrics token or the admin token.
-pub struct Monitor(pub Arc<Service>);
+/// The chat and its service, for the holder of the metrics token or the admin token.
+pub struct Monitor(pub Arc<Chat>);
 
-impl FromRequestParts<Arc<Service>> for Monitor {
+impl FromRequestParts<Api> for Monitor {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
+        let service = &api.0.service;
         if service.users.admit_to_metrics(bearer(&parts.headers).unwrap_or_default()).await? {
             check_query(&parts.method, &parts.uri)?;
         } else {
-            Admin::from_request_parts(parts, service).await?;
+            Admin::from_request_parts(parts, api).await?;
         }
-        Ok(Self(service.clone()))
+        Ok(Self(api.0.clone()))
     }
 }
 

@@ -3,8 +3,7 @@
 use base::{Message, Topic};
 use client::wire::{FULL_FRAME, MAX_FRAME};
 use mesh::{Cursor, Page};
-
-use crate::json;
+use sessions::json;
 
 /// Leaves room for the answers that share its message, and for its cursors.
 pub const ROOM: usize = MAX_FRAME - 2 * FULL_FRAME;

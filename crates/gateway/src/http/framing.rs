@@ -17,11 +17,13 @@ use axum::http::header::{SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_PROTOCOL};
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
-use client::Refusal;
 use client::wire::MAX_FRAME;
+use client::{Refusal, invalid};
+use door::{Seat, Stall};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
+use sessions::no_buffers;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -29,11 +31,10 @@ use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 pub use tokio_tungstenite::tungstenite::{Error, Message};
+use users::Lease;
 
 use super::wake_flag::WakeFlag;
 use super::{extract, head};
-use crate::door::{Seat, Stall};
-use crate::service::{Lease, invalid, no_buffers};
 
 /// The library's. Every connection has one, and it is cleared before each read.
 const READ_BUFFER: usize = 512;

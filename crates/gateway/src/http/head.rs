@@ -4,11 +4,10 @@ use axum::http::header::{CONTENT_ENCODING, EXPECT, HOST, TRANSFER_ENCODING};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Request, Version};
 use base::MAX_PAYLOAD;
-use client::Refusal;
+use client::{Refusal, invalid};
 use hyper::body::Body;
 
 use super::{extract, updates};
-use crate::service::invalid;
 
 pub fn check(request: &Request<impl Body>) -> Result<(), Refusal> {
     let headers = request.headers();

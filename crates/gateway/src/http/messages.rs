@@ -4,14 +4,13 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use client::Refusal;
 use client::wire::{Request, Start, Tag};
+use client::{Refusal, invalid};
 use serde::Deserialize;
+use sessions::{Outcome, Session, Time, json};
 
 use super::error::Result;
 use super::{FREE_BODY, extract, pieces};
-use crate::json;
-use crate::service::{Outcome, Session, Time, invalid};
 
 /// An HTTP request has its session to itself.
 pub const ONLY: Tag = 1;

@@ -33,9 +33,10 @@ const OPERATOR_FIELDS: [(&str, &str); 7] = [
 /// A store meets every operator of the network, so only the heaviest get series.
 const MAX_OPERATORS: usize = 100;
 
-pub async fn metrics(Monitor(service): Monitor) -> Result<impl IntoResponse> {
+pub async fn metrics(Monitor(chat): Monitor) -> Result<impl IntoResponse> {
+    let service = &chat.service;
     let (report, peers, uses) =
-        tokio::try_join!(service.report(), service.peers(), service.operators())?;
+        tokio::try_join!(service.report(|| chat.fault()), service.peers(), service.operators())?;
     let mut text = Exposition::default();
     text.status(report);
     text.peers(&peers);

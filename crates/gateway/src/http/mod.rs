@@ -23,21 +23,20 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ::chat::Chat;
 use axum::Router;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
 use client::{Code, Refusal};
+use door::{Seat, Stream};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
-use crate::door::Seat;
-use crate::listener::Stream;
-use crate::service::Service;
 use error::Failure;
 
 /// How long a connection may take to send its next request's head.
@@ -49,7 +48,11 @@ const MAX_BUFFER: usize = 32 << 10;
 /// A body up to this length is part of any connection's cost.
 const FREE_BODY: usize = 16 << 10;
 
-pub fn router(service: Arc<Service>) -> Router {
+/// What every handler is given.
+#[derive(Clone)]
+struct Api(Arc<Chat>);
+
+pub fn router(chat: Arc<Chat>) -> Router {
     let messages = get(messages::history).post(messages::publish);
     pages::router()
         .route("/v1/topics/{topic}/messages", messages)
@@ -77,7 +80,7 @@ pub fn router(service: Arc<Service>) -> Router {
         .route("/metrics", get(metrics::metrics))
         .fallback(async || Failure(Refusal::new(Code::NotFound, "no such path; see docs/api.md")))
         .method_not_allowed_fallback(async || error::wrong_method())
-        .with_state(service)
+        .with_state(Api(chat))
 }
 
 /// A long body stalls its connection until it has been read.

@@ -9,8 +9,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use client::wire::FULL_FRAME;
 use futures_util::stream;
-
-use crate::service::Lease;
+use users::Lease;
 
 struct Piece {
     bytes: Vec<u8>,

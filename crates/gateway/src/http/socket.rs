@@ -9,10 +9,11 @@ use std::time::Duration;
 use axum::extract::Request;
 use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, SEC_WEBSOCKET_VERSION};
 use axum::response::{IntoResponse, Response};
-use client::Refusal;
 use client::wire::{self, CONNECTION, FULL_FRAME, HEARTBEAT, Tag};
+use client::{Refusal, invalid};
 use futures_util::{FutureExt, StreamExt, TryFutureExt, stream};
 use serde::Deserialize;
+use sessions::{Outcome, Session, clock};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
@@ -22,7 +23,6 @@ use super::error::{Failure, Result as Answer};
 use super::framing::{self, Error, FRAME_HEADER, Framed, Message};
 use super::wake_flag::WakeFlag;
 use super::{binary, extract, fit, text};
-use crate::service::{Outcome, Session, clock, invalid};
 
 /// With this many requests under way, each waits longer than a [`REST`] anyway.
 const CROWDED: usize = 256;

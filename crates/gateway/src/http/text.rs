@@ -2,14 +2,13 @@
 
 use base::Topic;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::Refusal;
 use client::wire::{CONNECTION, Hello, Request, Stamp, Tag};
+use client::{Refusal, invalid};
 use mesh::Page;
 use serde::{Deserialize, Serialize};
+use sessions::{Outcome, Session, Time, json};
 
 use super::messages::PageQuery;
-use crate::json;
-use crate::service::{Outcome, Session, Time, invalid};
 
 pub const PROTOCOL: &str = "ledgerpost.v1.json";
 

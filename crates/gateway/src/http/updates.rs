@@ -2,14 +2,14 @@
 
 use axum::body::Body;
 use axum::response::Response;
+use client::invalid;
 use client::wire::{Start, Tag};
 use serde::{Deserialize, Serialize};
+use sessions::{Outcome, Session, json};
 
 use super::error::Result;
 use super::messages::USUAL_LIMIT;
 use super::{extract, pieces};
-use crate::json;
-use crate::service::{Outcome, Session, invalid};
 
 pub const PATH: &str = "/v1/updates";
 /// Room for the most topics, with long names and cursors.

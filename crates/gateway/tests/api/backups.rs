@@ -4,9 +4,9 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use gateway::Token;
 use reqwest::Method;
 use serde_json::json;
+use users::Token;
 
 use crate::fake::{IDENTITY, Node, TOKEN};
 use crate::support::{eventually, send};
@@ -348,7 +348,7 @@ fn move_to(backup: &Backup, node: &mut Node) {
 
 fn reboot(node: &mut Node) {
     node.stop();
-    fs::remove_file(gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap()).unwrap();
+    fs::remove_file(users::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap()).unwrap();
 }
 
 /// Returns a backup from before.
@@ -411,7 +411,7 @@ async fn an_admin_token_that_was_set_while_a_write_failed_is_revoked_in_its_turn
 #[tokio::test]
 async fn a_restored_admin_token_and_its_metrics_token_read_no_figures() {
     let mut node = Node::start();
-    let metrics = gateway::metrics_token(&IDENTITY, &Token(TOKEN.into())).0;
+    let metrics = users::metrics_token(&IDENTITY, &Token(TOKEN.into())).0;
     let both = async |node: &Node| {
         tokio::join!(look(node, "/v1/status", TOKEN), look(node, "/metrics", &metrics))
     };
@@ -430,7 +430,7 @@ async fn a_restored_admin_token_and_its_metrics_token_read_no_figures() {
 async fn a_folder_that_has_only_run_as_a_copy_learns_that_copys_revocations() {
     let mut node = Node::start();
     move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
-    gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
+    users::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
     node.restart();
     eventually(async || read(&node, TOKEN).await == 401).await;
 }
@@ -439,7 +439,7 @@ async fn a_folder_that_has_only_run_as_a_copy_learns_that_copys_revocations() {
 async fn return_after(seconds: i64) {
     let mut node = Node::start();
     move_to(&replace_admin_token(&mut node, "second", |_| {}).await, &mut node);
-    let note = gateway::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
+    let note = users::vouch_for_new_key(node.home.path(), &IDENTITY).unwrap();
     let mut bytes = fs::read(&note).unwrap();
     if let Some(written) = bytes.last_chunk_mut() {
         *written = (i64::from_le_bytes(*written) - seconds).to_le_bytes();
@@ -544,7 +544,7 @@ async fn only_an_admin_with_the_nodes_files_can_end_that_wait() {
     let ada = start_in_doubt(&mut node).await;
     let guess = format!("{TOKEN}~{}", Token::generate().0);
     assert!(node.endpoint(&guess).confirm_users().await.is_err());
-    let token = gateway::token_with_pass(TOKEN.into(), &node.home.path().join("data"));
+    let token = users::token_with_pass(TOKEN.into(), &node.home.path().join("data"));
     node.endpoint(&token).confirm_users().await.unwrap();
     assert_eq!(publish(&node, &ada).await, 201);
     node.launch();

@@ -9,15 +9,16 @@ use std::time::{Duration, Instant};
 
 use base::{Identity, Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use gateway::{Config, Host, IrcConfig, Port, Token};
+use gateway::{Config, Host, Port};
 use mesh::{Call, Command, Cursor, Event, Page, Published, Reply, Start, Status};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
+use users::Token;
 
 pub const TOKEN: &str = "secret";
 pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([7; 32]));
 static REVOCATIONS: LazyLock<TopicId> = LazyLock::new(|| {
-    membership::Namespace::default().topic(&gateway::revocations_topic(&IDENTITY)).unwrap().id()
+    membership::Namespace::default().topic(&sessions::revocations_topic(&IDENTITY)).unwrap().id()
 });
 
 #[derive(Default)]
@@ -365,7 +366,7 @@ fn later(topic: TopicId) -> Cursor {
 
 pub struct Node {
     pub config: Config,
-    pub irc: IrcConfig,
+    pub irc: irc::Config,
     pub home: TempDir,
     core: Arc<Mutex<Core>>,
     reloader: Option<gateway::Reloader>,
@@ -382,9 +383,9 @@ impl Node {
         let (listen, token) = ("127.0.0.1:0".parse().unwrap(), Some(Token(TOKEN.into())));
         let mut config = Config { listen, token, ..Config::default() };
         let home = tempfile::tempdir().unwrap();
-        gateway::vouch_for_new_key(home.path(), &IDENTITY).unwrap();
+        users::vouch_for_new_key(home.path(), &IDENTITY).unwrap();
         configure(&mut config, home.path());
-        let irc = IrcConfig { listen, ..IrcConfig::default() };
+        let irc = irc::Config { listen, ..irc::Config::default() };
         let (core, reloader, running) = Default::default();
         let mut node = Self { config, irc, home, core, reloader, running };
         node.launch();
@@ -438,7 +439,9 @@ impl Node {
         let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
         self.config.listen = port.address();
         self.irc.listen.set_port(0);
-        self.irc.listen = port.open_irc(&self.irc, &self.config, self.home.path()).unwrap();
+        let listener =
+            port.bind_irc(self.irc.listen, self.irc.tls.as_ref(), self.home.path()).unwrap();
+        self.irc.listen = irc::serve(&self.irc, listener, port.chat()).unwrap();
         self.reloader = Some(port.reloader());
         let run = move || serve(&port, &core, &signals);
         self.running =

@@ -3,10 +3,10 @@
 use client::Client;
 use client::wire::{self, Request};
 use futures_util::{SinkExt, StreamExt};
-use gateway::Token;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
+use users::Token;
 
 use crate::fake::{Node, TOKEN};
 use crate::support::{Socket, eventually};

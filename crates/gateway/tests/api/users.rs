@@ -177,7 +177,7 @@ async fn tls_serves_those_who_trust_its_certificate() {
     let node = Node::with(|config, home| {
         fs::write(home.join("cert.pem"), certified.cert.pem()).unwrap();
         fs::write(home.join("key.pem"), certified.signing_key.serialize_pem()).unwrap();
-        config.tls = Some(gateway::Tls { certificate: "cert.pem".into(), key: "key.pem".into() });
+        config.tls = Some(door::Tls { certificate: "cert.pem".into(), key: "key.pem".into() });
     });
     let mut roots = RootCertStore::empty();
     assert!(node.endpoint(TOKEN).health().await.is_err());

@@ -4,17 +4,17 @@
 use std::ops::Range;
 
 use ::client::Refusal;
+use chat::Call;
+use chat::answer::{Message, Page, Unread};
+use chat::lines::Origin;
 use rooms::RoomId;
 use serde_json::{Value, json};
+use users::Lease;
 
 use super::task::{NO_ROOM, Outcome, Task, fail};
-use crate::irc::channels::MARK_USAGE;
-use crate::irc::history::{MAX_MESSAGES, USAGE};
-use crate::irc::names;
-use crate::service::Lease;
-use crate::service::chat::Call;
-use crate::service::chat::answer::{Message, Page, Unread};
-use crate::service::chat::lines::Origin;
+use crate::channels::MARK_USAGE;
+use crate::history::{MAX_MESSAGES, USAGE};
+use crate::names;
 
 const MILLISECOND: u64 = 1000;
 /// A message is held as read, as written, and while it is tagged.

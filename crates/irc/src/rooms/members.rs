@@ -1,6 +1,8 @@
 //! Who is in a room: `JOIN`, `NAMES`, `WHO`, `WHOIS`, `INVITE`, `KICK` and `MODE`.
 
 use ::client::{Code, Refusal};
+use chat::answer::Members;
+use chat::{Call, find};
 use rooms::AccountId;
 use rooms::record::Role;
 use serde_json::Value;
@@ -9,9 +11,7 @@ use super::ONE_AT_A_TIME;
 use super::people::{Source, parts, unmask};
 use super::seat::{self, Member, People};
 use super::task::{Failure, Outcome, Task, error};
-use crate::irc::numeric;
-use crate::service::chat::answer::Members;
-use crate::service::chat::{Call, find};
+use crate::numeric;
 
 /// `NAMES` and `WHO` list at most so many.
 const MAX_LISTED: usize = 1000;

@@ -26,16 +26,16 @@ use std::time::Duration;
 
 use ::client::Refusal;
 use base::{Key, Stamp};
+use chat::answer::Invitation;
+use chat::{Caller, find};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rooms::{RecordId, RoomId};
+use users::Lease;
 
 use super::input::Command;
 use super::numeric;
 use super::output::{Label, Output};
-use crate::service::Lease;
-use crate::service::chat::answer::Invitation;
-use crate::service::chat::{Caller, find};
 use news::{News, Reader};
 use refused::Refused;
 use seat::Seat;

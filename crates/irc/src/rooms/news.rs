@@ -7,23 +7,22 @@ use std::time::Duration;
 
 use ::client::Refusal;
 use base::Stamp;
+use chat::answer::{Deleted, Invitation, Me, Members, Message, Page, Room, Updates};
+use chat::lines::{Aside, Unfinished};
+use chat::{Call, Caller, Login};
 use futures_util::future::BoxFuture;
 use rooms::{Kind, RecordId, RoomId};
+use sessions::clock;
+use users::Lease;
 
 use super::history::page;
 use super::people::Source;
 use super::seat::{self, Seat};
 use super::{Event, MAX_TOLD, PREFIX, Rooms, SERVICE, tell};
-use crate::irc::Post;
-use crate::irc::caps::Cap;
-use crate::irc::history::MAX_MESSAGES;
-use crate::irc::output::Output;
-use crate::service::chat::answer::{
-    Deleted, Invitation, Me, Members, Message, Page, Room, Updates,
-};
-use crate::service::chat::lines::{Aside, Unfinished};
-use crate::service::chat::{Call, Caller, Login};
-use crate::service::{Lease, clock};
+use crate::Post;
+use crate::caps::Cap;
+use crate::history::MAX_MESSAGES;
+use crate::output::Output;
 
 const REBUILT: &str =
     "The node has read your rooms again. Their history has anything that you missed";

@@ -1,11 +1,11 @@
 //! Accounts as IRC names them.
 
 use base::NodeId;
+use chat::{Caller, handle};
 use rooms::AccountId;
 
 use super::SERVICE;
-use crate::irc::names;
-use crate::service::chat::{Caller, handle};
+use crate::names;
 
 /// Such as `ada!ada@HOST` for a user of this node, and `Ada|5b6a7988!account@5b6a7988…` for any other.
 #[derive(Clone, PartialEq)]

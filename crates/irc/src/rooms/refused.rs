@@ -4,13 +4,13 @@
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
+use chat::answer::Message;
+use chat::find;
 use rooms::AccountId;
+use sessions::clock;
+use sessions::json::calendar_time;
 
 use super::MAX_TOLD;
-use crate::json::calendar_time;
-use crate::service::chat::answer::Message;
-use crate::service::chat::find;
-use crate::service::clock;
 
 /// A call that has run out of time may still be carried out.
 const LATE: Duration = Duration::from_secs(10);

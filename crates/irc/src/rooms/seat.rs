@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 
 use base::Stamp;
+use chat::answer::{Message, Person, Room};
+use chat::lines::Origin;
+use chat::{Caller, handle};
 use rooms::record::Role;
 use rooms::{AccountId, Kind, RoomId};
 
 use super::people::Source;
 use super::refused::Refused;
 use super::{PREFIX, tell};
-use crate::irc::caps::Cap;
-use crate::irc::channels::seen_though_refused;
-use crate::irc::history::MAX_MESSAGES;
-use crate::irc::output::Output;
-use crate::irc::{Post, numeric};
-use crate::service::chat::answer::{Message, Person, Room};
-use crate::service::chat::lines::Origin;
-use crate::service::chat::{Caller, handle};
+use crate::caps::Cap;
+use crate::channels::seen_though_refused;
+use crate::history::MAX_MESSAGES;
+use crate::output::Output;
+use crate::{Post, numeric};
 
 /// Each change of members costs each client a whole list, so larger rooms are listed only on request.
 const MAX_FOLLOWED: usize = 250;

@@ -1,18 +1,17 @@
 //! `PRIVMSG`, `NOTICE`, `REDACT` and `TOPIC`, and the words that go to the service.
 
 use ::client::Code;
+use chat::answer::Message;
+use chat::lines::{Origin, STORED_NOTICE};
+use chat::{Call, lines, wrapping};
 use clap::Parser;
+use client::invalid;
 use rooms::RoomId;
 
 use super::task::{NO_ROOM, Outcome, Task, fail};
 use super::{PREFIX, SERVICE, tell, words};
-use crate::irc::caps::Cap;
-use crate::irc::{numeric, post};
-use crate::service::chat::answer::Message;
-use crate::service::chat::lines::Origin;
-use crate::service::chat::lines::STORED_NOTICE;
-use crate::service::chat::{Call, lines};
-use crate::service::invalid;
+use crate::caps::Cap;
+use crate::numeric;
 
 #[derive(Parser)]
 #[command(name = SERVICE, about = None, no_binary_name = true, color = clap::ColorChoice::Never)]
@@ -43,7 +42,7 @@ impl Task {
     }
 
     pub async fn send(&mut self, text: &str) -> Outcome {
-        let mut text = post::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"))?;
+        let mut text = wrapping::payload(text).ok_or_else(|| invalid("the only CTCP is ACTION"))?;
         if self.verb == "NOTICE" {
             text.insert_str(0, STORED_NOTICE);
         }

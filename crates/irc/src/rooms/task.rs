@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use ::client::{Code, Refusal};
 use base::NodeId;
+use chat::Call;
+use chat::answer::{Invitation, Message, Room, Updates};
+use client::invalid;
 use rooms::{Kind, RecordId, RoomId};
 use serde::de::DeserializeOwned;
 
@@ -11,12 +14,9 @@ use super::news::{News, Reader};
 use super::people::Source;
 use super::seat::{self, Seat};
 use super::{Event, Rooms, SERVICE};
-use crate::irc::input::Command;
-use crate::irc::numeric;
-use crate::irc::output::{Label, Output};
-use crate::service::chat::Call;
-use crate::service::chat::answer::{Invitation, Message, Room, Updates};
-use crate::service::invalid;
+use crate::input::Command;
+use crate::numeric;
+use crate::output::{Label, Output};
 
 pub const NO_ROOM: &str = "You are in no such room";
 

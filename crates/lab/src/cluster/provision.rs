@@ -78,7 +78,7 @@ pub(super) fn create(
             address: vec![address(index).into()],
             bootstrap: bootstrap.map(|n| address(n).into()).collect(),
             store: roles.contains(&Role::Store).then(<_>::default),
-            irc: irc.map(|listen| gateway::IrcConfig { listen, ..<_>::default() }),
+            irc: irc.map(|listen| irc::Config { listen, ..<_>::default() }),
             impairment: site
                 .cuttable
                 .then(|| Impairment { blocked: Some(BLOCKED.into()), ..<_>::default() }),
@@ -86,7 +86,7 @@ pub(super) fn create(
         };
         config.ledger.operator = Some(name.clone());
         config.api.listen = local(port);
-        config.api.token = Some(gateway::Token(token.clone()));
+        config.api.token = Some(users::Token(token.clone()));
 
         let identity = mint::identity(shape.seed, "node", index);
         let credential = mint.credential(&identity.id());
@@ -95,7 +95,7 @@ pub(super) fn create(
             std::fs::create_dir_all(&home)?;
             config.save(&home.join("node.toml"))?;
             write_key(&config.resolve(&config.key), &identity)?;
-            _ = gateway::vouch_for_new_key(&home, &identity);
+            _ = users::vouch_for_new_key(&home, &identity);
             write_json(&home.join("credential.json"), &credential)?;
             if let [Role::Adversary(kind)] = roles[..] {
                 write_json(&home.join(ADVERSARY), &kind)?;

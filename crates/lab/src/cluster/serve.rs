@@ -72,7 +72,7 @@ fn host_sybils(config: Config) -> Result<()> {
 
 async fn impersonate(launch: Launch, mut client: TcpStream) -> Result<()> {
     let start = move || {
-        let note = gateway::vouch_for_new_key(&launch.config.home, &launch.identity)?;
+        let note = users::vouch_for_new_key(&launch.config.home, &launch.identity)?;
         let node = launch.start(|core| wrap(AdversaryKind::Sybil, core));
         _ = std::fs::remove_file(note);
         node

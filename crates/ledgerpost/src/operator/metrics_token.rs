@@ -9,5 +9,5 @@ use super::target::{Target, admin_token};
 pub fn run(target: Target) -> Result<()> {
     let config = target.local_config()?;
     let (identity, admin) = (read_key(&config.resolve(&config.key))?, admin_token(&config)?);
-    Ok(say!("{}", gateway::metrics_token(&identity, &gateway::Token(admin)).0)?)
+    Ok(say!("{}", users::metrics_token(&identity, &users::Token(admin)).0)?)
 }

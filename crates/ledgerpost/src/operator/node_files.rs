@@ -51,7 +51,7 @@ impl<'a> NodeFiles<'a> {
         let files = Self { config, owner, new };
         write_key(&key, identity)?;
         // Without it, the first start only waits for the network before it admits a token.
-        if let Ok(note) = gateway::vouch_for_new_key(&config.home, identity) {
+        if let Ok(note) = users::vouch_for_new_key(&config.home, identity) {
             give_to(&note, &files.owner)?;
         }
         write_json(&charter_file, charter)?;

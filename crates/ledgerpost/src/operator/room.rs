@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chat::answer::Updates;
+use chat::{Call, lines};
 use client::Endpoint;
-use gateway::chat::answer::Updates;
-use gateway::chat::{Call, lines};
 
 use super::print::{self, Format, safe, say};
 use super::target::Target;

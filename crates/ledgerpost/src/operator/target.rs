@@ -53,7 +53,7 @@ impl Target {
         }
         let config = Config::load(&self.config_path()?)?;
         let token = token.map_or_else(|| admin_token(&config), Ok)?;
-        let token = gateway::token_with_pass(token, &config.resolve(&config.data));
+        let token = users::token_with_pass(token, &config.resolve(&config.data));
         match api {
             Some(api) => Ok(Endpoint::new(&api, &token)?),
             None => local_endpoint(&config, &token),

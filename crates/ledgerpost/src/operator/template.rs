@@ -104,7 +104,7 @@ token_file = {token_file}
         user_rate = api.user_rate,
         publish = value(Size(api.user_quota.publish.0)),
         read = value(Size(api.user_quota.read.0)),
-        irc_listen = value(gateway::IrcConfig::default().listen),
+        irc_listen = value(irc::Config::default().listen),
     )
 }
 

@@ -72,7 +72,7 @@ pub struct Config {
     // ms over 40 ms links. It is off because it opens another port, which carries tokens. Turn it
     // on if your users have IRC clients. See journal/irc-mapping.md, and journal/interface-costs.md
     // for the figures.
-    pub irc: Option<gateway::IrcConfig>,
+    pub irc: Option<irc::Config>,
     // Off by default. So is each of its keys. They let one machine play slow links, loss, cuts,
     // slow hardware and busy topics, and gain a real node nothing. They are off because they only
     // do harm. Turn them on for tests and benchmarks. See journal/overload-measured.md and
@@ -157,6 +157,11 @@ impl StoreConfig {
 }
 
 impl Config {
+    /// IRC's own certificate.
+    pub(crate) fn irc_tls(&self) -> Option<&door::Tls> {
+        self.irc.as_ref()?.tls.as_ref()
+    }
+
     /// Reads and checks a file. An error names the line and the remedy.
     pub fn load(path: &Path) -> Result<Self> {
         let text = files::read_text(path)?;

@@ -41,7 +41,7 @@ fn provision(folder: &Path) -> Vec<Config> {
             node::known::begin(&config, mint.charter().network(), &first).unwrap();
         }
         config.api.listen.set_port(0);
-        config.api.token = Some(gateway::Token(TOKEN.into()));
+        config.api.token = Some(users::Token(TOKEN.into()));
         config
     };
     addresses.into_iter().enumerate().map(write).collect()

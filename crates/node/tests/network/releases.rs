@@ -123,8 +123,7 @@ async fn goes_on(folder: &Path) {
     let mut expected: Expected = files::read_json(&folder.join(EXPECTED)).unwrap();
     // While it is alone, its directory and its checkpoints can come from nowhere else.
     let mut nodes = vec![start_store(folder, 0)];
-    let admin =
-        endpoint(&nodes[0], &gateway::token_with_pass(TOKEN.into(), &folder.join("0/data")));
+    let admin = endpoint(&nodes[0], &users::token_with_pass(TOKEN.into(), &folder.join("0/data")));
     assert_eq!(admin.status().await.unwrap().stores, STORES);
     assert!(expected.gone.iter().any(|id| expected.checkpoints.contains_key(id)));
     for (id, checkpoint) in &expected.checkpoints {

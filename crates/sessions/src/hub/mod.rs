@@ -17,12 +17,12 @@ use client::Refusal;
 use foldhash::HashMap;
 use mesh::{Call, Command, Notice, Reply};
 use parking_lot::Mutex;
+use users::Pool;
 
 use self::resuming::Backlog;
 pub use self::resuming::{Found, Seeker};
 pub use self::shown::{Hold, Shown};
 use self::tail::{Cause, Tail};
-use super::limits::Pool;
 use super::mailbox::{Bundle, Delivery, Item, Letter, Mail, Mailbox};
 use super::switch::{Line, Switch};
 use super::trails::Trails;

@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 use base::Topic;
 use client::{Code, Refusal};
 use mesh::{Call, Command, Cursor, Page};
+use users::{Lease, User};
 
 use super::tail::{Cause, Replay};
 use super::{Feed, Hub, Source, State, enrol};
-use crate::service::User;
-use crate::service::limits::Lease;
-use crate::service::mailbox::{Delivery, Mailbox};
-use crate::service::reads::Read;
-use crate::service::subscriptions::{BACKLOG_PAGE, NARROW_PAGES};
+use crate::mailbox::{Delivery, Mailbox};
+use crate::reads::Read;
+use crate::subscriptions::{BACKLOG_PAGE, NARROW_PAGES};
 
 /// Of so many cursors that fit none of a topic's feeds, one starts another. That is most likely one
 /// that many share, and a few users never get a feed each.

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::service::clock::{MAX_AHEAD, MAX_FOLLOWED, RETRY_WINDOW};
+use crate::clock::{MAX_AHEAD, MAX_FOLLOWED, RETRY_WINDOW};
 
 /// A time that is less far ahead passes about as soon as it could be saved.
 const WORTH_SAVING: Duration = Duration::from_millis(10);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mesh::Cursor;
+use users::Pool;
 
-use crate::service::limits::Pool;
-use crate::service::mailbox::{BITE, Delivery};
+use crate::mailbox::{BITE, Delivery};
 
 /// A message is kept for so long, while the tail has room.
 pub const LIFE: Duration = Duration::from_secs(30);

@@ -1,9 +1,9 @@
 //! An IRC client in the first topic's channel, with the trail that its node keeps for it.
 
 use base::{Key, MessageId, Set, Stamp, codec};
-use gateway::Trail;
 use mesh::{Call, Command, Cursor, Reply, Start};
 use sim::{Node, World};
+use trail::Trail;
 
 use crate::{SECOND, ids, topic};
 

@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use base::NodeId;
 
 use super::{NAME_RULE, hash, is_name, sign_ups};
-use crate::service::admin_marks::{self, AdminMarks};
-use crate::service::revoked_tokens::Admin;
-use crate::service::user_file::{self, Account, UserFile};
+use crate::admin_marks::{self, AdminMarks};
+use crate::revoked_tokens::Admin;
+use crate::user_file::{self, Account, UserFile};
 use crate::{ACCOUNTS_FILE, Config, Token};
 
 impl Config {
@@ -29,7 +29,7 @@ impl Config {
     }
 
     /// Fails as a start would for the users or the admin, but changes nothing.
-    pub(crate) fn check_users(&self, home: &Path) -> anyhow::Result<()> {
+    pub fn check_users(&self, home: &Path) -> anyhow::Result<()> {
         let users = user_file::read(home)?;
         if self.token.is_some() || durable::exists(&home.join(&self.token_file))? {
             check_token(&hash(&self.admin_token(home)?.0), users.values())?;

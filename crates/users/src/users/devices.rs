@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Stamp;
-use client::{Code, Refusal};
+use client::{Code, Refusal, invalid};
 use rooms::RoomId;
 use serde::{Deserialize, Serialize};
 
 use super::{Users, hash, named, unsaved};
-use crate::Token;
-use crate::service::usage::Kind;
-use crate::service::user_file::{Account, UserFile};
-use crate::service::{User, clock, invalid};
+use crate::usage::Kind;
+use crate::user_file::{Account, UserFile};
+use crate::{Token, User};
 
 /// A token makes no request after its time, and its open streams end within this.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Device, Profile, State, Users, hash};
 use crate::Token;
-use crate::service::user_file::Account;
+use crate::user_file::Account;
 
 /// The name of the token that a sign-up gives.
 const FIRST_DEVICE: &str = "first";

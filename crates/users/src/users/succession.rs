@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use rooms::AccountId;
 
 use super::Users;
-use crate::service::User;
-use crate::service::user_file::{Account, FILE, UserFile};
+use crate::User;
+use crate::user_file::{Account, FILE, UserFile};
 
 /// How much has been revoked.
 #[derive(Clone, Copy, Default, PartialEq)]

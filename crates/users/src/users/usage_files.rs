@@ -12,11 +12,10 @@ use base::Stamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::json;
-use crate::service::User;
-use crate::service::focus::{Focus, hour_of};
-use crate::service::revoked_tokens::append;
-use crate::service::usage::{Days, Usage};
+use crate::focus::{Focus, hour_of};
+use crate::revoked_tokens::append;
+use crate::usage::{Days, Usage};
+use crate::{User, json};
 
 pub const USAGE_FILE: &str = "usage.json";
 const FOCUS_FILE: &str = "usage-by-place.json";
