@@ -1,6 +1,6 @@
 """A token that has expired must stop working, but its open streams go on getting a topic's new messages for up to 5 s.
 
-Requests check the token's time. Streams end only when `expire_devices` (gateway/src/service/users/devices.rs) next looks, which
+Requests check the token's time. Streams end only when `expire_devices` (users/src/users/devices.rs) next looks, which
 it does every 5 s. Five tokens expire a second apart, each with a stream. What is counted was published after that token's
 own requests got 401.
 

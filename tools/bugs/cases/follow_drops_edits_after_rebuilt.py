@@ -1,7 +1,7 @@
 """Python's `rooms.follow` gives each update through any outage (clients.md), so it must give an edit that came meanwhile.
 
 After `rebuilt`, the node gives an edited message once, among `messages` and with its new text, and leaves it out of `edited`
-(`tell` in gateway/src/service/chat/updates.rs). `follow` in python/src/ledgerpost/_updates.py has seen that id, and drops it as
+(`tell` in chat/src/updates.rs). `follow` in python/src/ledgerpost/_updates.py has seen that id, and drops it as
 a repeat. So the program keeps the old text for good. Here the node restarts without its rooms.db, which rooms.md says to
 remove if it is damaged. With --control it only restarts.
 """

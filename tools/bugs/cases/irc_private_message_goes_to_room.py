@@ -1,7 +1,7 @@
 """A private message over IRC goes to a stranger's public room, in place of the user whom it names.
 
 IRC takes any room whose address has a `peer` for the direct room with that account, whatever its kind (`is_channel` and
-`follow_peer` in gateway/src/irc/rooms/seat.rs), and nothing checks that only direct rooms have one. Eve, on another node, imports
+`follow_peer` in irc/src/rooms/seat.rs), and nothing checks that only direct rooms have one. Eve, on another node, imports
 an export with a public room whose `peer` is Bob, and invites Ada, who accepts. Ada's `/msg bob` is then echoed as sent to bob,
 but Eve reads it, and Bob gets nothing. Eve needs only the two accounts' ids.
 

@@ -2,7 +2,7 @@
 
 With one of three stores down, a `PRIVMSG` to a room is refused, and its echo follows all the same: the same line, with a
 `msgid`, from the client's own nick. Only two stores hold it. In a `#` channel the gateway keeps such a message back and sends
-a `NOTICE` (`own` in gateway/src/irc/channels.rs). `Task::send` in irc/rooms/talk.rs notes a message only once it has succeeded,
+a `NOTICE` (`own` in irc/src/channels.rs). `Task::send` in irc/src/rooms/talk.rs notes a message only once it has succeeded,
 so `tell_of_posts` shows the refused one as any other. With --control the same is sent to a `#` channel.
 """
 

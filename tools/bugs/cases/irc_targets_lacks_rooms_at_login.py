@@ -1,7 +1,7 @@
 """`CHATHISTORY TARGETS` must name the rooms and nicks with messages (irc.md, Rooms), also when a client asks as it logs in.
 
 That is when clients ask, to learn where they have missed something. Other commands about rooms wait until the client has been put
-in its rooms (`is_starting`), but `Rooms::target` leaves `TARGETS` out, so `may_start` in gateway/src/irc/client.rs lets it run at once,
+in its rooms (`is_starting`), but `Rooms::target` leaves `TARGETS` out, so `may_start` in irc/src/client.rs lets it run at once,
 on no rooms. The answer is empty and has no warning. The user has 50 rooms and one talk, and asks as soon as the welcome has come.
 With --control the client waits 2 s first.
 """

@@ -1,7 +1,7 @@
 """A plain member makes their node load all that somebody has sent in a room into memory, with one small call that it then refuses.
 
 `remove` and `set_role` first list their target's messages, whole, before the caller's rank is looked at (`Job::scope` in
-rooms/src/driver/jobs.rs, `Timeline::list` in gateway/src/service/chat/timeline/reading.rs), though only the ids are needed. No share
+rooms/src/driver/jobs.rs, `Timeline::list` in chat-store/src/timeline/reading.rs), though only the ids are needed. No share
 of memory or time counts that. Eve sends 180 MB, a sixth of her quota, and asks to remove herself. A moderator who removes her
 has their own node do the same.
 

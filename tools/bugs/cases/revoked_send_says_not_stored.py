@@ -2,7 +2,7 @@
 
 A room's `send` that is on its way when its user is revoked gets `404`, "this node has no such account", and is shown to the
 whole room. On the WebSocket it gets `unauthorized`, also when only a device's token ends. For topics the node says `503` here
-(`end_after_publishes` in gateway/src/service/session.rs). For rooms, `run_jobs` in rooms/src/driver/jobs.rs ends a job that is
+(`end_after_publishes` in sessions/src/session.rs). For rooms, `run_jobs` in rooms/src/driver/jobs.rs ends a job that is
 publishing with `NoAccount`, and `converse` in gateway/src/http/chat.rs drops the calls under way.
 One store is paused for a second, to keep the message on its way. With --control the same is done to a topic's publish.
 """

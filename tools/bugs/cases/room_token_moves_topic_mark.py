@@ -1,6 +1,6 @@
 """A token for some rooms must reach no topic, but over IRC it reads and moves its user's read mark in any `#` channel.
 
-`mark_on_trail` (gateway/src/service/trails.rs) asks only whether the token is read-only. So such a token also learns which
+`mark_on_trail` (sessions/src/trails.rs) asks only whether the token is read-only. So such a token also learns which
 channels its user has read, and when. A mark never goes back.
 
 With --control the token sends no MARKREAD.

@@ -1,6 +1,6 @@
 """RoomServ silently drops everything from a word that starts with `#`, and carries out the rest.
 
-`shlex::split` (gateway/src/irc/rooms/talk.rs, `serve`) takes such a word for a shell comment, though in IRC `#word` is a
+`shlex::split` (irc/src/rooms/talk.rs, `serve`) takes such a word for a shell comment, though in IRC `#word` is a
 channel. So `edit ROOM MESSAGE see #general` replaces the text with "see", and `send ROOM issue #5 is fixed` posts "issue".
 Without the `#`, the same words are refused as surplus arguments. Either refusing or keeping the whole text passes.
 

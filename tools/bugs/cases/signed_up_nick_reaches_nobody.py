@@ -1,6 +1,6 @@
 """The nick of somebody who signed up by a link looks like an account's handle, but mentions nobody and names nobody.
 
-A sign-up makes the user `Bob-718a7fd6` with random digits (`user_name` in gateway/src/service/chat/names.rs). That is the
+A sign-up makes the user `Bob-718a7fd6` with random digits (`user_name` in chat/src/names.rs). That is the
 only name by which IRC shows him on his own node, and the chat page prints it as who he is. But `@Bob-718a7fd6` is read as
 "the account whose id starts with 718a7fd6" (`mentions` in rooms/src/text.rs), and `find_account` does the same. So
 the mention is silently lost: no count, no search hit, no notification. RoomServ's `set-role`, `invite`, `remove` and

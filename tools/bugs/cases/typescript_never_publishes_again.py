@@ -5,7 +5,7 @@ writes to the topic with stamps 0.3 s ahead (api.md allows 2 s), and stops 10 s 
 with `disconnected`, "the node cannot be reached", though the client is connected, and its `history` works.
 
 The oldest waiting message goes as a first try, and is told the topic's time. The node then refuses all of that connection's first
-tries until one is sent again as a plain one (`behind` in gateway/src/service/publishing.rs). But `recover` in
+tries until one is sent again as a plain one (`behind` in sessions/src/publishing.rs). But `recover` in
 web/src/client/outbox.ts still has the outage as its `trouble`, and rejects that message for its age. It pauses up to 4 s, by when
 the next one is as old, and that goes as a first try. With --control the other user's stamps are not ahead.
 It needs `npm ci` in web/.
