@@ -170,6 +170,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## The log, expiry and audits
 
+- [The log's end is noted beside it](the-logs-end-is-noted-beside-it.md)
 - [Each segment has a sorted index, and memory holds little of it](log-index.md)
 - [What a lone append and a lone read cost](lone-appends-and-reads.md)
 - [An index names the stretches of time that it covers](a-refill-that-slowed-down.md)
@@ -676,7 +677,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
 - [Two remainders of the fixes for leavers and moderators](two-remainders-of-strays.md)
 - [Reading the notifications can erase one](reading-notifications-erases-one.md)
-- [A start that is killed at once hides an older log](a-killed-start-hides-an-old-log.md)
 
 ## Tried or weighed, and not kept
 
@@ -729,3 +729,4 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [a-failed-publish-that-appears](a-failed-publish-that-appears.md), [strays-that-came-late](strays-that-came-late.md), [a-failed-publish-among-starved-keepers](a-failed-publish-among-starved-keepers.md), [two-seeds-that-still-fail](two-seeds-that-still-fail.md), [takers-through-repair](takers-through-repair.md) | [settled-copies](settled-copies.md) |
 | [copies-are-not-late](copies-are-not-late.md), [late-messages-across-chapters](late-messages-across-chapters.md), [a-message-that-came-round-by-a-spare](a-message-that-came-round-by-a-spare.md), [after-through-a-fast-topic](after-through-a-fast-topic.md), [a-named-message-that-was-retried](a-named-message-that-was-retried.md), [two-kinds-of-named-message](two-kinds-of-named-message.md), [a-named-message-known-by-its-copies](a-named-message-known-by-its-copies.md), [a-named-message-that-too-few-saw](a-named-message-that-too-few-saw.md), [an-answer-that-left-something-behind](an-answer-that-left-something-behind.md) | [a-trail-for-irc](a-trail-for-irc.md) |
 | [promise-verdicts-at-e737e50f](promise-verdicts-at-e737e50f.md), [promise-verdicts-at-378000fb](promise-verdicts-at-378000fb.md) | [promise-verdicts](promise-verdicts.md) |
+| [a-killed-start-hides-an-old-log](a-killed-start-hides-an-old-log.md) | [the-logs-end-is-noted-beside-it](the-logs-end-is-noted-beside-it.md) |

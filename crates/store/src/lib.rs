@@ -36,4 +36,4 @@ pub use expired::{Expired, Outline};
 pub use notes::{MAX_NOTES, notes_within};
 pub use ops::*;
 pub use stopped::{Gap, list_ids, list_records};
-pub use store::Store;
+pub use store::{End, Store};

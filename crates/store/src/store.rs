@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use base::{Map, Stamp, TopicId};
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 
 use crate::append::Writer;
 use crate::disk::Owing;
@@ -37,6 +38,15 @@ const SMALL_QUERY: usize = 64;
 const SMALL_QUERY_BLOCKS: usize = 256;
 /// How often a request may find one segment damaged, so that a disk which fails at random ends it.
 const MAX_MENDS: usize = 3;
+
+/// A place in the life of a log, which only a restore takes it back before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    /// The last one that is not empty, and its length.
+    pub segment: u64,
+    len: u32,
+    last_arrival: Stamp,
+}
 
 /// The message log. It starts no thread and reads no clock, and any thread may call it.
 //
@@ -178,6 +188,22 @@ impl Store {
     /// The highest arrival on the disk. An append that repeats a message does not raise it.
     pub fn last_arrival(&self) -> Stamp {
         self.state.read().history.last_arrival
+    }
+
+    /// How far it has come, with whatever it knows to have lost.
+    pub fn end(&self) -> End {
+        let state = self.state.read();
+        let last = state.segments.iter().map(|it| &it.facts).rfind(|it| it.full_len() > 0);
+        let (segment, len) = last.map_or((0, 0), |it| (it.number, it.full_len()));
+        End { segment, len, last_arrival: state.history.last_arrival }
+    }
+
+    /// Whether all that it had at `end` is here, has expired, or is counted as damage.
+    pub fn has_reached(&self, end: End) -> bool {
+        let state = self.state.read();
+        let is_past = end.len == 0 || state.history.next_segment > end.segment;
+        state.history.last_arrival >= end.last_arrival
+            && state.get(end.segment).map_or(is_past, |it| it.facts.full_len() >= end.len)
     }
 
     /// [`Condition::messages`].

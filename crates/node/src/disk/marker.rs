@@ -127,7 +127,8 @@ impl Marker {
         let marker = Self { in_folder, in_memory, note, setback };
         // This start may fail before it has saved that, so the note says it until the store appends or is ready.
         if is_old {
-            marker.note(|position| position.last_arrival = noted);
+            let state = if has_state { found.state } else { own.state };
+            marker.note(|position| (position.state, position.last_arrival) = (state, noted));
         }
         (marker, intact)
     }
@@ -275,7 +276,7 @@ mod tests {
                     }
                 }
                 let is_old = (shared || has_marker) && found.last_arrival < left.last_arrival;
-                let next = if is_old { Intact::Refuted } else { Intact::Unknown };
+                let next = if is_old { Intact::LogAlone } else { Intact::Unknown };
                 assert_eq!(intact(4), next, "the last process saved nothing");
             }
         }

@@ -2,6 +2,7 @@
 
 mod label;
 mod marker;
+mod reach;
 mod reserved;
 mod state;
 mod workers;
@@ -25,6 +26,7 @@ use store::{Append, Condition, Expiry, FileDisk, Holdings, Query, Store, StoreEr
 pub use self::label::check_labels;
 pub use self::marker::mark_stopped;
 use self::marker::{Marker, Position};
+use self::reach::{Finding, Reach};
 pub use self::state::Saved;
 use self::state::{Change, State, Version};
 pub use self::workers::Reporter;
@@ -70,6 +72,7 @@ pub struct Disk {
 
 struct Log {
     store: Arc<Store>,
+    reach: Arc<Reach>,
     appender: Sender<Vec<Append>>,
     readers: Sender<(u64, Query)>,
     /// Queries over whole spans can be slow, so they have a thread of their own.
@@ -167,13 +170,16 @@ impl Disk {
         let (condition, holdings) = (store.condition(), store.holdings());
         // Both are labelled at one start, so a log that lacks its label has come from elsewhere.
         self.is_log_foreign = self.was_labelled && !log_was_labelled;
+        let reach = Arc::new(Reach::open(data, Arc::clone(&store))?);
         let share = || (Arc::clone(&store), self.reporter.clone());
 
         let ((upkeep, closed), (log, reporter)) = (mpsc::channel(), share());
-        self.threads.spawn("upkeep", move || workers::upkeep(&log, closed, reporter))?;
+        let [noted, synced] = [(); 2].map(|()| Arc::clone(&reach));
+        self.threads.spawn("upkeep", move || workers::upkeep(&log, &synced, closed, reporter))?;
         let ((appender, queue), (log, reporter)) = (mpsc::channel(), share());
-        self.threads
-            .spawn("append", move || workers::append(&log, rate, queue, upkeep, reporter))?;
+        self.threads.spawn("append", move || {
+            workers::append(&log, &noted, rate, queue, upkeep, reporter)
+        })?;
         let mut pool = |name, threads| {
             let (sender, queue) = mpsc::channel();
             let queue = Arc::new(Mutex::new(queue));
@@ -189,6 +195,7 @@ impl Disk {
             appends: Vec::new(),
             told_damage: condition.damage,
             store,
+            reach,
         });
         Ok((condition, holdings))
     }
@@ -196,13 +203,24 @@ impl Disk {
     /// Whether the folder, whose `log` was opened so, is as its last process left it. That can be asked
     /// only once, so call it when the start can no longer fail.
     pub fn take_note(&self, data: &Path, log: &Condition) -> Intact {
-        let Some(versions) = self.versions else { return Intact::Unknown };
+        let (Some(versions), Some(Log { reach, .. })) = (self.versions, &self.log) else {
+            return Intact::Unknown;
+        };
         let [found, own] = versions.map(|it| Position::of(it, log));
         let (marker, intact) = Marker::open(data, found, own);
         self.marker.get_or_init(|| marker);
+        // Without its state a store starts afresh, and counts as one lost disk.
+        let has_state = found.state != Version::default();
+        let is_behind = match (intact, reach.finding) {
+            (Intact::LogAlone, _) => true,
+            (_, Finding::Behind) | (Intact::Unknown, Finding::Replaced) => has_state,
+            _ => false,
+        };
+        reach.begin(is_behind);
         match intact {
             _ if self.is_log_foreign && log.last_arrival == base::Stamp(0) => Intact::LogAlone,
-            Intact::Refuted | Intact::LogAlone => intact,
+            _ if is_behind => Intact::LogAlone,
+            Intact::Refuted => intact,
             _ if self.is_doubtful || self.is_log_foreign => Intact::Unknown,
             _ => intact,
         }
@@ -219,6 +237,7 @@ impl Disk {
 
     pub fn note_clock(&self, clock: base::Stamp) {
         self.marker.get().inspect(|marker| marker.note_clock(clock));
+        self.log.iter().for_each(|log| log.reach.on_ready());
     }
 
     pub fn note_unsaved(&self, is_unsaved: bool) {
@@ -361,6 +380,35 @@ mod tests {
             matches!(intact, Intact::ByMarker | Intact::ByMemory { .. })
         };
         assert_eq!([(1, 0), (2, 0), (3, 1)].map(resumes), [false, true, false]);
+    }
+
+    #[test]
+    fn a_log_that_went_back_alone_shows_at_each_start_though_none_has_saved() {
+        let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let bell = Arc::new(Bell::new(poll.registry(), mio::Token(0)).unwrap());
+        let (data, me, mint) =
+            (folder.path(), NodeId([1; 32]), membership::mint::Mint::new("a", 1, 1));
+        let start = || {
+            let mut disk = Disk::new(bell.clone());
+            disk.open_state(data, mint.charter(), me).unwrap();
+            let (log, _) = disk.open_log(data, me, store::Config::default(), None).unwrap();
+            (disk.take_note(data, &log), disk)
+        };
+        let publish = |time| {
+            let (_, mut disk) = start();
+            let record = Record::decoy(TopicId([1; 16]), me, time, 0, &[0; 20]);
+            disk.append(Append { record, arrived: time, stored_at: time, copy: false });
+            disk.save(vec![0], None);
+            disk.submit();
+        };
+        publish(Stamp(8));
+        let files = data.join(LOG_FOLDER).read_dir().unwrap().map(|it| it.unwrap().path());
+        let backup = Vec::from_iter(files.map(|path| (std::fs::read(&path).unwrap(), path)));
+        publish(Stamp(16));
+        backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+        assert_eq!([(); 3].map(|()| start().0), [Intact::LogAlone; 3]);
+        std::fs::remove_file(data.join(STATE_FILE)).unwrap();
+        assert_ne!(start().0, Intact::LogAlone);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use mesh::Input;
 use store::{Append, DiskFault, Query, Store};
 
 use super::marker::{Marker, Position};
+use super::reach::Reach;
 use super::state::{Change, State};
 use crate::bell::Bell;
 use crate::config::Rate;
@@ -47,6 +48,7 @@ impl Reporter {
 /// Tells `closed` of each segment that it closes.
 pub fn append(
     store: &Store,
+    reach: &Reach,
     rate: Option<Rate>,
     queue: Receiver<Vec<Append>>,
     closed: Sender<()>,
@@ -72,6 +74,9 @@ pub fn append(
         reporter.note(|position| {
             (position.last_arrival, position.messages) = (store.last_arrival(), store.messages());
         });
+        if result.is_ok() {
+            reach.on_appended();
+        }
         reporter.report(Input::Appended { count: group.len(), result });
         if std::mem::replace(&mut segments, store.segments_begun()) != segments {
             closed.send(()).expect("upkeep runs for as long as appends do");
@@ -86,7 +91,7 @@ pub fn query(store: &Store, queue: &Mutex<Receiver<(u64, Query)>>, reporter: Rep
     }
 }
 
-pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
+pub fn upkeep(store: &Store, reach: &Reach, closed: Receiver<()>, reporter: Reporter) {
     let (mut reported, mut due) = (store.condition(), Instant::now() + UPKEEP_INTERVAL);
     loop {
         match closed.recv_timeout(due.saturating_duration_since(Instant::now())) {
@@ -97,6 +102,7 @@ pub fn upkeep(store: &Store, closed: Receiver<()>, reporter: Reporter) {
             }
             _ => {}
         }
+        reach.upkeep();
         let condition = store.upkeep();
         due = Instant::now() + UPKEEP_INTERVAL;
         if std::mem::replace(&mut reported, condition) != condition {
