@@ -133,9 +133,13 @@ impl Person {
         self.grants.iter().filter(|it| it.ends.is_empty())
     }
 
-    /// The grants that removals have ended.
-    pub fn ended(&self) -> impl Iterator<Item = RecordId> {
-        self.grants.iter().filter(|it| !it.ends.is_empty()).filter_map(|it| it.id)
+    /// The role of a grant that is not void, and the removals that have ended it.
+    pub fn fate(&self, grant: Option<RecordId>) -> Option<(Role, &[RecordId])> {
+        self.grants.iter().find(|it| it.id == grant).map(|it| (it.rank.role, &it.ends[..]))
+    }
+
+    pub fn is_resignation(&self, removal: &RecordId) -> bool {
+        self.removals.get(removal).is_some_and(|it| it.by.is_none())
     }
 
     /// Those of all their grants, held or ended.

@@ -233,9 +233,13 @@ impl<E: Clone> Driver<E> {
         if invitation.address.kind != Kind::Private {
             return self.standing(id, room) == Some(Standing::Banned);
         }
-        let person = self.spaces.get(&room).map(|it| it.room.roster.person(id));
-        person
-            .is_some_and(|it| it.role().is_none() && it.ended().any(|id| invitation.comes_with(id)))
+        self.spaces.get(&room).is_some_and(|Space { room, .. }| {
+            room.role(id).is_none()
+                && room
+                    .dead_grants(&room.roster, id)
+                    .into_iter()
+                    .any(|it| invitation.comes_with(it))
+        })
     }
 
     /// The account has left, so the node may forget the records that show these to admit nobody.

@@ -26,6 +26,8 @@ pub(super) struct Publish {
     /// What is stored once this is acknowledged. Only a draft's last publish to the log has any, since
     /// it may bring the key to the others.
     pub completes: Stored,
+    /// It ends a batch of letters, and more are owed.
+    pub leaves_letters: bool,
 }
 
 #[derive(Clone, Default)]
@@ -38,7 +40,14 @@ pub(super) struct Stored {
 
 impl Publish {
     pub fn new(source: Source, topic: Topic, payload: Bytes) -> Self {
-        Self { source, topic, payload, keyed: None, completes: Stored::default() }
+        Self {
+            source,
+            topic,
+            payload,
+            keyed: None,
+            completes: Stored::default(),
+            leaves_letters: false,
+        }
     }
 }
 
@@ -194,7 +203,8 @@ impl<'a, E> Draft<'a, E> {
             // While all can read the history, a move waits for a sender, or every node would make one.
             self.needs_key =
                 self.needs_key && (room.keyring.current.is_some() || room.withholds_keys());
-            self.records.extend(room.fading(self.due).cloned());
+            self.records
+                .extend(room.fading(self.due).chain(room.fading_markers(self.due)).cloned());
             let deletions = room.fading_deletions(self.due, room.retention(&self.cx.network));
             self.records.extend(deletions.into_iter().cloned());
         }

@@ -28,8 +28,6 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 pub(super) const READ_AHEAD: Duration = Duration::from_secs(1);
 /// What a join had read when it ran out of time is kept so long for its retry.
 const RETRY_WITHIN: Duration = Duration::from_secs(300);
-/// A leave that has crossed an `undo` is read within this time.
-const CROSSING: Duration = Duration::from_secs(600);
 /// Of one account in one room.
 const MAX_JOBS: usize = 256;
 
@@ -43,6 +41,8 @@ pub(super) enum Task {
     Upkeep,
     /// Removes the [strays](Room::strays).
     Dismiss,
+    /// Writes the letters that are [owed](Room::letters_owed).
+    Letters,
     /// Sees to it that these records are stored, and then gives this answer.
     Confirm(Ids, Done),
     /// Answers a published message, once the log shows whether it stands.
@@ -157,6 +157,7 @@ impl<E> Job<E> {
             (
                 Task::Act(Action::Send { .. } | Action::Typing | Action::CatchUp | Action::Refresh)
                 | Task::Look
+                | Task::Letters
                 | Task::Verify(_),
                 _,
             ) => false,
@@ -212,9 +213,6 @@ impl<E: Clone> Space<E> {
                 return Err(Error::TooLong);
             }
             Task::Join(_) => self.room.recheck_keys(),
-            Task::Act(Action::Remove { undo: true, .. }) => {
-                self.undoers.insert(account, cx.now.instant + CROSSING);
-            }
             _ => {}
         }
         if self.jobs.iter().filter(|job| job.account == account).count() >= MAX_JOBS {
@@ -275,11 +273,14 @@ impl<E: Clone> Space<E> {
         match (sent_at, &mut job.stage, job.account) {
             (Ok(_), stage, _) if is_late => *stage = Stage::Over(Err(Error::Unconfirmed)),
             (Ok(sent_at), Stage::Publishing(awaited, rest, _), payer) => {
-                let Publish { source, payload, completes, .. } =
+                let Publish { source, payload, completes, leaves_letters, .. } =
                     rest.pop().expect("one was under way");
                 *awaited = None;
                 self.receive(cx, source, Carrier { origin: cx.network.node, sent_at }, &payload);
                 self.on_stored(cx, payer, completes, sent_at);
+                if leaves_letters {
+                    _ = self.enqueue(cx, None, payer, Task::Letters);
+                }
             }
             (Ok(_), ..) => unreachable!("it is publishing"),
             (Err(error), stage, _) => *stage = Stage::Over(Err(Error::Network(error))),
@@ -457,6 +458,7 @@ impl<E: Clone> Space<E> {
             Task::Act(Action::Typing | Action::CatchUp | Action::Refresh)
             | Task::Look
             | Task::Verify(_) => false,
+            Task::Letters => !self.room.unconfirmed.is_empty(),
             Task::Confirm(ref basis, _) => self.room.only_read(basis).next().is_some(),
             _ => true,
         }

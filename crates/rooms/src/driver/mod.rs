@@ -10,6 +10,7 @@ mod draft;
 mod entrance;
 mod expiry;
 mod feed;
+mod follow_up;
 mod jobs;
 mod plan;
 mod refresh;

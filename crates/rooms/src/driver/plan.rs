@@ -115,6 +115,12 @@ impl<'a, E> Draft<'a, E> {
                 self.dismiss_strays(listed);
                 Outcome::Done(Done::Ok)
             }
+            Task::Letters => {
+                self.check_heard(self.room.is_open())?;
+                self.rank(Role::Moderator)?;
+                self.write_letters(&self.room.roster, &self.room.letters_owed(&self.room.roster));
+                Outcome::Done(Done::Ok)
+            }
             Task::Act(action) => return self.act(action, listed),
         }))
     }

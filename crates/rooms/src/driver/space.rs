@@ -14,7 +14,7 @@ use super::feed::{Feed, LONGEST_UNREAD};
 use super::jobs::{Finished, Job, Task};
 use super::{Accounts, Cx, Slot};
 use crate::room::Carrier;
-use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, Room};
+use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
@@ -40,9 +40,8 @@ pub(super) struct Space<E> {
     /// A private room has one for each key.
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
     pub jobs: Vec<Job<E>>,
-    /// Those who have asked for an `undo`, and until when they remove [strays](Room::strays). Any other stray
-    /// may have been invited since, of which release 0.3.0 leaves no record.
-    pub undoers: BTreeMap<AccountId, Instant>,
+    /// The first letter that was owed at the last upkeep.
+    pub owed: Option<RecordId>,
     /// This node renews a record whose latest copy has had this part of the retention.
     patience: f64,
     next_upkeep: Instant,
@@ -72,7 +71,7 @@ impl<E: Clone> Space<E> {
             log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
             topics: BTreeMap::new(),
             jobs: Vec::new(),
-            undoers: BTreeMap::new(),
+            owed: None,
             patience: cx.jitter() / 3.0,
             next_upkeep: Instant(0),
             expiry: Expiry::default(),
@@ -223,19 +222,15 @@ impl<E: Clone> Space<E> {
         let settled = self.room.settle(&cx.network, readers);
         cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
         cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
-        // They have the room's key meanwhile.
-        self.undoers.retain(|_, until| *until > cx.now.instant);
-        if settled.has_changed && self.remover().is_some() {
-            self.hasten_upkeep();
+        if settled.has_changed
+            && let Some(wait) = self.wait_to_dismiss(accounts)
+        {
+            self.next_upkeep = self.next_upkeep.min(cx.now.instant + wait);
         }
         if settled.must_reread {
             self.log.reset(cx);
         }
         self.add_topics(cx);
-    }
-
-    fn remover(&self) -> Option<AccountId> {
-        self.undoers.keys().copied().find(|it| self.room.strays(*it).next().is_some())
     }
 
     fn add_topics(&mut self, cx: &Cx<E>) {
@@ -316,7 +311,7 @@ impl<E: Clone> Space<E> {
         for account in needy.map(|(_, account)| account.id()).collect::<Vec<_>>() {
             _ = self.enqueue(cx, None, account, Task::Upkeep);
         }
-        self.remover().into_iter().for_each(|it| _ = self.enqueue(cx, None, it, Task::Dismiss));
+        self.follow_up(cx, accounts);
         if let Some(account) = witness.filter(|_| !self.room.unconfirmed.is_empty()) {
             let task = Task::Confirm(self.room.unconfirmed.clone(), Done::Ok);
             _ = self.enqueue(cx, None, account, task);

@@ -2,6 +2,7 @@
 
 mod deletions;
 mod intake;
+mod letters;
 mod receipts;
 mod retries;
 mod saved;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use membership::Credential;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use letters::Letter;
 pub(crate) use saved::Part;
 pub use view::{Member, Message, Scope};
 

@@ -1,7 +1,7 @@
 //! An inbox lists the invitations that admit, and loses none.
 
 use rooms::crypto::{self, Rng};
-use rooms::record::{Act, Body, Role, Signed, Withdrawal};
+use rooms::record::{Act, Body, Change, Role, Signed, Withdrawal};
 use rooms::*;
 
 use crate::modified::Modified;
@@ -33,10 +33,109 @@ fn listed_after_an_undo(invited: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "void invitations stay listed")]
 fn an_undo_withdraws_any_number_of_invitations() {
     assert_eq!(listed_after_an_undo(32), 0);
     assert_eq!(listed_after_an_undo(40), 0, "void invitations stay listed");
+    assert_eq!(listed_after_an_undo(150), 0);
+}
+
+#[test]
+fn an_undo_renews_any_number_of_invitations_once() {
+    let (mut world, [ada, _, mal], room) = moderated();
+    let node = world.add_node(true);
+    let guests = Vec::from_iter((0..70).map(|_| world.add_account(node, "Eve")));
+    for (by, action) in [(ada, (|it: Who| Action::Invite(it.id)) as fn(_) -> _), (mal, remove)] {
+        guests.iter().for_each(|it| _ = world.act(by, room, action(*it)));
+    }
+    world.act(ada, room, undo(mal));
+    world.run(120 * SECOND);
+    for guest in guests {
+        assert_eq!((world.invitations(guest).len(), letters(&world, guest)), (1, 3));
+    }
+}
+
+fn letters(world: &World, to: Who) -> usize {
+    world.topics[&to.id.inbox(world.network()).id()].len()
+}
+
+#[test]
+fn another_moderator_writes_the_letter_that_a_removal_did_not_and_only_once() {
+    let (mut world, [ada, bob, mal], room) = moderated();
+    world.act(ada, room, Action::Invite(bob.id));
+    world.run(SECOND);
+    // The removal and its receipt come first.
+    world.nodes[ada.node].mishap = Some(Mishap { after: 2, witnesses: Vec::new() });
+    assert!(world.try_to(ada, room, remove(bob)).is_err());
+    world.nodes[ada.node].is_cut_off = true;
+    assert_eq!(world.invitations(bob).len(), 1);
+    world.run(70 * SECOND);
+    assert_eq!(world.invitations(bob), []);
+    for _ in 0..3 {
+        world.run(RETENTION);
+        world.lose_rooms(mal.node);
+    }
+    world.run(70 * SECOND);
+    assert_eq!(letters(&world, bob), 2);
+}
+
+#[test]
+fn an_invitation_that_crosses_the_removal_of_its_author_is_withdrawn() {
+    let (mut world, [ada, bob, mal], room) = moderated();
+    world.at_once(room, [(mal, Action::Invite(bob.id)), (ada, remove(mal))]);
+    assert_eq!(world.accept(bob), Err(Error::Closed));
+    world.run(70 * SECOND);
+    assert_eq!(world.invitations(bob), []);
+}
+
+#[test]
+fn an_invitation_is_withdrawn_again_once_the_undoing_of_its_end_is_undone() {
+    let (mut world, [ada, bob, mal], room) = moderated();
+    let node = world.add_node(true);
+    let oz = world.add_account(node, "Oz");
+    world.admit(ada, room, oz);
+    world.act(ada, room, appoint(oz, Role::Owner));
+    let steps =
+        [(ada, Action::Invite(bob.id)), (mal, remove(bob)), (oz, undo(mal)), (ada, undo(oz))];
+    let listed = steps.map(|(by, action)| {
+        world.act(by, room, action);
+        world.run(SECOND);
+        world.invitations(bob).len()
+    });
+    assert_eq!(listed, [1, 0, 1, 0]);
+}
+
+#[test]
+fn a_members_void_invitation_never_comes_up() {
+    for (leaves, wait) in [(true, SECOND), (false, SECOND), (true, 3 * RETENTION)] {
+        let (mut world, [ada, bob, mal], room) = moderated();
+        world.admit(ada, room, bob);
+        world.act(mal, room, Action::Invite(bob.id));
+        world.act(ada, room, undo(mal));
+        world.run(wait);
+        match leaves {
+            true => world.act(bob, room, Action::Leave),
+            false => world.act(ada, room, remove(bob)),
+        };
+        world.run(SECOND);
+        assert_eq!(world.invitations(bob), []);
+    }
+}
+
+#[test]
+fn a_former_moderators_void_grants_cost_a_bounded_number_of_letters() {
+    let (mut world, [ada, _, mal], room) = moderated();
+    world.act(ada, room, remove(mal));
+    let (modified, mut rng) = (Modified::of(&world, mal, room), Rng::new([1; 32]));
+    let mut stranger = || AccountId::of(&base::Identity::from_seed(rng.bytes()));
+    let strangers = Vec::from_iter((0..2100).map(|_| stranger()));
+    let grants = Vec::from_iter(strangers.iter().map(|&to| {
+        let act = Act::Grant { to, role: Role::Member, after: [].into() };
+        Signed::sign(&modified.keys[0], &room, Change { under: modified.grant(), act }).item()
+    }));
+    modified.publish_items(&mut world, &grants);
+    world.run(900 * SECOND);
+    let has_letter = |it: &&AccountId| world.topics.contains_key(&it.inbox(world.network()).id());
+    assert_eq!(strangers.iter().filter(has_letter).count(), 2 * MAX_MEMBERS);
 }
 
 #[test]

@@ -200,7 +200,6 @@ fn one_whose_leave_crosses_an_undo_keeps_his_messages_loses_the_key_and_can_be_i
 }
 
 #[test]
-#[should_panic(expected = "he is invited again")]
 fn a_leave_holds_though_the_node_of_an_undo_that_crossed_it_restarts_at_once() {
     let (mut world, all @ [ada, bob, mal]) = World::of(["Ada", "Bob", "Mal"]);
     let room = world.room(Kind::Private, &all);
@@ -210,6 +209,27 @@ fn a_leave_holds_though_the_node_of_an_undo_that_crossed_it_restarts_at_once() {
     world.restart(ada.node);
     world.run(60 * SECOND);
     assert_eq!(world.members(ada, room).len(), 1, "he is invited again");
+}
+
+#[test]
+fn any_moderators_node_keeps_out_one_whom_a_plain_removal_has_brought_back() {
+    let (mut world, all @ [ada, bob, mal, mo, max]) = World::of(["Ada", "Bob", "Mal", "Mo", "Max"]);
+    let room = world.room(Kind::Private, &all);
+    world.at_once(room, [mal, mo, max].map(|it| (ada, appoint(it, Role::Moderator))));
+    world.say(bob, room, "his");
+    let mut former = Modified::of(&world, bob, room);
+    world.nodes[ada.node].stall = 5 * SECOND;
+    world.start(ada, Request::In(room, remove(mal)));
+    world.run(SECOND);
+    world.nodes[ada.node].is_cut_off = true;
+    world.act(mal, room, remove(bob));
+    world.act(bob, room, Action::Leave);
+    world.run(15 * SECOND);
+    assert_eq!(world.members(mo, room).len(), 3);
+    world.all_see(&[mo, max], room, &["his"]);
+    let secret = world.say(mo, room, "secret");
+    assert!(!former.can_read(&world).contains(&secret));
+    assert_eq!(former.removals().len(), 2, "one moderator spares the other");
 }
 
 /// Restarts his node with his account as release 0.3.0 would have saved it.

@@ -5,14 +5,14 @@ use base::MAX_PAYLOAD;
 use super::MAX_VOID;
 use crate::driver::api::Source;
 use crate::driver::draft::{Draft, Publish};
+use crate::packet::{self, A_LIST};
 use crate::record::{Act, Body, Change, Ids, Invitation, Role, Signed, Withdrawal};
+use crate::room::Letter;
 use crate::roster::Roster;
-use crate::{AccountId, Error, Kind, RecordId, crypto};
+use crate::{AccountId, Error, Kind, RecordId, Room, crypto};
 
-/// An `undo` writes to so many inboxes beside its target's. Each takes a publish, which its room waits for.
+/// One job writes to so many inboxes, one after the other. Another job goes on from there.
 const MAX_INBOXES: usize = 32;
-/// An invitation names so many removals that are undone.
-const MAX_OVERRULED: usize = 64;
 
 impl<E> Draft<'_, E> {
     pub fn invite(&mut self, who: AccountId) -> Result<(), Error<E>> {
@@ -84,61 +84,65 @@ impl<E> Draft<'_, E> {
         self.letter(to, invitation).ok_or(Error::Target)
     }
 
-    /// Withdraws the invitations that the removal of `target` ends, and renews those that it gives back.
-    /// One who has yet to join, or to come back, does not read the log.
+    /// Writes the letters that the removal of `target` makes [owed](crate::Room::letters_owed), by this try or an earlier one.
     pub fn update_inboxes(&mut self, target: AccountId) {
         if self.room.address.kind != Kind::Private {
             return;
         }
-        let (room, after) = (self.room, self.roster_after());
-        let reads_log = |who| {
-            let person =
-                if after.has_member(who) { after.person(who) } else { room.roster.person(who) };
-            let latest = room.presences(who).next();
-            latest.is_some_and(|(_, it, _)| it.is_in && person.expulsions().is_subset(&it.after))
-        };
-        let me = self.account.id();
+        let (me, after) = (self.account.id(), self.roster_after());
         let is_try = |it: &&Signed<Change>| {
             it.author == me && matches!(&it.body.act, Act::Remove(it) if it.who == target)
         };
-        let removal = self.records.iter().rfind(is_try).map(|it| it.id);
-        if !reads_log(target) {
-            self.withdraw(target, removal);
-        }
-        // An earlier try may have reached the log, and only some of the inboxes.
-        let without_tries = (room.records().any(|it| is_try(&it)))
-            .then(|| Roster::of(&room.address, room.records().filter(|it| !is_try(it))));
-        let before = without_tries.as_ref().unwrap_or(&room.roster);
-        let holders = before.holders().chain(after.holders()).map(|(who, _)| who);
-        let moved = holders.filter(|it| before.has_member(*it) != after.has_member(*it));
-        for who in moved.filter(|it| *it != target && !reads_log(*it)).take(MAX_INBOXES) {
-            match after.person(who).grant() {
-                Some(grant) => {
-                    let undone =
-                        before.valid.difference(&after.valid).filter_map(|id| room.record(*id));
-                    let undone = undone.filter(|it| {
-                        matches!(&it.body.act, Act::Remove(it) if it.who == who || after.person(it.who).was_above(Role::Member))
-                    });
-                    let undone = undone.map(|it| it.id).take(MAX_OVERRULED).collect();
-                    let salt = Invitation::salt(grant.id, &mut self.cx.rng);
-                    let invitation = self.invitation(who, salt, Some(undone));
-                    self.last.extend(invitation);
+        let tries: Ids =
+            self.room.records().chain(&self.records).filter(is_try).map(|it| it.id).collect();
+        let mut owed = self.room.letters_owed(&after);
+        owed.retain(|it| !it.reads_log && it.causes.iter().any(|id| tries.contains(id)));
+        owed.sort_by_key(|it| it.to != target);
+        self.write_letters(&after, &owed);
+    }
+
+    /// Sends the first few of those, and then their markers.
+    pub fn write_letters(&mut self, roster: &Roster, owed: &[Letter]) {
+        let (mut markers, is_alike) = (Ids::new(), |it: &Letter| (it.to, it.overrules.is_some()));
+        let mut inboxes = owed.chunk_by(|one, other| is_alike(one) == is_alike(other));
+        for letters in inboxes.by_ref().take(MAX_INBOXES) {
+            // A grant that more removals have ended is older, and a renewal may have overruled some of those.
+            let letter = letters.iter().min_by_key(|it| it.causes.len()).expect("none is empty");
+            let publish = match &letter.overrules {
+                None => self.withdrawal(roster, letter),
+                Some(undone) => {
+                    let salt = Invitation::salt(Some(letter.grant), &mut self.cx.rng);
+                    match self.invitation(letter.to, salt, Some(undone.clone())) {
+                        Err(Error::Uninvited) => continue,
+                        renewal => renewal.ok(),
+                    }
                 }
-                None => self.withdraw(who, removal),
-            }
+            };
+            self.last.extend(publish);
+            markers.extend(letters.iter().map(|it| it.marker).take(A_LIST / MAX_INBOXES));
+        }
+        if !markers.is_empty() {
+            let Room { id, address, .. } = self.room;
+            let change = Change { under: None, act: Act::List(markers) };
+            let list = Signed::sign(&self.account.key, id, change);
+            let payload = packet::pack(&[list.item()]).remove(0);
+            let mut publish =
+                Publish::new(Source::Log(*id), address.log(&self.cx.network), payload);
+            publish.completes.shared.insert(list.id);
+            self.last.push(Publish { leaves_letters: inboxes.next().is_some(), ..publish });
         }
     }
 
-    fn withdraw(&mut self, who: AccountId, removal: Option<RecordId>) {
+    fn withdrawal(&mut self, roster: &Roster, letter: &Letter) -> Option<Publish> {
         let own = self.person(self.account.id()).grant().and_then(|it| it.id);
+        let dead = self.room.dead_grants(roster, letter.to).into_iter().take(MAX_VOID);
         let withdrawal = Withdrawal {
             address: self.room.address,
-            grants: self.grants_to(who).take(MAX_VOID).collect(),
+            grants: dead.chain([letter.grant]).collect(),
             chain: self.room.chain(own).map(|it| it.bytes.clone()).collect(),
-            removal,
+            removal: Some(letter.causes[0]),
         };
-        let letter = self.letter(who, withdrawal);
-        self.last.extend(letter.filter(|it| it.payload.len() <= MAX_PAYLOAD));
+        self.letter(letter.to, withdrawal).filter(|it| it.payload.len() <= MAX_PAYLOAD)
     }
 
     /// `None` if `to` is the account itself, or is no key.

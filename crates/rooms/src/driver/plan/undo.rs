@@ -48,7 +48,7 @@ impl<E> Draft<'_, E> {
         self.records.extend(last);
     }
 
-    /// The same for those whom an `undo` has brought back without having seen them leave.
+    /// The same for those whom any removal has brought back without having seen them leave.
     pub fn dismiss_strays(&mut self, messages: &Listed) {
         let room = self.room;
         room.strays(self.account.id()).for_each(|who| self.dismiss(who, &room.roster, messages));
