@@ -324,6 +324,8 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [Three wrong answers in rooms, and their fixes](rooms-three-wrong-answers.md)
 - [A join and the closing of its link each publish, and then read](rooms-a-join-that-races-a-removal.md)
 - [A read mark carries digests of what its node had](rooms-digests-in-read-marks.md)
+- [Rooms' follow-up is derived from the log](follow-up-from-the-log.md)
+- [Rooms wait until they know](rooms-wait-until-they-know.md)
 - [A room asks the network before it forgets](rooms-and-wrong-clocks.md)
 - [A timeline syncs before its numbers run far ahead](numbers-given-twice.md)
 
@@ -637,7 +639,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Slow keepers are no slow line](slow-keepers-are-no-slow-line.md)
 - [A stranger's request goes to a spare only within its part of the budget](spares-within-a-strangers-part.md)
 - [`status` exits with 1 while the node is not ready](status-fails-while-not-ready.md)
-- [Two swaps while a node catches up](two-swaps-while-catching-up.md)
 - [A change after `users.json` was deleted writes all users](users-json-deleted-under-the-node.md)
 - [Votes that came together with their voter's revocation](votes-that-came-with-a-revocation.md)
 - [Waits for a dead keeper that stay](waits-that-must-stay.md)
@@ -676,7 +677,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A log that went back counts once](a-mended-loss-counts-once.md)
 - [An emptied `accounts.db` is written again](an-emptied-accounts-file.md)
 - [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
-- [Two remainders of the fixes for leavers and moderators](two-remainders-of-strays.md)
 - [Reading the notifications can erase one](reading-notifications-erases-one.md)
 
 ## Tried or weighed, and not kept
@@ -726,6 +726,8 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [churn](churn.md) | [a-tenth-down](a-tenth-down.md) |
 | [subscriptions](subscriptions.md), [mending-trees](mending-trees.md) | [one-feed](one-feed.md), [a-source-fills-the-gap](a-source-fills-the-gap.md) |
 | [crowded-topics](crowded-topics.md) | [crowds-and-dead-sources](crowds-and-dead-sources.md) |
+| [two-swaps-while-catching-up](two-swaps-while-catching-up.md) | [rooms-wait-until-they-know](rooms-wait-until-they-know.md) |
+| [two-remainders-of-strays](two-remainders-of-strays.md) | [follow-up-from-the-log](follow-up-from-the-log.md) |
 | [expired-in-vain](expired-in-vain.md) | [notes-of-expiry](notes-of-expiry.md) |
 | [a-failed-publish-that-appears](a-failed-publish-that-appears.md), [strays-that-came-late](strays-that-came-late.md), [a-failed-publish-among-starved-keepers](a-failed-publish-among-starved-keepers.md), [two-seeds-that-still-fail](two-seeds-that-still-fail.md), [takers-through-repair](takers-through-repair.md) | [settled-copies](settled-copies.md) |
 | [copies-are-not-late](copies-are-not-late.md), [late-messages-across-chapters](late-messages-across-chapters.md), [a-message-that-came-round-by-a-spare](a-message-that-came-round-by-a-spare.md), [after-through-a-fast-topic](after-through-a-fast-topic.md), [a-named-message-that-was-retried](a-named-message-that-was-retried.md), [two-kinds-of-named-message](two-kinds-of-named-message.md), [a-named-message-known-by-its-copies](a-named-message-known-by-its-copies.md), [a-named-message-that-too-few-saw](a-named-message-that-too-few-saw.md), [an-answer-that-left-something-behind](an-answer-that-left-something-behind.md) | [a-trail-for-irc](a-trail-for-irc.md) |

@@ -1,5 +1,6 @@
 //! What each call does in the engine.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -68,6 +69,8 @@ pub enum Failure {
 enum Step {
     Answer(Value),
     Ask(Request),
+    /// The call begins again after this.
+    Read(Request),
     Search(super::searches::Plan),
 }
 
@@ -138,7 +141,12 @@ impl Engine {
         reply: Reply,
         mut read: Option<Read>,
     ) -> anyhow::Result<()> {
-        let (request, awaits) = match self.step(&asker, call.clone()) {
+        let step = match read.is_none().then(|| self.read_before(&asker, &call)).flatten() {
+            Some(request) => Ok(Step::Read(request)),
+            None => self.step(&asker, call.clone()),
+        };
+        let (request, awaits) = match step {
+            Ok(Step::Read(request)) => (request, Some(Read::Missing)),
             Ok(Step::Ask(request)) => match self.driver.shared_room(asker.account, &request) {
                 Some(room) if read != Some(Read::Look(room.id())) => {
                     (Request::Look(room), Some(Read::Look(room.id())))
@@ -199,7 +207,7 @@ impl Engine {
         number: u64,
         done: Result<Done, Error<Refusal>>,
     ) -> anyhow::Result<()> {
-        let Pending { call, room, awaits, has_joined, .. } = &self.pending[&number];
+        let Pending { asker, call, room, awaits, has_joined, .. } = &self.pending[&number];
         let is_read = *has_joined
             || matches!(
                 call,
@@ -211,15 +219,21 @@ impl Engine {
         let shows_room = done
             .as_ref()
             .is_ok_and(|it| is_read || awaits.is_some() || matches!(it, Done::Sent(_)));
-        if let Some(room) = room.filter(|_| shows_room) {
-            let is_early = matches!(done, Ok(Done::Sent(_))) && self.driver.is_catching_up(room);
-            if !self.is_busy(room) && !is_early {
+        let is_subscription = matches!(call, Call::Subscribe(_));
+        let mut rooms = BTreeSet::from_iter(room.filter(|_| shows_room));
+        if is_subscription && shows_room {
+            rooms.extend(self.rooms_of(asker));
+        }
+        let may_be_early = is_subscription || matches!(done, Ok(Done::Sent(_)));
+        for &room in &rooms {
+            if !(self.is_busy(room) || may_be_early && self.driver.is_catching_up(room)) {
                 self.place(room)?;
             }
-            if self.is_busy(room) {
-                self.held.push(([room].into(), Held::Answer(number, done)));
-                return Ok(());
-            }
+        }
+        rooms.retain(|room| self.is_busy(*room));
+        if !rooms.is_empty() {
+            self.held.push((rooms, Held::Answer(number, done)));
+            return Ok(());
         }
         let pending = self.pending.remove(&number).expect("it was asked");
         let Pending { asker: Asker { account, .. }, room, asked, .. } = pending;

@@ -1,11 +1,13 @@
-//! Repeats the edits and reactions that stores would drop before their messages. Only their authors' nodes can.
+//! Publishes again the edits and reactions that stores would drop before their messages.
+//!
+//! After half of the retention an author's node signs one anew, which nodes of 0.4.0 read too. If that has not
+//! happened after two thirds, any member's node [carries](Request::Carry) the one that it has.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use base::Stamp;
-use chat_store::timeline::Kept;
+use chat_store::timeline::{Kept, Outlived};
 use rooms::record::Content;
 use rooms::{AccountId, Action, Message, RecordId, Request, RoomId};
 use sessions::clock;
@@ -17,6 +19,8 @@ const CHECKS: u32 = 20;
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// Of one room at once.
 const MAX_RENEWALS: usize = 64;
+/// One look carries about so many bytes, since anybody can make more.
+const MAX_CARRIED: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Edits {
@@ -24,14 +28,6 @@ pub struct Edits {
     watched: HashMap<RoomId, Instant>,
     /// By the numbers of their requests.
     renewals: HashMap<u64, RoomId>,
-}
-
-/// An edit or a reaction. It is renewed after half of each retention, and at the `latest` then.
-struct Outlived {
-    author: AccountId,
-    post: RecordId,
-    published: Stamp,
-    latest: Stamp,
 }
 
 impl Edits {
@@ -54,49 +50,74 @@ impl Engine {
     }
 
     pub fn renew_edits(&mut self) -> Result<()> {
-        std::mem::take(&mut self.timeline.repeated).into_iter().for_each(|it| self.edits.watch(it));
-        let (now, wall) = (Instant::now(), clock::wall_clock());
-        for (room, _) in Vec::from_iter(self.edits.watched.extract_if(|_, due| *due <= now)) {
-            let is_busy = self.edits.renewals.values().any(|it| *it == room);
-            let mut left = if is_busy { 0 } else { MAX_RENEWALS };
-            for Outlived { author, post, published, latest } in self.outlived(room)? {
-                let Ok(records) = self.driver.room(author, room) else { continue };
-                let retention = records.retention(self.driver.network());
-                self.edits.watched.insert(room, now + LONGEST_PAUSE.min(retention / CHECKS));
-                if left > 0
-                    && wall > latest.min(published + retention / 2)
-                    && let Some(kept) = self.timeline.post(room, post)?
-                    && let Some(content) = renewal(&kept)
-                {
-                    (left, self.requests) = (left - 1, self.requests + 1);
-                    self.edits.renewals.insert(self.requests, room);
-                    let request = Request::Renew(room, kept.message.post.byline(), content);
-                    self.driver.request(clock::now(), self.requests, author, request);
-                }
+        std::mem::take(&mut self.timeline.outliving)
+            .into_iter()
+            .for_each(|it| self.edits.watch(it));
+        let now = Instant::now();
+        // Until it has caught up, the node may lack a later one.
+        let is_due = |room: &RoomId, due: &mut Instant| {
+            *due <= now && (self.driver.is_following(*room) || !self.driver.has_room(*room))
+        };
+        let due = Vec::from_iter(self.edits.watched.extract_if(is_due));
+        due.into_iter().try_for_each(|(room, _)| self.renew_in(room))
+    }
+
+    fn renew_in(&mut self, room: RoomId) -> Result<()> {
+        let members = Vec::from_iter(
+            self.driver.joined(room).filter(|it| self.driver.room(*it, room).is_ok()),
+        );
+        let Some(&payer) = members.get((clock::wall_clock().0 as usize) % members.len().max(1))
+        else {
+            return Ok(());
+        };
+        let records = self.driver.room(payer, room).expect("it is a member");
+        let (retention, wall) = (records.retention(self.driver.network()), clock::wall_clock());
+        let (due, overdue) = (wall - retention / 2, wall - retention * 2 / 3);
+        let outlived = self.timeline.outlived(room, due)?;
+        if !outlived.is_empty() {
+            self.edits.watched.insert(room, Instant::now() + LONGEST_PAUSE.min(retention / CHECKS));
+        }
+        if self.edits.renewals.values().any(|it| *it == room) {
+            return Ok(());
+        }
+        let (mut left, mut carried, mut bytes) = (MAX_RENEWALS, Vec::<Message>::new(), 0);
+        for Outlived { row, published, message_published } in outlived {
+            // The clock has caught up with the message, so one more edit outlasts that. Whoever repeats a
+            // message must not set the pace at which others pay.
+            let can_end = (published..wall).contains(&message_published);
+            if (published >= due && !can_end) || (left == 0 && bytes >= MAX_CARRIED) {
+                continue;
             }
+            let kept = self.timeline.row(room, row)?;
+            let (author, is_edit) =
+                (kept.message.post.author, kept.message.post.body.content.text().is_some());
+            if published < overdue && bytes < MAX_CARRIED {
+                bytes += kept.message.post.bytes.len();
+                carried.push(kept.message.clone());
+            }
+            if left > 0
+                && (published < due || is_edit)
+                && members.contains(&author)
+                && let Some(content) = renewal(&kept)
+            {
+                left -= 1;
+                self.start_renewal(
+                    room,
+                    author,
+                    Request::Renew(room, kept.message.post.byline(), content),
+                );
+            }
+        }
+        if !carried.is_empty() {
+            self.start_renewal(room, payer, Request::Carry(room, carried));
         }
         Ok(())
     }
 
-    /// The edits of messages that a fast clock has dated, and the reactions to those that were repeated.
-    fn outlived(&self, room: RoomId) -> Result<Vec<Outlived>> {
-        let of = |it: Kept, latest| {
-            let Message { post, published, .. } = it.message;
-            Outlived { author: post.author, post: post.id, published, latest }
-        };
-        let mut all = Vec::new();
-        for id in self.timeline.outlived_edits(room)? {
-            if let Some((author, published)) = self.timeline.last_copy(room, id)? {
-                all.extend(
-                    self.timeline.standing(room, id, author, None)?.map(|it| of(it, published)),
-                );
-            }
-        }
-        // Whoever repeats a message must not set the pace at which others pay.
-        all.extend(
-            self.timeline.outlived_reactions(room)?.into_iter().map(|it| of(it, Stamp::MAX)),
-        );
-        Ok(all)
+    fn start_renewal(&mut self, room: RoomId, account: AccountId, request: Request) {
+        self.requests += 1;
+        self.edits.renewals.insert(self.requests, room);
+        self.driver.request(clock::now(), self.requests, account, request);
     }
 }
 

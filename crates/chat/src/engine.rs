@@ -381,11 +381,9 @@ impl Engine {
                     (Err(refusal), ..) => self.driver.on_published(ticket, Err(refusal)),
                 }
             }
-            Output::Read { ticket, topic, after, extent } => {
-                let readers = self.readers(ticket);
-                if let Err(refusal) =
-                    self.uplink.read(ticket, &readers, topic, after.as_deref(), extent)
-                {
+            Output::Read { ticket, topic, after, extent, until } => {
+                let (readers, span) = (self.readers(ticket), (after.as_deref(), until.as_deref()));
+                if let Err(refusal) = self.uplink.read(ticket, &readers, topic, span, extent) {
                     self.driver.on_unpaid(ticket, refusal);
                 }
             }
@@ -397,7 +395,16 @@ impl Engine {
             Output::Unfollow(ticket) => self.uplink.unfollow(ticket),
             Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
             Output::Save(row) => self.timeline.database.save(row)?,
+            Output::Retract { room, author, messages, until } => {
+                self.timeline.retract(room, author, &messages, until)?
+            }
             Output::Keep(room, message) => {
+                self.recall_deletion(
+                    room,
+                    message.post.id,
+                    message.post.author,
+                    message.published,
+                )?;
                 let is_shown = self.driver.shows(room, message.origin, &message.post.byline());
                 let is_told = self.is_told(room, &message, is_shown);
                 self.timeline.keep(room, *message, is_shown, is_told)?;
@@ -410,6 +417,7 @@ impl Engine {
                 if let Scope::Message(id) = scope
                     && let Some((author, published)) = self.timeline.last_copy(room, id)?
                 {
+                    self.recall_deletion(room, id, author, published)?;
                     self.driver.on_kept(room, id, author, published);
                 }
                 self.timeline
@@ -438,6 +446,20 @@ impl Engine {
             }
             Output::Answer(call, _) if self.edits.end_renewal(call) => {}
             Output::Answer(call, result) => self.conclude(call, result)?,
+        }
+        Ok(())
+    }
+
+    /// Tells the driver if the post's author has deleted it, by a record that a flood has put out of its memory.
+    fn recall_deletion(
+        &mut self,
+        room: RoomId,
+        id: rooms::RecordId,
+        author: AccountId,
+        published: Stamp,
+    ) -> Result<()> {
+        if self.timeline.is_retracted(room, id, author)? {
+            self.driver.on_retracted(room, id, author, published);
         }
         Ok(())
     }

@@ -103,9 +103,6 @@ impl Engine {
         let post = self.timeline.post(room, id)?.ok_or(Error::NoMessage)?;
         let target = post.message.post.body.content.amendment().map(|it| it.message);
         let target = target.map(|it| self.visible(asker, room, it)).transpose()?;
-        if target.iter().flatten().any(|it| it.message.published > post.message.published) {
-            self.edits.watch(room);
-        }
         Ok(self.view(asker, &target.unwrap_or(Some(post)).ok_or(Error::NoMessage)?)?)
     }
 }

@@ -45,7 +45,8 @@ pub struct Uplink {
 
 enum Work {
     Publish(Charge, Stamp),
-    Read,
+    /// With the cursor that it is to reach.
+    Read(Option<Box<Cursor>>),
     Follow,
 }
 
@@ -162,9 +163,10 @@ impl Uplink {
         ticket: Ticket,
         readers: &[Arc<User>],
         topic: Topic,
-        after: Option<&str>,
+        (after, until): (Option<&str>, Option<&str>),
         extent: Extent,
     ) -> Result<(), Refusal> {
+        let until = until.and_then(|it| Cursor::decode(it, topic.id()).ok()).map(Box::new);
         let (place, after) = (topic.id().into(), Start::After(cursor(after, &topic)));
         let start = if extent == Extent::Last { Start::Latest } else { after };
         may_read(readers, place)?;
@@ -173,7 +175,7 @@ impl Uplink {
         let party = (readers.first().map(|it| it.key.clone()), ticket.has_caller());
         let read = Command::History { topic, start, limit, max_bytes, partial: false };
         self.reads.add(ticket.number, party, read);
-        self.calls.insert(ticket.number, (ticket, place, Work::Read));
+        self.calls.insert(ticket.number, (ticket, place, Work::Read(until)));
         self.start_reads();
         Ok(())
     }
@@ -250,7 +252,7 @@ impl Uplink {
                 let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it));
                 driver.on_published(ticket, result);
             }
-            (Reply::Page(page), Work::Read) => {
+            (Reply::Page(page), Work::Read(until)) => {
                 let page = page.map_err(refused).map(|page| {
                     let bytes = MESSAGE_OVERHEAD + page.messages.iter().map(size).sum::<usize>();
                     for reader in readers {
@@ -268,6 +270,7 @@ impl Uplink {
                         messages: page.messages,
                         newer,
                         more,
+                        has_reached: until.as_ref().is_some_and(|it| page.newer.has_reached(it)),
                         expired: page.expired,
                         retention,
                     }
@@ -293,7 +296,7 @@ impl Uplink {
                 self.unfollow(ticket);
                 driver.on_stream_end(ticket);
             }
-            (Reply::Notice(Notice::Interrupted(reason)), _) => {
+            (Reply::Notice(Notice::Interrupted(reason)), _) if !driver.is_of_old_topic(ticket) => {
                 return self.interrupt(ticket, Some(reason));
             }
             (Reply::Notice(Notice::Expired), _) => return driver.on_expired(ticket),

@@ -33,6 +33,7 @@ pub struct Mark {
     /// The [tags](Self::tag) of the last messages that were read.
     pub last: Vec<[u8; 4]>,
     /// The count and a checksum of the messages that it had from before `since`, for each span of time.
+    /// Short tags of the latest of those follow, four in each pair.
     pub digests: Vec<(u32, u32)>,
 }
 

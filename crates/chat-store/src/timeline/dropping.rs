@@ -19,7 +19,7 @@ pub(super) fn load_forgotten(database: &Database) -> Result<BTreeSet<i64>> {
 }
 
 impl Timeline {
-    /// Drops what was last published `before` that time.
+    /// Drops what was last published `before` that time, but for the edits and reactions of what stays.
     pub fn expire(&mut self, id: RoomId, before: Stamp, except: &Ids) -> Result<()> {
         self.forget_digests(id, Stamp(0)..=before);
         let Some(room) = self.rooms.get_mut(&id) else { return Ok(()) };
@@ -29,12 +29,16 @@ impl Timeline {
         let posts =
             "FROM posts INDEXED BY by_time WHERE room = ?1 AND sent_at <= ?2 AND published <= ?2
             AND id NOT IN (SELECT id FROM copies WHERE room = ?1 AND published > ?2)
-            AND id NOT IN (SELECT unhex(value) FROM json_each(?3))";
+            AND id NOT IN (SELECT unhex(value) FROM json_each(?3))
+            AND NOT EXISTS (SELECT 1 FROM posts it INDEXED BY by_id LEFT JOIN copies USING (room, id)
+                WHERE it.room = ?1 AND it.id = posts.target AND it.target IS NULL
+                    AND max(it.published, ifnull(copies.published, 0)) > ?2)";
         let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
         room.revision += self.database.write(&words, values)? as u64;
         self.database.write(&format!("DELETE {posts}"), values)?;
         self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
         self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
+        self.database.write("DELETE FROM retractions WHERE room = ? AND until <= ?", range)?;
         let owed = "DELETE FROM owed WHERE room = ?1
             AND NOT EXISTS (SELECT 1 FROM posts WHERE room = ?1 AND number = first)";
         self.database.write(owed, [range.0]).map(drop)
@@ -64,9 +68,16 @@ impl Timeline {
         let rows = self.database.all(sql, [key, A_PART], |row| Ok(row.get(0)?))?;
         if rows.is_empty() {
             self.forgotten.remove(&key);
-            for table in
-                ["copies", "tries", "owed", "unindexed", "reviews", "inherited", "forgotten"]
-            {
+            for table in [
+                "copies",
+                "retractions",
+                "tries",
+                "owed",
+                "unindexed",
+                "reviews",
+                "inherited",
+                "forgotten",
+            ] {
                 self.database.write(&format!("DELETE FROM {table} WHERE room = ?"), [key])?;
             }
         }

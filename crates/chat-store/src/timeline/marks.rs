@@ -1,7 +1,7 @@
 //! Carries read marks between timelines, whose orders differ.
 //!
 //! A mark names the last messages that were read, and has digests of the earlier ones. Those show whether
-//! another timeline has any that had yet to reach this one.
+//! another timeline has any that had yet to reach this one. Where it cannot tell, they are unread.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -50,8 +50,9 @@ impl Timeline {
             self.rows(room).one(sql, (key, at, reader.0.0), |row| unsigned(row, 0))?.flatten();
         let since = Stamp(late.map_or(named, |late| late.min(named)));
         let last = read.iter().take(NAMED).map(|(_, tag)| *tag).collect();
-        let digests =
+        let mut digests: Vec<_> =
             spans(since).map(|it| self.cached_digest(room, since, it)).collect::<Result<_>>()?;
+        digests.extend(pack(&self.trail(room, since, NAMED)?));
         Ok(Mark { timeline: self.next_number(), position, since, last, digests })
     }
 
@@ -76,10 +77,31 @@ impl Timeline {
         let values = (self.room(room).key, integer(mark.since.0), reader.0.0, NAMED as i64 + 1);
         let mut all = self.rows(room).all(sql, values, tagged)?.into_iter();
         let mut unread = Vec::from_iter(all.find(|it| !mark.last.contains(&it.1)).map(|it| it.0));
-        for (span, digest) in spans(mark.since).zip(&mark.digests) {
+        let doubtful = if self.has_only_lost(room, mark)? { 1 } else { usize::MAX };
+        for (span, digest) in spans(mark.since).zip(&mark.digests).take(doubtful) {
             unread.extend(self.first_new(room, mark.since, &span, *digest, reader)?);
         }
         Ok(unread.into_iter().min().map_or(self.room(room).end, |it| it.saturating_sub(1)))
+    }
+
+    /// Short tags of the latest messages that the digests are of, but for retries, the latest first.
+    fn trail(&self, room: RoomId, since: Stamp, most: usize) -> Result<Vec<u16>> {
+        let sql = format!("SELECT id {IN_SPAN} ORDER BY published DESC, sent_at DESC LIMIT ?");
+        let (start, end) = (spans(since).last().map_or(0, |it| it.start), integer(since.0));
+        self.rows(room).all(&sql, (self.room(room).key, start, end, end, most as i64), |row| {
+            let [a, b, ..] = Mark::tag(RecordId(MessageId(row.get(0)?)));
+            Ok(u16::from_le_bytes([a, b]))
+        })
+    }
+
+    /// Whether this timeline has no others of those than the latest that `mark` has. Expiry has then taken the
+    /// rest, which a digest could not tell from a late message among fewer.
+    fn has_only_lost(&self, room: RoomId, mark: &Mark) -> Result<bool> {
+        let own = self.trail(room, mark.since, NAMED + 1)?;
+        let pairs = mark.digests.iter().skip(spans(mark.since).count());
+        let words = pairs.flat_map(|(first, second)| [first, second]);
+        let theirs = words.flat_map(|it| [*it as u16, (it >> 16) as u16]);
+        Ok(Vec::from_iter(theirs).starts_with(&own))
     }
 
     /// Messages that were `published` in that time have come, changed or gone.
@@ -129,11 +151,7 @@ impl Timeline {
         reader: AccountId,
     ) -> Result<Option<u64>> {
         let (count, sum) = self.digest(room, since, span)?;
-        let sql = "SELECT 1 FROM posts WHERE room = ? AND sent_at < ?";
-        let is_oldest =
-            self.rows(room).one(sql, (self.room(room).key, span.start), |_| Ok(()))?.is_none();
-        // The oldest span shrinks as its messages expire.
-        if (count, sum) == old || count < old.0 && is_oldest {
+        if (count, sum) == old {
             return Ok(None);
         }
         let sql = format!("SELECT sent_at, iif(shown AND author != ?, position, NULL) {IN_SPAN}");
@@ -159,6 +177,14 @@ fn spans(since: Stamp) -> impl Iterator<Item = Range<i64>> {
         integer((since - age).0 / unit * unit)
     };
     (0..=SPANS).map(move |it| start(it)..it.checked_sub(1).map_or(i64::MAX, start))
+}
+
+/// A [trail](Timeline::trail) follows a mark's digests in their form, so that every release reads the mark.
+fn pack(trail: &[u16]) -> impl Iterator<Item = (u32, u32)> {
+    let word = |tags: &[u16], at: usize| u32::from(tags.get(at).copied().unwrap_or(0));
+    trail
+        .chunks(4)
+        .map(move |it| (word(it, 0) | word(it, 1) << 16, word(it, 2) | word(it, 3) << 16))
 }
 
 fn tagged(row: &Row) -> Result<(u64, [u8; 4])> {

@@ -10,12 +10,14 @@
 //! Positions keep close to the time in microseconds. Numbers count up from a random start, far above any
 //! time, so a cursor of a lost file or of another node is not taken for one of this file.
 
+mod amendments;
 mod arrivals;
 mod dropping;
 mod index;
 mod lookup;
 mod marks;
 mod reading;
+mod retractions;
 mod reviews;
 mod rows;
 mod writing;
@@ -30,6 +32,7 @@ use rooms::record::Signed;
 use rooms::{Message, RoomId};
 use rusqlite::Row;
 
+pub use amendments::Outlived;
 pub use index::{ALWAYS, Aliases, Query};
 pub use lookup::{Lookup, Places};
 pub use reading::Direction;
@@ -94,6 +97,9 @@ const SCHEMA: &str = "
         room INTEGER, account BLOB, joined INTEGER NOT NULL, number INTEGER NOT NULL,
         passed INTEGER, owed INTEGER NOT NULL, closed INTEGER NOT NULL, PRIMARY KEY (room, account)
     ) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS retractions (
+        room INTEGER, id BLOB, author BLOB, until INTEGER NOT NULL, PRIMARY KEY (room, id, author)
+    ) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS imports (account BLOB PRIMARY KEY, at INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS owed (
         room INTEGER, account BLOB, first INTEGER, second INTEGER NOT NULL,
@@ -156,8 +162,8 @@ pub struct Timeline {
     pub born: u64,
     /// The rooms with messages that await a position or a number.
     pub unplaced: BTreeSet<RoomId>,
-    /// Those that have had another copy of a post, since this was last emptied.
-    pub repeated: BTreeSet<RoomId>,
+    /// Those in which a message has come to outlive an edit or a reaction, since this was last emptied.
+    pub outliving: BTreeSet<RoomId>,
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
     indexing: index::Progress,
@@ -291,7 +297,7 @@ impl Timeline {
             first: 0,
             born: 0,
             unplaced: BTreeSet::new(),
-            repeated: BTreeSet::new(),
+            outliving: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             indexing: index::Progress::default(),
             forgotten: BTreeSet::new(),

@@ -259,28 +259,6 @@ impl Timeline {
         })
     }
 
-    /// The shown messages that are dated after the edits which hold.
-    pub fn outlived_edits(&self, room: RoomId) -> Result<Vec<RecordId>> {
-        let sql = "SELECT it.id FROM posts edit INDEXED BY standing
-            CROSS JOIN posts it ON it.room = edit.room AND it.id = edit.target
-            WHERE edit.room = ? AND edit.stands = 1 AND edit.emoji IS NULL AND it.author = edit.author
-                AND it.shown = 1 AND it.target IS NULL AND it.published > edit.published";
-        self.rows(room)
-            .all(sql, [self.room(room).key], |row| Ok(RecordId(base::MessageId(row.get(0)?))))
-    }
-
-    /// The reactions that hold, are to shown messages, and are older than the last copies of those.
-    pub fn outlived_reactions(&self, room: RoomId) -> Result<Vec<Kept>> {
-        let sql = format!(
-            "SELECT {COLUMNS} FROM posts WHERE rowid IN (SELECT reaction.rowid FROM copies
-                CROSS JOIN posts it INDEXED BY by_id ON it.room = copies.room AND it.id = copies.id
-                CROSS JOIN posts reaction INDEXED BY standing ON reaction.room = it.room AND reaction.target = it.id
-                WHERE copies.room = ? AND it.shown = 1 AND reaction.stands = 1 AND reaction.emoji IS NOT NULL
-                    AND copies.published > reaction.published)"
-        );
-        self.rows(room).all(&sql, [self.room(room).key], |row| kept(room, row))
-    }
-
     /// When this node first tried to publish a message, if it has.
     pub fn first_try(&self, room: RoomId, id: RecordId) -> Result<Option<Stamp>> {
         let sql = "SELECT sent_at FROM posts WHERE room = ?1 AND id = ?2

@@ -73,6 +73,7 @@ impl Timeline {
             self.database.write("UPDATE posts SET shown = NOT shown WHERE rowid = ?", [row])?;
             let kept = self.row(room, *row)?;
             self.forget_digests(room, kept.message.published..=kept.message.published);
+            self.note_lifetime(room, &kept.message)?;
             if self.show(&kept)? {
                 self.tell(&kept)?;
             }

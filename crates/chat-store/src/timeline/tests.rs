@@ -151,9 +151,59 @@ fn what_was_read_stays_read_while_older_messages_expire() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as read")]
 fn a_late_message_stays_unread_while_those_just_before_it_expire() {
     assert!(unread_elsewhere(&[said(1195)], 20) > 0, "it counts as read");
+    for hours in [18, 20, 30, 40] {
+        for minutes in (965..hours * 60).step_by(130) {
+            assert!(unread_elsewhere(&[said(minutes)], hours) > minutes / 30, "{hours} {minutes}");
+        }
+    }
+}
+
+#[test]
+fn only_the_latest_amendments_that_a_message_outlives_are_renewed_and_they_expire_with_it() {
+    let (mut timeline, _dir) = open();
+    let message = post(1, 9 * HOUR, Content::Text("first".into()));
+    let id = message.post.id;
+    let react =
+        |version, is_on| Content::Reaction { message: id, version, emoji: "👍".into(), is_on };
+    let change = |version| Content::Edit { message: id, version, text: "later".into() };
+    let all =
+        [(1, change(1)), (1, change(2)), (2, change(3)), (2, react(1, true)), (2, react(2, false))]
+            .map(|(author, content)| post(author, 8 * HOUR, content));
+    let keep = |timeline: &mut Timeline, it: &Message, age| {
+        let copy = Message { published: clock::wall_clock() - age * HOUR, ..it.clone() };
+        timeline.keep(ROOM, copy, true, true).unwrap();
+    };
+    let outlived = |timeline: &Timeline| {
+        let rows = timeline.outlived(ROOM, Stamp::MAX).unwrap().into_iter();
+        Vec::from_iter(rows.map(|it| timeline.row(ROOM, it.row).unwrap().message.post.id))
+    };
+    keep(&mut timeline, &message, 9);
+    all.iter().for_each(|it| keep(&mut timeline, it, 8));
+    assert!(timeline.outliving.is_empty() && outlived(&timeline).is_empty());
+    keep(&mut timeline, &message, 2);
+    timeline.expire(ROOM, clock::wall_clock() - 3 * HOUR, &[].into()).unwrap();
+    assert!(timeline.outliving.contains(&ROOM));
+    assert_eq!(outlived(&timeline), [all[1].post.id, all[4].post.id]);
+    keep(&mut timeline, &all[1], 1);
+    assert_eq!(outlived(&timeline), [all[4].post.id]);
+    timeline.expire(ROOM, clock::wall_clock(), &[].into()).unwrap();
+    assert!(all.iter().all(|it| timeline.post(ROOM, it.post.id).unwrap().is_none()));
+}
+
+#[test]
+fn a_retraction_counts_for_its_author_until_its_time() {
+    let (mut timeline, _dir) = open();
+    let (id, [ada, bob]) =
+        (RecordId(MessageId([7; 16])), [1, 2].map(|it| AccountId(NodeId([it; 32]))));
+    [NOW, NOW - 9 * HOUR]
+        .into_iter()
+        .for_each(|it| timeline.retract(ROOM, ada, &[id].into(), it).unwrap());
+    timeline.expire(ROOM, NOW - HOUR, &[].into()).unwrap();
+    assert_eq!([ada, bob].map(|it| timeline.is_retracted(ROOM, id, it).unwrap()), [true, false]);
+    timeline.expire(ROOM, NOW + HOUR, &[].into()).unwrap();
+    assert!(!timeline.is_retracted(ROOM, id, ada).unwrap());
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Timeline {
         self.forget_digests(id, other.min(*published)..=other.max(*published));
         if let Some(known) = known {
             if other != *published {
-                self.repeated.insert(id);
+                self.note_lifetime(id, &message)?;
                 let sql = "INSERT INTO copies VALUES (?, ?, ?3)
                     ON CONFLICT DO UPDATE SET published = max(published, ?3)";
                 self.database.write(sql, (key.0, key.1, integer(other.max(*published).0)))?;
@@ -64,6 +64,7 @@ impl Timeline {
             ),
         )?;
         let is_message = amendment.is_none();
+        self.note_lifetime(id, &message)?;
         let kept = Kept { row, room: id, message, is_shown, number: 0, position, is_late: false };
         let is_news = if is_shown { self.show(&kept)? } else { is_message };
         // No two files number history alike, so that each knows its own cursors.
@@ -277,7 +278,7 @@ impl Timeline {
     }
 
     /// Makes it if it is missing.
-    fn room_mut(&mut self, id: RoomId) -> Result<&mut Room> {
+    pub(super) fn room_mut(&mut self, id: RoomId) -> Result<&mut Room> {
         if !self.rooms.contains_key(&id) {
             let key = self.database.insert("INSERT INTO rooms (id) VALUES (?)", [id.0.0])?;
             self.rooms.insert(id, Room { key, number: self.first, ..Room::default() });

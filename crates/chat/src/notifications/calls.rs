@@ -6,7 +6,7 @@ use anyhow::Result;
 use client::notifications::{self, SubscriptionId, Subscriptions, Webhook};
 use client::{Code, Id, Refusal, invalid};
 use push::{Target, random};
-use rooms::{Level, Request, RoomId};
+use rooms::{Action, Level, Request, RoomId};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
@@ -77,20 +77,38 @@ impl Engine {
         Ok(self.vapid()?.public_key())
     }
 
-    /// A token has one subscription of each kind for a URL, so that the call can be repeated.
-    pub fn subscribe(&mut self, asker: &Asker, target: Target) -> Result<Value, Failure> {
-        // No clock could tell which invitations were there before it.
-        if !self.driver.has_read_inbox(asker.account) {
-            let problem = "the node is still reading your invitations; retry shortly";
-            let refusal = Refusal::new(Code::Unavailable, problem);
-            return Err(Failure::Missing(Request::RefreshInbox.into(), refusal));
+    /// What the node must read before a call that makes more notify. No clock could tell what was there before it.
+    pub fn read_before(&self, asker: &Asker, call: &Call) -> Option<Request> {
+        let account = self.account(asker);
+        match call {
+            Call::Subscribe(target) if self.known(asker, target).is_none() => {
+                let heard = self.rooms_of(asker).filter(|it| account.level(*it) != Level::None);
+                Some(Request::RefreshNews(heard.collect()))
+            }
+            Call::Notify { room, level }
+                if self.notifier.subscribers.contains_key(&asker.account) =>
+            {
+                let room =
+                    self.find_room(asker, room).ok().filter(|it| *level > account.level(*it))?;
+                let is_out =
+                    matches!(self.driver.room(asker.account, room), Err(rooms::Error::NotMember));
+                (!is_out).then_some(Request::In(room, Action::Refresh))
+            }
+            _ => None,
         }
-        let token_hash = asker.user.token_hash.clone();
+    }
+
+    /// A token has one subscription of each kind for a URL, so that the call can be repeated.
+    fn known(&self, asker: &Asker, target: &Target) -> Option<SubscriptionId> {
         let is_same = |(_, Active { subscription: it, .. }): &(_, &Active)| {
             (&it.token_hash, &it.target.url, it.target.is_push())
-                == (&token_hash, &target.url, target.is_push())
+                == (&asker.user.token_hash, &target.url, target.is_push())
         };
-        let known = self.subscriptions_of(asker).find(is_same).map(|it| it.0);
+        self.subscriptions_of(asker).find(is_same).map(|it| it.0)
+    }
+
+    pub fn subscribe(&mut self, asker: &Asker, target: Target) -> Result<Value, Failure> {
+        let (token_hash, known) = (asker.user.token_hash.clone(), self.known(asker, &target));
         let id = known.unwrap_or_else(|| Id(random()));
         match self.notifier.active.get_mut(&id) {
             Some(it) if target.is_push() => it.subscription.target = target,

@@ -39,6 +39,16 @@ impl Cursor {
             && other.parts().all(|part| self.parts().any(|it| it.covers_part(part)))
     }
 
+    /// Whether its reader has had all that was acknowledged before `end`, the cursor of a latest page,
+    /// was taken. Unlike reaching the end, that comes about even if the topic fills faster than it is read.
+    pub fn has_reached(&self, end: &Self) -> bool {
+        self.last_key() >= end.last_key()
+            && self.bookmark.as_ref().is_none_or(|it| it.doubted.is_none())
+            && self
+                .parts()
+                .all(|it| it.rewind.is_none() && it.marks.covered() >= end.marks.covered())
+    }
+
     /// Whether it claims nothing but what [`Self::covers`] compares, as that of a latest page does.
     pub fn is_plain(&self) -> bool {
         let bare = Self::new(self.topic, self.through, self.marks.iter().collect());

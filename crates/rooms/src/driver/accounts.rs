@@ -190,11 +190,6 @@ impl<E: Clone> Driver<E> {
         self.next_save = self.next_save.min(self.cx.now.instant + super::TICK);
     }
 
-    /// Whether it has done so since the start.
-    pub fn has_read_inbox(&self, id: AccountId) -> bool {
-        self.inboxes.get(&id).is_some_and(Feed::has_been_read)
-    }
-
     /// Returns whether the mark was taken.
     pub fn mark_read(&mut self, id: AccountId, room: RoomId, mark: Mark) -> bool {
         let Some(account) = self.accounts.get_mut(&id) else { return false };

@@ -22,6 +22,8 @@ pub enum Request {
     In(RoomId, Action),
     /// Sends this in place of that post, unless the room has ceased to show that by then.
     Renew(RoomId, Byline, Content),
+    /// Publishes again those of these edits and reactions that the room still shows, whoever has made them.
+    Carry(RoomId, Vec<Message>),
     /// Done once the node has all that was acknowledged before it was asked, of a room that the account is
     /// [about to share](super::Driver::shared_room).
     Look(Address),
@@ -31,6 +33,8 @@ pub enum Request {
     RefreshBackup,
     /// The same for who is in the account's rooms.
     RefreshLogs,
+    /// The same for all that could notify it: its inbox, and the messages of these rooms.
+    RefreshNews(Vec<RoomId>),
 }
 
 #[derive(Clone, Debug)]
@@ -172,6 +176,8 @@ pub struct Page {
     pub messages: Vec<base::Message>,
     pub newer: String,
     pub more: bool,
+    /// Its reader has now had all that lay behind the `until` of its read.
+    pub has_reached: bool,
     /// Messages after its cursor may have expired unread.
     pub expired: bool,
     /// How long the topic's keepers hold a message, if they have said.
@@ -209,6 +215,8 @@ pub enum Output<E> {
         topic: Topic,
         after: Option<String>,
         extent: Extent,
+        /// The cursor of an earlier page of the [last](Extent::Last) message.
+        until: Option<String>,
     },
     /// Answered by [`on_event`](super::Driver::on_event), until
     /// [`on_stream_end`](super::Driver::on_stream_end).
@@ -225,6 +233,14 @@ pub enum Output<E> {
     HasRead(RoomId, Option<Entered>),
     /// Ask again which of these are shown. Give a single message that is kept to [`on_kept`](super::Driver::on_kept).
     Review(RoomId, Scope),
+    /// Keep on disk, `until` the room has [expired](Self::Expire) to that time, that `author` has deleted these.
+    /// Give each to [`on_retracted`](super::Driver::on_retracted) as it comes, or is reviewed by itself.
+    Retract {
+        room: RoomId,
+        author: AccountId,
+        messages: Ids,
+        until: Stamp,
+    },
     /// Give the kept messages to [`on_listed`](super::Driver::on_listed).
     List(Ticket, RoomId, Scope),
     /// Drop the messages that were sent before this time.

@@ -74,7 +74,7 @@ pub(super) struct Draft<'a, E> {
     pub due: Stamp,
     /// For the log. Each follows those that it needs.
     pub records: Vec<Signed<Change>>,
-    credentials: Vec<Item>,
+    pub credentials: Vec<Item>,
     /// The room's key must be made ready, even if there are no records.
     needs_key: bool,
     /// They go to other topics, before and after all else.

@@ -64,7 +64,13 @@ impl<E: Clone> Space<E> {
                 let ticket = Ticket { caller: Some(account), ..cx.ticket(it.feed.source) };
                 let topic = it.feed.topic.clone();
                 entrance.reads.insert(*key, ticket);
-                cx.push(Output::Read { ticket, topic, after: None, extent: Extent::Last });
+                cx.push(Output::Read {
+                    ticket,
+                    topic,
+                    after: None,
+                    extent: Extent::Last,
+                    until: None,
+                });
             } else {
                 entrance.ends.insert(*key, None);
             }

@@ -60,7 +60,7 @@ impl Expiry {
     fn ask<E>(&mut self, cx: &mut Cx<E>, source: Source, topic: Topic, after: Option<String>) {
         let ticket = cx.ticket(source);
         self.reads.insert(ticket, topic.clone());
-        cx.push(Output::Read { ticket, topic, after, extent: Extent::First });
+        cx.push(Output::Read { ticket, topic, after, extent: Extent::First, until: None });
     }
 }
 

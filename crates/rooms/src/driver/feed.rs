@@ -33,6 +33,13 @@ struct Start {
     caller: Option<AccountId>,
 }
 
+/// Where the topic ended, when that was [asked](Feed::has_all_so_far).
+enum End {
+    Asked(Ticket),
+    At(String),
+    Reached,
+}
+
 pub(super) struct Feed<E> {
     pub source: Source,
     pub topic: Topic,
@@ -41,13 +48,14 @@ pub(super) struct Feed<E> {
     stream: Option<Ticket>,
     /// It must be read to its end before it is followed again.
     is_behind: bool,
+    end: Option<End>,
     /// Of the last read that reached the end.
     whole: Option<Start>,
     /// The last failure, numbered among tickets and requests.
     failure: Option<(u64, E)>,
     /// The same for a read that its payer could not afford, which fails nobody else's request.
     unpaid: Option<(u64, E, Option<AccountId>)>,
-    /// Why its first read, or the start of its stream, keeps failing.
+    /// Why its catching up, or the start of its stream, keeps failing.
     pub hold_up: Option<E>,
     failures: u32,
     retry_at: Instant,
@@ -62,6 +70,7 @@ impl<E: Clone> Feed<E> {
             topic,
             unpaid: None,
             is_behind: false,
+            end: None,
             cursor,
             read,
             stream,
@@ -85,6 +94,28 @@ impl<E: Clone> Feed<E> {
     /// Its stream may be late.
     pub fn catch_up(&mut self) {
         self.is_behind = true;
+    }
+
+    /// Whether it has all that was acknowledged before this was first asked. So that ends even if the topic
+    /// fills faster than it is read.
+    pub fn has_all_so_far(&mut self, cx: &mut Cx<E>) -> bool {
+        if self.is_behind() && self.end.is_none() && cx.now.instant >= self.retry_at {
+            let (ticket, topic) = (cx.ticket(self.source), self.topic.clone());
+            self.end = Some(End::Asked(ticket));
+            cx.push(Output::Read { ticket, topic, after: None, extent: Extent::Last, until: None });
+        }
+        !self.is_behind() || matches!(self.end, Some(End::Reached))
+    }
+
+    pub fn awaits_end(&self, ticket: Ticket) -> bool {
+        matches!(self.end, Some(End::Asked(it)) if it == ticket)
+    }
+
+    pub fn on_end(&mut self, cx: &Cx<E>, page: Result<Page, E>) {
+        self.end = page.ok().map(|it| End::At(it.newer));
+        if self.end.is_none() {
+            self.pause(cx);
+        }
     }
 
     /// Whether its first read has yet to end or to fail.
@@ -181,7 +212,7 @@ impl<E: Clone> Feed<E> {
     /// Ends the stream. If it is driven again, it first reads what that had not brought.
     pub fn stop(&mut self, cx: &mut Cx<E>) {
         self.unfollow(cx);
-        (self.read, self.whole) = (None, None);
+        (self.read, self.whole, self.end) = (None, None, None);
     }
 
     pub fn unfollow(&mut self, cx: &mut Cx<E>) {
@@ -218,9 +249,14 @@ impl<E: Clone> Feed<E> {
     ) -> Vec<base::Message> {
         let Some((_, start)) = self.read.take_if(|it| it.0 == ticket) else { return Vec::new() };
         match page {
-            Ok(Page { messages, newer, more, .. }) => {
+            Ok(Page { messages, newer, more, has_reached, .. }) => {
                 self.cursor = Some(newer);
-                self.hold_up.take_if(|_| self.whole.is_none() && !more);
+                if has_reached {
+                    self.end = Some(End::Reached);
+                }
+                if self.is_behind() && !more {
+                    self.hold_up = None;
+                }
                 match more {
                     true => self.ask(cx, start),
                     false => (self.whole, self.is_behind) = (Some(start), false),
@@ -228,7 +264,7 @@ impl<E: Clone> Feed<E> {
                 messages
             }
             Err(error) => {
-                if self.whole.is_none() {
+                if self.is_behind() {
                     self.hold_up = Some(error.clone());
                 }
                 self.failure = Some((cx.number(), error));
@@ -278,6 +314,7 @@ impl<E: Clone> Feed<E> {
             topic: self.topic.clone(),
             after: self.cursor.clone(),
             extent: Extent::All,
+            until: if let Some(End::At(end)) = &self.end { Some(end.clone()) } else { None },
         });
     }
 

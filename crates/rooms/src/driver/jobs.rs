@@ -20,7 +20,7 @@ use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
 use crate::record::{About, Byline, Ids, Role};
 use crate::room::Carrier;
-use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Room, Scope};
+use crate::{Account, AccountId, Error, Kind, MAX_MEMBERS, MAX_TEXT, Message, Room, Scope};
 
 /// A job that has waited so long to begin a round is refused.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
@@ -39,6 +39,7 @@ pub(super) enum Task {
     Act(Action),
     Look,
     Upkeep,
+    Carry(Vec<Message>),
     /// Removes the [strays](Room::strays).
     Dismiss,
     /// Writes the letters that are [owed](Room::letters_owed).
@@ -217,6 +218,12 @@ impl<E: Clone> Space<E> {
         }
         if self.jobs.iter().filter(|job| job.account == account).count() >= MAX_JOBS {
             return Err(Error::Busy);
+        }
+        if matches!(task, Task::Create(_) | Task::Join(_) | Task::Direct(_))
+            && !self.has_read
+            && !self.accounts.contains(&account)
+        {
+            self.newcomers.insert(account);
         }
         let (number, deadline) = (cx.number(), cx.now.instant + PATIENCE);
         let (since, first_round, scopes, stage) = (number, None, BTreeSet::new(), Stage::Waiting);
@@ -476,6 +483,10 @@ impl<E: Clone> Space<E> {
         let caller =
             job.call.filter(|_| !matches!(job.task, Task::Act(Action::Leave))).map(|_| job.account);
         let if_listing = |need| job.scopes(&self.room, account).next().map(|_| need);
+        // The node may have lost its last writes. A message would then pass its author's earlier ones, and a
+        // retry would miss its first try.
+        let is_sure = self.has_read || self.newcomers.contains(&job.account);
+        let own_messages = if_listing(Need::Any).or((!is_sure).then_some(Need::Any));
         let (log, messages) = match job.task {
             Task::Create(_) | Task::Confirm(..) => return Ok(true),
             // Its entry must outrank all that the backup has.
@@ -485,13 +496,14 @@ impl<E: Clone> Space<E> {
                 return Ok(false);
             }
             Task::Act(Action::Send { .. }) if self.room.address.kind == Kind::Private => {
-                (Need::Within(FRESH), if_listing(Need::Any))
+                (Need::Within(FRESH), own_messages)
             }
             Task::Act(Action::Typing) if is_moderated => (Need::Within(FRESH / 2), None),
-            Task::Act(Action::Send { .. } | Action::Typing) => (Need::Any, if_listing(Need::Any)),
+            Task::Act(Action::Typing) => (Need::Any, None),
+            Task::Act(Action::Send { .. }) => (Need::Any, own_messages),
             Task::Act(Action::CatchUp) => (Need::Within(FRESH), Some(Need::Within(FRESH))),
             Task::Act(Action::Refresh) | Task::Look => (Need::New, Some(Need::New)),
-            Task::Upkeep | Task::Verify(_) => (Need::Within(FRESH), None),
+            Task::Upkeep | Task::Carry(_) | Task::Verify(_) => (Need::Within(FRESH), None),
             // A removal voids what it does not name, so it must have seen all that was acknowledged.
             _ => (Need::New, if_listing(Need::New)),
         };

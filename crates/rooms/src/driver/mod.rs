@@ -308,6 +308,13 @@ impl<E: Clone> Driver<E> {
         self.spaces.get(&room)?.hold_up()
     }
 
+    /// Whether `ticket` is of a topic that its room has left, and to which only an import can add.
+    pub fn is_of_old_topic(&self, ticket: Ticket) -> bool {
+        let Source::Messages(room, key) = ticket.source else { return false };
+        let topic = self.spaces.get(&room).and_then(|it| it.topics.get(&key));
+        topic.is_some_and(|it| it.open_until.is_none())
+    }
+
     /// One who has given the room more than [`MAX_KEYS`](crate::MAX_KEYS). It cannot be read whole meanwhile.
     pub fn flooder(&self, room: RoomId) -> Option<AccountId> {
         self.spaces.get(&room)?.room.keyring.flooder
@@ -367,7 +374,9 @@ impl<E: Clone> Driver<E> {
         };
         let room = address.id();
         let is_in = |who| self.room(who, room).is_ok();
-        (address.kind != Kind::Direct && !is_in(id) && self.joined(room).any(is_in))
+        let may_be_in =
+            |who| who != id && matches!(self.room(who, room), Ok(_) | Err(Error::Unread));
+        (address.kind != Kind::Direct && !is_in(id) && self.joined(room).any(may_be_in))
             .then_some(address)
     }
 
@@ -403,12 +412,22 @@ impl<E: Clone> Driver<E> {
                 let task = Task::Act(Action::Send { content, key: None });
                 (account.rooms.get(&room).ok_or(Error::NotMember)?.address, task)
             }
+            Request::Carry(room, amendments) => {
+                (account.rooms.get(&room).ok_or(Error::NotMember)?.address, Task::Carry(amendments))
+            }
             Request::Look(address) => (address, Task::Look),
-            Request::RefreshInbox => return self.refresh(call, id, vec![Source::Inbox(id)]),
-            Request::RefreshBackup => return self.refresh(call, id, vec![Source::Backup(id)]),
+            Request::RefreshNews(rooms) => {
+                return self.refresh(call, id, vec![Source::Inbox(id)], rooms);
+            }
+            Request::RefreshInbox => {
+                return self.refresh(call, id, vec![Source::Inbox(id)], Vec::new());
+            }
+            Request::RefreshBackup => {
+                return self.refresh(call, id, vec![Source::Backup(id)], Vec::new());
+            }
             Request::RefreshLogs => {
                 let logs = account.rooms.keys().copied().map(Source::Log).collect();
-                return self.refresh(call, id, logs);
+                return self.refresh(call, id, logs, Vec::new());
             }
         };
         self.check_room_count(account, address.id())?;
@@ -429,6 +448,19 @@ impl<E: Clone> Driver<E> {
     pub fn on_kept(&mut self, room: RoomId, id: RecordId, author: AccountId, published: Stamp) {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, Source::Log(room)) {
             space.room.note_copy(id, author, published);
+        }
+    }
+
+    /// The same for one that was [retracted](Output::Retract).
+    pub fn on_retracted(
+        &mut self,
+        room: RoomId,
+        id: RecordId,
+        author: AccountId,
+        published: Stamp,
+    ) {
+        if let Some(space) = touch(&mut self.spaces, &mut self.touched, Source::Log(room)) {
+            space.room.note_retracted(id, author, published);
         }
     }
 
@@ -459,6 +491,12 @@ impl<E: Clone> Driver<E> {
         if let Some(space) = touch(&mut self.spaces, &mut self.touched, ticket.source) {
             if space.expiry.awaits(ticket) {
                 return space.on_oldest(&mut self.cx, ticket, page);
+            }
+            if let Source::Messages(_, key) = ticket.source
+                && let Some(topic) =
+                    space.topics.get_mut(&key).filter(|it| it.feed.awaits_end(ticket))
+            {
+                return topic.feed.on_end(&self.cx, page);
             }
             if let Some(entrance) = space.entrance.as_mut().filter(|it| it.awaits(ticket)) {
                 return entrance.on_end(ticket, page);

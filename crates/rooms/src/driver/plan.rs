@@ -8,6 +8,7 @@ mod undo;
 use std::collections::BTreeMap;
 
 use base::Stamp;
+use bytes::Bytes;
 
 use super::api::{Action, Done, Source};
 use super::draft::{Draft, FirstRound, Publish, Unverified};
@@ -115,6 +116,7 @@ impl<'a, E> Draft<'a, E> {
                 self.dismiss_strays(listed);
                 Outcome::Done(Done::Ok)
             }
+            Task::Carry(amendments) => return self.carry(amendments),
             Task::Letters => {
                 self.check_heard(self.room.is_open())?;
                 self.rank(Role::Moderator)?;
@@ -230,14 +232,9 @@ impl<'a, E> Draft<'a, E> {
     fn publish(&mut self, post: &Signed<Post>, is_keyed: bool) {
         let (room, keyed) = (self.room, is_keyed.then_some(post.id));
         if room.is_deleted(&post.byline()) || post.body.after != self.person(post.author).purges() {
-            self.records.extend(room.verdicts_on(post).cloned());
+            self.records.extend(room.verdicts_on(&[(post.id, post.author)].into()).cloned());
         }
-        let secret = room.keyring.current.as_ref();
-        let mut publish = Publish::new(
-            Source::Messages(room.id, secret.map(Secret::id)),
-            room.address.messages(&self.cx.network, secret),
-            Message::payload(None, &post.bytes),
-        );
+        let mut publish = self.to_messages(Message::payload(None, &post.bytes));
         if room.address.kind.is_public() && room.could_send(&post.byline()) {
             self.unverified = Some(Unverified { post: post.clone().into(), is_keyed });
         } else {
@@ -245,6 +242,30 @@ impl<'a, E> Draft<'a, E> {
         }
         self.tried = is_keyed.then(|| post.byline());
         self.last.push(Publish { keyed, ..publish });
+    }
+
+    /// What it takes to show them goes along, or that would expire first.
+    fn carry(&mut self, amendments: &[Message]) -> Result<Option<Outcome>, Error<E>> {
+        let room = self.room;
+        self.check_heard(room.is_open())?;
+        if !room.is_ready_for_messages(&self.cx.network) {
+            self.prepare();
+            return Ok(None);
+        }
+        let shown = amendments.iter().filter(|it| room.shows(it.origin, &it.post.byline()));
+        let posts = shown.clone().map(|it| (it.post.id, it.post.author)).collect();
+        self.records.extend(room.verdicts_on(&posts).cloned());
+        self.credentials = room.credentials_of(&shown.clone().map(|it| it.origin).collect());
+        for payload in Message::carrying(shown) {
+            self.last.push(self.to_messages(payload));
+        }
+        Ok(Some(Outcome::Done(Done::Ok)))
+    }
+
+    fn to_messages(&self, payload: Bytes) -> Publish {
+        let (room, secret) = (self.room, self.room.keyring.current.as_ref());
+        let topic = room.address.messages(&self.cx.network, secret);
+        Publish::new(Source::Messages(room.id, secret.map(Secret::id)), topic, payload)
     }
 
     fn join(&mut self, link: Option<Secret>) -> Result<Option<Outcome>, Error<E>> {

@@ -4,11 +4,12 @@ use std::mem;
 
 use base::Instant;
 
-use super::Driver;
 use super::api::{Done, Output, Source};
 use super::feed::Need;
 use super::jobs::PATIENCE;
-use crate::{AccountId, Error};
+use super::space::Space;
+use super::{Cx, Driver};
+use crate::{AccountId, Error, RoomId};
 
 /// Of one account.
 const MAX_REFRESHES: usize = 8;
@@ -19,6 +20,8 @@ pub(super) struct Refresh {
     number: u64,
     deadline: Instant,
     unread: Vec<Source>,
+    /// Those whose messages have yet to be read.
+    rooms: Vec<RoomId>,
 }
 
 impl<E: Clone> Driver<E> {
@@ -27,12 +30,13 @@ impl<E: Clone> Driver<E> {
         call: u64,
         account: AccountId,
         unread: Vec<Source>,
+        rooms: Vec<RoomId>,
     ) -> Result<(), Error<E>> {
         if self.refreshes.iter().filter(|it| it.account == account).count() >= MAX_REFRESHES {
             return Err(Error::Busy);
         }
         let (number, deadline) = (self.cx.number(), self.cx.now.instant + PATIENCE);
-        self.refreshes.push(Refresh { call, account, number, deadline, unread });
+        self.refreshes.push(Refresh { call, account, number, deadline, unread, rooms });
         Ok(())
     }
 
@@ -40,7 +44,7 @@ impl<E: Clone> Driver<E> {
         for mut refresh in mem::take(&mut self.refreshes) {
             let result = match self.read_for(&mut refresh) {
                 Err(error) => Err(Error::Network(error)),
-                Ok(()) if refresh.unread.is_empty() => Ok(Done::Ok),
+                Ok(()) if refresh.unread.is_empty() && refresh.rooms.is_empty() => Ok(Done::Ok),
                 Ok(()) if self.cx.now.instant >= refresh.deadline => Err(Error::Stale),
                 Ok(()) => {
                     self.refreshes.push(refresh);
@@ -59,6 +63,33 @@ impl<E: Clone> Driver<E> {
                 refresh.unread.push(source);
             }
         }
+        for room in mem::take(&mut refresh.rooms) {
+            let is_out = matches!(self.room(refresh.account, room), Err(Error::NotMember));
+            let Some(space) = self.spaces.get_mut(&room) else { continue };
+            if !space.require_all(&mut self.cx, refresh.account, refresh.number, is_out)? {
+                refresh.rooms.push(room);
+            }
+        }
         Ok(())
+    }
+}
+
+impl<E: Clone> Space<E> {
+    /// Whether the log has been read since the request with this `number`, and the messages too unless its caller `is_out`.
+    fn require_all(
+        &mut self,
+        cx: &mut Cx<E>,
+        caller: AccountId,
+        number: u64,
+        is_out: bool,
+    ) -> Result<bool, E> {
+        let mut is_read = self.log.require(cx, Some(caller), number, Need::New)?;
+        if is_out || !self.log.has_been_read() {
+            return Ok(is_read);
+        }
+        for topic in self.topics.values_mut().filter(|it| it.open_until.is_some()) {
+            is_read &= topic.feed.require(cx, Some(caller), number, Need::New)?;
+        }
+        Ok(is_read && self.has_read && !self.is_catching_up())
     }
 }

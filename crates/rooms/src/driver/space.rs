@@ -1,6 +1,6 @@
 //! One room on one node: its records, and the topics that bring them. All the node's accounts share it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use base::{Instant, Stamp};
@@ -18,7 +18,9 @@ use crate::{AccountId, KeyId, Kind, MAX_KEYS, Message, RecordId, Room};
 
 /// A topic that the room has left is read once more this long after the move is stored, when no send can be on its way.
 pub(super) const LINGER: Duration = Duration::from_secs(60);
-/// An import can still add to it, so it is read ever more rarely. A room makes one such read in this time at most.
+/// An import can still add to it, so so many of those are followed, the latest first.
+const MAX_FOLLOWED: usize = 16;
+/// The others are read ever more rarely. A room makes one such read in this time at most.
 const LOOK_BACK: Duration = Duration::from_secs(10);
 /// How often a node looks for what it should publish unasked, unless the retention is very short.
 const UPKEEP: Duration = Duration::from_secs(20);
@@ -36,6 +38,8 @@ pub(super) struct Space<E> {
     pub room: Room,
     /// Those that have it on their lists.
     pub accounts: BTreeSet<AccountId>,
+    /// Those that have come to it since the start, before it was read.
+    pub newcomers: BTreeSet<AccountId>,
     pub log: Feed<E>,
     /// A private room has one for each key.
     pub topics: BTreeMap<Option<KeyId>, MessageTopic<E>>,
@@ -68,6 +72,7 @@ impl<E: Clone> Space<E> {
     pub fn new(cx: &mut Cx<E>, room: Room) -> Self {
         let mut space = Self {
             accounts: BTreeSet::new(),
+            newcomers: BTreeSet::new(),
             log: Feed::new(Source::Log(room.id), room.address.log(&cx.network)),
             topics: BTreeMap::new(),
             jobs: Vec::new(),
@@ -91,8 +96,9 @@ impl<E: Clone> Space<E> {
         let (first, cursor) = (cx.outputs.len(), self.log.cursor.clone());
         self.settle(cx, accounts);
         let outputs = cx.outputs.split_off(first).into_iter();
-        cx.outputs
-            .extend(outputs.filter(|it| matches!(it, Output::Review(_, crate::Scope::Node(_)))));
+        cx.outputs.extend(outputs.filter(|it| {
+            matches!(it, Output::Review(_, crate::Scope::Node(_)) | Output::Retract { .. })
+        }));
         // They may be of any age.
         self.expiry.note(Stamp(0));
         if self.log.cursor != cursor {
@@ -133,7 +139,9 @@ impl<E: Clone> Space<E> {
     }
 
     pub fn hold_up(&self) -> Option<&E> {
-        let mut feeds = self.topics.values().map(|it| &it.feed).chain([&self.log]);
+        let needed =
+            self.topics.values().filter(|it| it.open_until.is_some() || it.feed.is_behind());
+        let mut feeds = needed.map(|it| &it.feed).chain([&self.log]);
         feeds.find_map(|it| it.hold_up.as_ref())
     }
 
@@ -154,18 +162,17 @@ impl<E: Clone> Space<E> {
             Source::Inbox(_) | Source::Backup(_) => {}
             Source::Log(_) => self.room.receive(&cx.network, carrier, payload),
             Source::Messages(..) => {
-                let message = Message::open(payload, id, origin, sent_at);
-                if let Some(message) = &message {
+                for message in Message::open_all(payload, id, origin, sent_at) {
                     self.room.note_copy(message.post.id, message.post.author, sent_at);
-                    self.expiry.spare(message);
+                    self.expiry.spare(&message);
                     if let Some(Entrance { news: Some(news), .. }) = &mut self.entrance {
                         news.insert(message.post.id);
                     }
-                    if origin == cx.network.node {
+                    if message.origin == cx.network.node {
                         self.room.note_own(message.post.byline());
                     }
+                    cx.push(Output::Keep(id, Box::new(message)));
                 }
-                cx.outputs.extend(message.map(|it| Output::Keep(id, Box::new(it))));
             }
         }
     }
@@ -189,6 +196,7 @@ impl<E: Clone> Space<E> {
             self.drive_topics(cx);
             if !self.has_read && self.topics.values().all(|it| it.feed.has_been_read()) {
                 self.has_read = true;
+                self.newcomers.clear();
                 let entered = self.end_entrance(cx);
                 cx.push(Output::HasRead(self.room.id, entered));
             }
@@ -220,6 +228,10 @@ impl<E: Clone> Space<E> {
         };
         let id = self.room.id;
         let settled = self.room.settle(&cx.network, readers);
+        for (author, messages, sent_at) in settled.shed {
+            let until = sent_at + self.room.retention(&cx.network);
+            cx.push(Output::Retract { room: id, author, messages, until });
+        }
         cx.outputs.extend(settled.reviews.into_iter().map(|scope| Output::Review(id, scope)));
         cx.outputs.extend(settled.has_changed.then_some(Output::RoomChanged(id)));
         if settled.has_changed
@@ -248,9 +260,10 @@ impl<E: Clone> Space<E> {
 
     fn drive_topics(&mut self, cx: &mut Cx<E>) {
         let (may_be_alone, count) = (self.room.may_have_moved_alone(), self.topics.len() as u32);
-        // An old topic's time runs only once it holds up a newer one.
-        let is_cut_off =
-            self.topics.iter().any(|(key, it)| is_in_use(&self.room, *key) && it.feed.is_behind());
+        let left = self.topics.iter().filter(|(_, it)| it.open_until.is_none());
+        let last_use = |key: Option<KeyId>| Some((self.room.secrets.get(&key?)?.1, key));
+        let mut left = BinaryHeap::from_iter(left.filter_map(|(key, _)| last_use(*key)));
+        let followed = Vec::from_iter((0..MAX_FOLLOWED).map_while(|_| left.pop()).map(|it| it.1));
         for (key, topic) in &mut self.topics {
             let is_in_use = is_in_use(&self.room, *key);
             if is_in_use {
@@ -260,14 +273,22 @@ impl<E: Clone> Space<E> {
                 topic.left_at = Some(cx.now.instant);
                 topic.feed.catch_up();
             }
-            let stays_open = may_be_alone || (is_cut_off && topic.feed.is_behind());
-            if is_in_use || (stays_open && topic.open_until.is_some()) {
+            if is_in_use || (may_be_alone && topic.open_until.is_some()) {
                 topic.open_until = Some(cx.now.instant + LINGER);
-            } else if topic.open_until.take_if(|until| *until <= cx.now.instant).is_some() {
+            } else if topic.open_until.is_some_and(|until| until <= cx.now.instant)
+                // One who was removed can go on filling it.
+                && topic.feed.has_all_so_far(cx)
+            {
+                topic.open_until = None;
                 topic.feed.stop(cx);
             }
-            topic.feed.drive(cx, is_in_use);
-            if let (Some(left_at), None) = (topic.left_at, topic.open_until)
+            let is_followed = followed.contains(key);
+            topic.feed.drive(cx, is_in_use || is_followed);
+            if topic.open_until.is_some() || is_followed {
+                continue;
+            }
+            topic.feed.unfollow(cx);
+            if let Some(left_at) = topic.left_at
                 && topic.next_look <= cx.now.instant
             {
                 let pause = ((cx.now.instant - left_at) / 4).min(LONGEST_UNREAD);

@@ -45,6 +45,14 @@ impl Room {
         self.news.unsaved.extend((old != Some(new)).then_some(Part::Tombstone(id)));
     }
 
+    /// The same for one that its author has deleted, by a record that was shed.
+    pub(crate) fn note_retracted(&mut self, id: RecordId, author: AccountId, published: Stamp) {
+        let new = Tombstone { author, published, is_retracted: true };
+        self.tombstones.entry(id).or_insert(new).is_retracted = true;
+        self.news.unsaved.insert(Part::Tombstone(id));
+        self.note_copy(id, author, published);
+    }
+
     pub(super) fn has_deleted(&self, id: RecordId, author: AccountId) -> bool {
         self.roster.deleted.contains(&id) || self.is_retracted(id, author)
     }
@@ -62,12 +70,7 @@ impl Room {
         all.sort_by_key(|it| it.bytes.len());
         let (mut covered, mut fading, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
         for record in all {
-            let Act::Delete(ids) = &record.body.act else { unreachable!("it is a deletion") };
-            let hits =
-                Vec::from_iter(ids.iter().filter_map(|id| Some((id, self.hit(record, *id)?))));
-            if record.bytes.len() > BASE_BYTES + BYTES_EACH * hits.len() {
-                continue;
-            }
+            let hits = self.hits(record);
             let latest =
                 hits.into_iter().filter(|(id, _)| covered.insert(*id)).map(|it| it.1).max();
             if let Some(latest) = latest.filter(|it| *it >= self.expired)
@@ -89,6 +92,14 @@ impl Room {
                 && !retracted.contains(&(it.author, *id))
         };
         news.unsaved.extend(tombstones.extract_if(.., is_over).map(|(id, _)| Part::Tombstone(id)));
+    }
+
+    /// What it is known to delete, each with the time of its latest copy. Nothing, if it is padded.
+    pub(super) fn hits(&self, deletion: &Signed<Change>) -> Vec<(RecordId, Stamp)> {
+        let Act::Delete(ids) = &deletion.body.act else { unreachable!("it is a deletion") };
+        let hits =
+            Vec::from_iter(ids.iter().filter_map(|id| Some((*id, self.hit(deletion, *id)?))));
+        if deletion.bytes.len() > BASE_BYTES + BYTES_EACH * hits.len() { Vec::new() } else { hits }
     }
 
     /// The time of the latest copy of a message or a presence, if `deletion` counts for that.

@@ -28,6 +28,7 @@ pub(crate) struct Settled {
     pub has_changed: bool,
     /// The log must be read again from its start.
     pub must_reread: bool,
+    pub shed: Vec<super::shedding::Shed>,
 }
 
 impl Room {
@@ -94,7 +95,7 @@ impl Room {
             (self.unopened, self.unopened_bytes) = Default::default();
             self.news.unsaved.insert(Part::Head);
         }
-        self.shed();
+        self.shed(&mut settled.shed);
         settled
     }
 

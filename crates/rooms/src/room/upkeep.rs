@@ -1,15 +1,15 @@
 //! Outliving the retention: what a node publishes again, and what it forgets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::time::Duration;
 
-use base::Stamp;
+use base::{NodeId, Stamp};
 
 use super::{Part, Room};
 use crate::packet::{Item, credential_id};
-use crate::record::{Act, Change, Ids, Key, Post, Signed};
-use crate::{Network, RecordId};
+use crate::record::{Act, Change, Ids, Key, Signed};
+use crate::{AccountId, Network, RecordId};
 
 impl Room {
     /// The records that must last, and have had no copy stored since `due`. Any member may publish them again.
@@ -47,13 +47,25 @@ impl Room {
         })
     }
 
-    /// Its deletions, and the lists that let it stay. A new copy of it must not outlive those.
-    pub(crate) fn verdicts_on(&self, post: &Signed<Post>) -> impl Iterator<Item = &Signed<Change>> {
+    /// The deletions of these posts, and the lists that let them stay. A new copy must not outlive those.
+    pub(crate) fn verdicts_on(
+        &self,
+        posts: &BTreeMap<RecordId, AccountId>,
+    ) -> impl Iterator<Item = &Signed<Change>> {
         self.records().filter(|record| match &record.body.act {
-            Act::Delete(ids) => ids.contains(&post.id) && self.can_delete(record, post.author),
-            Act::List(ids) => ids.contains(&post.id) && self.roster.rests_on(record.id),
+            Act::Delete(ids) => {
+                ids.iter().filter_map(|id| posts.get(id)).any(|it| self.can_delete(record, *it))
+            }
+            Act::List(ids) => {
+                self.roster.rests_on(record.id) && posts.keys().any(|it| ids.contains(it))
+            }
             _ => false,
         })
+    }
+
+    pub(crate) fn credentials_of(&self, nodes: &BTreeSet<NodeId>) -> Vec<Item> {
+        let theirs = self.credentials.iter().filter(|((node, _), _)| nodes.contains(node));
+        theirs.map(|((node, _), (it, _))| Item::Credential(*node, Box::new(it.clone()))).collect()
     }
 
     /// What is [fading](Self::fading) of credentials, which must outlast their nodes' messages, and this node's unless it is stored.

@@ -20,7 +20,43 @@ pub struct Message {
     pub published: Stamp,
 }
 
+/// What a publish of others' amendments starts with. No [payload](Message::payload) of one post does.
+const CARRIED: u8 = 2;
+
 impl Message {
+    /// The bytes that a post may have to be [carried](crate::Request::Carry). Any that an honest node makes fits.
+    pub const MAX_CARRIED: usize = base::MAX_PAYLOAD - 64;
+
+    /// As few payloads as carry these edits and reactions, each with the node that it was signed for.
+    pub fn carrying<'a>(amendments: impl Iterator<Item = &'a Self>) -> Vec<Bytes> {
+        let mut payloads: Vec<Vec<u8>> = Vec::new();
+        for it in amendments.filter(|it| it.post.bytes.len() <= Self::MAX_CARRIED) {
+            let item = codec::encode(&(it.origin, &it.post.bytes));
+            match payloads.last_mut().filter(|last| last.len() + item.len() <= base::MAX_PAYLOAD) {
+                Some(last) => last.extend(item),
+                None => payloads.push([&[CARRIED], &item[..]].concat()),
+            }
+        }
+        payloads.into_iter().map(Bytes::from).collect()
+    }
+
+    /// The post that a publish brings, or the amendments that it carries. Only a message's own node can
+    /// publish that, or anybody could keep it from expiring. An amendment is nothing without its message.
+    pub fn open_all(payload: &Bytes, room: RoomId, origin: NodeId, published: Stamp) -> Vec<Self> {
+        let Some((&CARRIED, mut rest)) = payload.split_first() else {
+            return Vec::from_iter(Self::open(payload, room, origin, published));
+        };
+        let mut all = Vec::new();
+        while let Ok(((origin, post), more)) = codec::decode_prefix::<(NodeId, Bytes)>(rest)
+            && let Some(post) = Signed::<Post>::verify(post, &(room, origin))
+            && post.body.content.amendment().is_some()
+        {
+            all.push(Self { post, origin, sent_at: published, published });
+            rest = more;
+        }
+        all
+    }
+
     /// What a publish carries: for a retry the time of the first try, and then the signed `post`.
     pub fn payload(first_try: Option<Stamp>, post: &[u8]) -> Bytes {
         [&codec::encode(&first_try), post].concat().into()

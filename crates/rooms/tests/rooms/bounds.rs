@@ -194,7 +194,6 @@ fn a_deletion_holds_however_many_more_its_author_makes() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted message is back")]
 fn a_deletion_holds_for_a_newcomer_however_many_more_its_author_makes() {
     let (mut world, [ada, cy], room) = delete_one_and_many_more();
     world.admit(ada, room, cy);

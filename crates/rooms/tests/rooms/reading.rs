@@ -16,9 +16,7 @@ fn a_room_is_not_followed_until_pages_have_brought_what_overran_its_node() {
     assert!(world.nodes[bob.node].driver.is_following(room));
 }
 
-/// The wait has a limit, since one who was removed can go on filling the old topic.
 #[test]
-#[should_panic(expected = "the later message is shown first")]
 fn a_room_that_moves_keeps_its_order_though_its_old_topic_takes_over_a_minute_to_read() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
     let room = world.room(Kind::Private, &all);
@@ -40,6 +38,58 @@ fn a_room_that_moves_keeps_its_order_though_its_old_topic_takes_over_a_minute_to
 }
 
 #[test]
+fn one_who_was_removed_holds_no_room_up_for_good_by_filling_its_old_topic() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    let topic = Modified::of(&world, ada, room).topics(&world).swap_remove(1);
+    world.run(5 * SECOND);
+    world.nodes[bob.node].lag = 600 * SECOND;
+    (0..5_000).for_each(|_| world.inject(cy.node, &topic, "backlog".into(), SECOND));
+    world.say(ada, room, "first");
+    world.act(ada, room, remove(cy));
+    world.start(bob, Request::In(room, Action::Typing));
+    let held = [(); 150].map(|()| {
+        (0..1_000).for_each(|_| world.inject(cy.node, &topic, "flood".into(), SECOND));
+        world.run(SECOND);
+        world.nodes[bob.node].driver.is_catching_up(room)
+    });
+    assert!(held[100] && !held[149]);
+    assert_eq!(world.texts(bob, room), ["first"]);
+}
+
+#[test]
+fn a_send_waits_until_its_node_has_read_the_room_unless_its_author_has_just_joined() {
+    for kind in [Kind::Public, Kind::Private] {
+        let (mut world, [ada, bob]) = World::of(["Ada", "Bob"]);
+        let room = world.room(kind, &[ada]);
+        let topic = Modified::of(&world, ada, room).topics(&world).pop().unwrap();
+        (0..10_000).for_each(|_| world.inject(ada.node, &topic, "backlog".into(), SECOND));
+        world.admit(ada, room, bob);
+        world.say(bob, room, "first");
+        assert!(!world.nodes[bob.node].driver.has_read(room));
+        world.lose_rooms(bob.node);
+        assert_eq!(world.try_to(bob, room, send("second")), Err(Error::Stale));
+        world.run(30 * SECOND);
+        world.say(bob, room, "second");
+        world.all_see(&[bob], room, &["first", "second"]);
+    }
+}
+
+#[test]
+fn a_room_follows_a_bounded_number_of_the_topics_that_it_has_left() {
+    let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &all);
+    world.run(5 * SECOND);
+    let before = world.nodes[bob.node].streams.len();
+    for _ in 0..20 {
+        world.act(ada, room, remove(cy));
+        world.admit(ada, room, cy);
+    }
+    world.run(120 * SECOND);
+    assert_eq!(world.nodes[bob.node].streams.len(), before + 16);
+}
+
+#[test]
 fn a_room_that_moves_is_catching_up_until_its_old_topic_has_been_read() {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
     let room = world.room(Kind::Private, &all);
@@ -57,8 +107,8 @@ fn a_room_that_moves_is_catching_up_until_its_old_topic_has_been_read() {
     assert_eq!(world.texts(bob, room), ["first", "second"]);
 }
 
-/// It goes into a topic that the room left `pause` seconds ago, and is due `wait` seconds later.
-fn assert_that_an_import_comes(pause: u32, wait: u32) {
+/// It goes into a topic that the room left `pause` seconds and so many `moves` ago, and is due `wait` seconds later.
+fn assert_that_an_import_comes(moves: usize, pause: u32, wait: u32) {
     let (mut world, all @ [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
     let room = world.room(Kind::Private, &all);
     let topic = Modified::of(&world, ada, room).topics(&world)[1].id();
@@ -67,7 +117,7 @@ fn assert_that_an_import_comes(pause: u32, wait: u32) {
     world.say(ada, room, "apart");
     let apart = world.topics.get_mut(&topic).unwrap().pop();
     world.nodes[bob.node].is_cut_off = false;
-    world.act(ada, room, remove(cy));
+    (0..moves).for_each(|_| _ = world.act(ada, room, remove(cy)));
     world.run(pause * SECOND);
     world.topics.get_mut(&topic).unwrap().extend(apart);
     world.run(wait * SECOND);
@@ -76,15 +126,22 @@ fn assert_that_an_import_comes(pause: u32, wait: u32) {
 
 #[test]
 fn a_message_that_is_imported_into_an_old_topic_comes_unasked() {
-    assert_that_an_import_comes(120, 60);
-    assert_that_an_import_comes(2400, 900);
+    assert_that_an_import_comes(1, 120, 60);
+    assert_that_an_import_comes(1, 2400, 900);
+    assert_that_an_import_comes(17, 2400, 900);
 }
 
-/// Old topics are not followed, but looked at ever more seldom.
+#[test]
+fn a_message_that_is_imported_into_an_old_topic_comes_within_a_minute() {
+    [2100, 2400].into_iter().for_each(|pause| assert_that_an_import_comes(1, pause, 60));
+    assert_that_an_import_comes(16, 2400, 60);
+}
+
+/// Topics that old are not followed, but looked at ever more seldom.
 #[test]
 #[should_panic(expected = "it has not come")]
-fn a_message_that_is_imported_into_an_old_topic_comes_within_a_minute() {
-    [2100, 2400].into_iter().for_each(|pause| assert_that_an_import_comes(pause, 60));
+fn a_message_that_is_imported_from_before_seventeen_moves_comes_within_a_minute() {
+    [2100, 2400].into_iter().for_each(|pause| assert_that_an_import_comes(17, pause, 60));
 }
 
 #[test]
@@ -112,4 +169,14 @@ fn a_gap_in_the_log_never_drops_what_the_network_holds_and_outlasts_a_restart() 
         }
         assert_eq!(world.texts(bob, room), ["held"]);
     }
+}
+
+#[test]
+fn a_join_looks_first_at_a_room_whose_log_its_node_has_yet_to_read_for_another() {
+    let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
+    let (room, cy) = (world.room(Kind::Private, &all), world.add_account(bob.node, "Cy"));
+    let link = world.link(ada, room);
+    world.lose_rooms(bob.node);
+    let driver = &world.nodes[bob.node].driver;
+    assert_eq!(driver.shared_room(cy.id, &Request::Join(link)), Some(link.address));
 }

@@ -311,3 +311,24 @@ fn a_deletion_and_a_leave_last_as_long_as_what_fast_clocks_have_dated_though_all
         }
     }
 }
+
+#[test]
+fn any_member_carries_a_leavers_reaction_with_what_shows_it_and_nobody_carries_a_message() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let room = world.room(Kind::Private, &[ada, bob]);
+    let message = world.say(bob, room, "his");
+    let content =
+        record::Content::Reaction { message, version: 1, emoji: "👍".into(), is_on: true };
+    let reaction = world.act(bob, room, Action::Send { content, key: None });
+    world.act(bob, room, Action::Leave);
+    world.run(RETENTION * 9 / 10);
+    let posts = Vec::from_iter(world.shown(ada.node, room).into_iter().rev().cloned());
+    for wait in [RETENTION * 9 / 10; 2] {
+        world.ask(ada, Request::Carry(room, posts.clone())).unwrap();
+        world.run(wait);
+    }
+    world.admit(ada, room, cy);
+    world.run(5 * SECOND);
+    let shown = world.shown(cy.node, room).into_iter().map(|it| Done::Sent(it.post.id));
+    assert_eq!(Vec::from_iter(shown), [reaction]);
+}

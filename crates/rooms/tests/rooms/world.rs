@@ -35,7 +35,8 @@ pub struct Node {
     pub lasting: BTreeSet<Vec<u8>>,
     /// With whether each is shown, which changes only when the driver asks for a review.
     pub kept: BTreeMap<(RoomId, RecordId), (Message, bool)>,
-    streams: BTreeMap<Ticket, (TopicId, usize)>,
+    retracted: BTreeSet<(RoomId, AccountId, RecordId)>,
+    pub streams: BTreeMap<Ticket, (TopicId, usize)>,
     life: u32,
     pub clock: Stamp,
     pub is_cut_off: bool,
@@ -72,7 +73,7 @@ enum Event {
     Store(TopicId, base::Message),
     Glimpse(TopicId, base::Message),
     Acknowledge(Ticket, Result<Stamp, &'static str>),
-    Read(Ticket, TopicId, usize, Extent),
+    Read(Ticket, TopicId, usize, Extent, Option<usize>),
     Page(Ticket, Result<Page, &'static str>),
 }
 
@@ -141,6 +142,7 @@ impl World {
             disk,
             lasting,
             kept,
+            retracted: BTreeSet::new(),
             streams,
             life,
             clock: DAWN,
@@ -186,7 +188,8 @@ impl World {
     /// Restarts the node with only its accounts.
     pub fn lose_rooms(&mut self, index: usize) {
         self.poll(index);
-        let Node { disk, lasting, kept, .. } = &mut self.nodes[index];
+        let Node { disk, lasting, kept, retracted, .. } = &mut self.nodes[index];
+        retracted.clear();
         disk.retain(|key, _| lasting.contains(key));
         kept.clear();
         self.restart(index);
@@ -386,7 +389,7 @@ impl World {
             }
             Event::Acknowledge(ticket, result) => node.driver.on_published(ticket, result),
             Event::Page(ticket, page) => node.driver.on_page(ticket, page),
-            Event::Read(ticket, topic, from, extent) => {
+            Event::Read(ticket, topic, from, extent, until) => {
                 let all = self.topics.entry(topic).or_default();
                 let from = if extent == Extent::Last { all.len().saturating_sub(1) } else { from };
                 let gone = all[from..].iter().take_while(|it| !it.is_held(self.now)).count();
@@ -403,6 +406,7 @@ impl World {
                     messages,
                     newer: end.to_string(),
                     more: end < all.len(),
+                    has_reached: until.is_some_and(|it| end >= it),
                     expired: held(end).count() < end - from,
                     retention: Some(self.told_retention),
                 };
@@ -424,7 +428,7 @@ impl World {
     }
 
     fn carry_out(&mut self, index: usize, output: Output<&'static str>) {
-        let Node { driver, disk, lasting, kept, streams, reads, lists, .. } =
+        let Node { driver, disk, lasting, kept, retracted, streams, reads, lists, .. } =
             &mut self.nodes[index];
         match output {
             Output::Publish { ticket, topic, payload, .. } => {
@@ -447,14 +451,15 @@ impl World {
                 }
                 self.plan(index, there + back, Event::Acknowledge(ticket, result));
             }
-            Output::Read { ticket, topic, after, extent } => {
+            Output::Read { ticket, topic, after, extent, until } => {
                 let readers = driver.readers(ticket);
                 if !readers.is_empty() && readers.iter().all(|it| self.broke.contains(it)) {
                     return driver.on_unpaid(ticket, "over quota");
                 }
                 *reads += 1;
                 let (from, delay) = (after.map_or(0, |it| it.parse().unwrap()), self.delay());
-                self.plan(index, delay, Event::Read(ticket, topic.id(), from, extent));
+                let until = until.map(|it| it.parse().unwrap());
+                self.plan(index, delay, Event::Read(ticket, topic.id(), from, extent, until));
             }
             Output::Follow { ticket, topic, after } => {
                 streams.insert(ticket, (topic.id(), after.parse().unwrap()));
@@ -465,7 +470,18 @@ impl World {
                 disk.insert(key, value);
             }
             Output::Save(Saved { key, value: None, .. }) => _ = disk.remove(&key),
+            Output::Retract { room, author, messages, .. } => {
+                retracted.extend(messages.into_iter().map(|id| (room, author, id)));
+            }
             Output::Keep(room, message) => {
+                if retracted.contains(&(room, message.post.author, message.post.id)) {
+                    driver.on_retracted(
+                        room,
+                        message.post.id,
+                        message.post.author,
+                        message.published,
+                    );
+                }
                 let is_shown = driver.shows(room, message.origin, &message.post.byline());
                 let sent_at = message.sent_at;
                 let (first, _) =
@@ -476,6 +492,9 @@ impl World {
                 if let Scope::Message(id) = scope
                     && let Some((it, _)) = kept.get(&(room, id))
                 {
+                    if retracted.contains(&(room, it.post.author, id)) {
+                        driver.on_retracted(room, id, it.post.author, it.published);
+                    }
                     driver.on_kept(room, id, it.post.author, it.published);
                 }
                 for (_, it) in

@@ -1,0 +1,62 @@
+//! Finds the edits and reactions that stores would drop before their messages: those that a fast clock has
+//! dated, and those that were published again.
+
+use anyhow::Result;
+use base::Stamp;
+use rooms::{Message, RoomId};
+
+use super::{Timeline, integer, number};
+
+/// One look finds so many.
+const MAX_OUTLIVED: usize = 1024;
+
+/// The latest of an author's edits of a message, or of their reactions to it with one emoji.
+pub struct Outlived {
+    pub row: i64,
+    /// The time of its latest copy.
+    pub published: Stamp,
+    /// That of its message's first.
+    pub message_published: Stamp,
+}
+
+impl Timeline {
+    /// Notes whether this copy of a post outlives an amendment, or is one that its message outlives.
+    pub(super) fn note_lifetime(&mut self, room: RoomId, copy: &Message) -> Result<()> {
+        let is_outliving = match copy.post.body.content.amendment() {
+            Some(it) => self.last_copy(room, it.message)?.is_some_and(|it| it.1 > copy.published),
+            None => {
+                let sql = "SELECT 1 FROM posts INDEXED BY amendments WHERE room = ? AND target = ? AND published < ?";
+                let values = (self.room(room).key, copy.post.id.0.0, integer(copy.published.0));
+                self.rows(room).one(sql, values, |_| Ok(()))?.is_some()
+            }
+        };
+        self.outliving.extend(is_outliving.then_some(room));
+        Ok(())
+    }
+
+    /// Those that are shown, of shown messages. Edits that were last published before `due` come first, and then the oldest.
+    pub fn outlived(&self, room: RoomId, due: Stamp) -> Result<Vec<Outlived>> {
+        let sql = format!(
+            "SELECT it.rowid, max(it.published, ifnull(own.published, 0)) AS last, message.published
+            FROM posts it INDEXED BY versions
+            CROSS JOIN posts message INDEXED BY by_id ON message.room = it.room AND message.id = it.target
+            LEFT JOIN copies own ON own.room = it.room AND own.id = it.id
+            LEFT JOIN copies ON copies.room = it.room AND copies.id = it.target
+            WHERE it.room = ?1 AND it.shown = 1 AND it.target IS NOT NULL
+                AND message.shown = 1 AND message.target IS NULL
+                AND (it.emoji IS NOT NULL OR it.author = message.author)
+                AND last < max(message.published, ifnull(copies.published, 0))
+                AND length(it.record) <= {}
+                AND NOT EXISTS (SELECT 1 FROM posts later INDEXED BY versions
+                    WHERE later.room = it.room AND later.target = it.target AND later.author = it.author
+                        AND later.emoji IS it.emoji AND later.shown = 1
+                        AND (later.version, later.id) > (it.version, it.id))
+            ORDER BY it.emoji IS NULL AND last < ?2 DESC, last LIMIT {MAX_OUTLIVED}",
+            Message::MAX_CARRIED
+        );
+        self.rows(room).all(&sql, (self.room(room).key, integer(due.0)), |row| {
+            let [published, message_published] = [number(row, 1)?, number(row, 2)?].map(Stamp);
+            Ok(Outlived { row: row.get(0)?, published, message_published })
+        })
+    }
+}
