@@ -17,8 +17,16 @@ use super::reviewing::Held;
 use super::{Call, Errand, Reply, answer};
 
 const SIGN_UP_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
-const UNDATED: &str = "Imported. An earlier release made this export, without dates. Wherever the \
-    network's backup differs, that holds: check your name, levels and whom you ignore.";
+
+/// Nothing tells whether such an export or the backup is the later, so its user hears what it had.
+fn undated(Account { name, ignored, .. }: &Account) -> String {
+    let ignored = Vec::from_iter(ignored.iter().map(AccountId::to_string)).join(", ");
+    let ignored = if ignored.is_empty() { "nobody" } else { &ignored };
+    format!(
+        "Imported. This export has no dates, so the network's backup holds where the two differ. \
+        If the export is the later, set these again: it has the name “{name}”, and ignores {ignored}."
+    )
+}
 
 /// Who makes a call.
 pub struct Asker {
@@ -559,7 +567,8 @@ impl Engine {
     fn import(&mut self, asker: &Asker, text: &str) -> Result<Value, Failure> {
         let account = Account::import(text, self.driver.network()).map_err(invalid)?;
         let (id, marked) = (account.id(), Vec::from_iter(account.marks.keys().copied()));
-        let answer = if account.is_undated() { json!({ "warning": UNDATED }) } else { json!({}) };
+        let answer = account.is_undated().then(|| undated(&account));
+        let answer = answer.map_or(json!({}), |warning| json!({ "warning": warning }));
         if id == asker.account {
             self.driver.merge_account(account)?;
         } else if self.account(asker).rooms.is_empty() {

@@ -82,7 +82,7 @@ pub struct Account {
     /// brought back one who had been removed, and no record says so.
     #[serde(skip)]
     pub(crate) inherited: BTreeSet<RoomId>,
-    /// That release has written it, so the rooms that it gains in catching up are such too.
+    /// That release has written it, and its backup has not been read since. So the rooms that it gains are such too.
     #[serde(skip)]
     pub(crate) is_inherited: bool,
     /// Its backup has not been read since the start, so it may be out of date.
@@ -109,6 +109,8 @@ pub struct Joined {
 struct Annex {
     former_names: FormerNames,
     inherited: BTreeSet<RoomId>,
+    #[serde(deserialize_with = "read_if_there")]
+    is_inherited: bool,
 }
 
 #[derive(Deserialize)]
@@ -167,14 +169,19 @@ impl Account {
     }
 
     fn annex(&self) -> Option<Annex> {
-        Some(Annex { former_names: self.former_names.clone(), inherited: self.inherited.clone() })
+        let Self { former_names, inherited, is_inherited, .. } = self;
+        Some(Annex {
+            former_names: former_names.clone(),
+            inherited: inherited.clone(),
+            is_inherited: *is_inherited,
+        })
     }
 
     /// One that an earlier release has written has no annex.
     fn with(mut self, annex: Option<Annex>) -> Self {
-        (self.inherited, self.is_inherited) =
-            (self.rooms.keys().copied().collect(), annex.is_none());
-        if let Some(Annex { former_names, inherited }) = annex {
+        (self.inherited, self.is_inherited) = (self.rooms.keys().copied().collect(), true);
+        if let Some(Annex { former_names, inherited, is_inherited }) = annex {
+            self.is_inherited = is_inherited;
             self.former_names.merge(&former_names);
             self.inherited.retain(|it| inherited.contains(it));
         }

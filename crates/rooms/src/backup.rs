@@ -89,6 +89,14 @@ impl Account {
         (self.version(fact.subject()).number == 0).then_some(Entry { version: 1, fact })
     }
 
+    /// The rooms and ignored people of `other` of which this account knows nothing. An export may not date them.
+    pub(crate) fn lacking(&self, other: &Self) -> Vec<Entry> {
+        let rooms = other.rooms.keys().filter(|it| !self.rooms.contains_key(it));
+        let people = other.ignored.difference(&self.ignored).map(|it| Subject::Person(*it));
+        let subjects = rooms.map(|it| Subject::Room(*it)).chain(people);
+        subjects.filter_map(|it| self.first_entry(other.fact(it))).collect()
+    }
+
     /// Takes in an entry whose latest copy is of that time. Returns whether it is news.
     pub(crate) fn apply(&mut self, Entry { version, fact }: Entry, copied: Stamp) -> bool {
         let has_names = matches!(&fact, Fact::Name(_, former) if self.former_names.merge(former));

@@ -1,5 +1,6 @@
 """Accounts and rooms."""
 
+import logging
 import secrets
 from collections.abc import Iterator
 from typing import Literal, Self
@@ -78,7 +79,10 @@ class Rooms:
         return self._calls.pick("account", str, "export", Effect.NONE)
 
     def import_account(self, exported: str) -> None:
-        self._calls.change("import", account=exported)
+        """Logs a warning with what an export of 0.3.0 or before had, since the network's backup may overrule that."""
+        answer = self._calls.ask(dict[str, object], "import", Effect.IDEMPOTENT, account=exported)
+        if "warning" in answer:
+            logging.getLogger("ledgerpost").warning("%s", answer["warning"])
 
     def ignore(self, who: str) -> None:
         self._calls.change("ignore", who=who)

@@ -1,6 +1,7 @@
-"""An export of 0.3.0 has no dates, so the account's backup overrules what its node could not publish.
+"""An export of 0.3.0 has no dates, so the account's backup overrules it. What it had must not go in silence.
 
-Ada's node runs 0.3.0 and is cut off. She changes her name, exports her account and imports it on a node that works.
+Ada's node runs 0.3.0 and is cut off. She changes her name, ignores Bob, exports her account and imports it on a node that works.
+She must then have both changes, or have been told of them.
 
 --control: her node is not cut off.
 """
@@ -14,13 +15,18 @@ from leads_net import CONTROL, Person, cut, finish, old_relay, start
 with network() as net:
     new, old = start(net, 3)[0], old_relay(net)
     ada, moved = Person(old, "ada"), Person(new, "ada")
+    bob = Person(new, "bob")
     ada.do("rename", name="Former")
+    for call in ("ignore", "unignore"):
+        ada.do(call, who=bob.id)
     time.sleep(3)
     cut(net, [] if CONTROL else [old])
     time.sleep(1)
     ada.do("rename", name="Present")
+    ada.do("ignore", who=bob.id)
     time.sleep(3)
-    moved.do("import", account=ada.do("export")["account"])
+    warning = moved.do("import", account=ada.do("export")["account"]).get("warning", "")
     need(within(20, lambda: not moved.do("me")["catching_up"]), "set-up: the account did not catch up")
-    name = moved.do("me")["name"]
-    finish(name == "Present", f"after the import she is {name!r}")
+    me = moved.do("me")
+    lost = [it for it in ("Present", bob.id) if it not in [me["name"], *me["ignored"]] and it not in warning]
+    finish(not lost, f"after the import she is {me['name']!r}, and has not heard of {lost}")

@@ -1,7 +1,7 @@
 """An old export gains the rooms since, and an upgrade puts nobody out of one.
 
 As older_export_puts_moderator_out, but the new node is cut off at the import, and restarts before it has read Bob's backup.
-He is out of the room. --control: it does not restart.
+--control: it does not restart.
 """
 
 import time

@@ -240,7 +240,7 @@ export interface Calls {
   ];
   revoke_device: [{ name: string }, None];
   export: [None, { account: string }];
-  import: [{ account: string }, None];
+  import: [{ account: string }, { warning?: string }];
   sign_up_link: [{ uses?: number; expires_in?: string }, { code: string; expires_at: string }];
   close_sign_ups: [None, None];
   recover: [{ user: string }, { accounts: string[] }];

@@ -114,7 +114,8 @@ function move(dialog: Dialog, { call }: Account): void {
     // The node itself refuses to replace an account that is in rooms.
     const { rooms, invitations, ignored } = await call("me", {});
     if (rooms.length === 0 && invitations.length + ignored.length > 0 && !confirm(REPLACE)) return;
-    await call("import", { account: pasted.value });
+    const { warning } = await call("import", { account: pasted.value });
+    if (warning) alert(warning);
     dialog.close();
   };
   dialog.show(

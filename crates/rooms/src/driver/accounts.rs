@@ -79,7 +79,13 @@ impl<E: Clone> Driver<E> {
         for (id, it) in &mut account.inbox {
             it.is_answered |= other.inbox.get(id).is_some_and(|it| it.is_answered);
         }
-        self.apply(id, other.entries().map(|it| (it, Stamp(0))));
+        let additions = account.lacking(&other);
+        let gained = other.inherited.iter().filter(|it| !account.rooms.contains_key(it));
+        let gained = Vec::from_iter(gained.copied());
+        self.apply(id, other.entries().chain(additions).map(|it| (it, Stamp(0))));
+        self.accounts.entry(id).and_modify(|account| {
+            account.inherited.extend(gained.iter().filter(|it| account.rooms.contains_key(it)))
+        });
         for (room, mark) in other.marks {
             if self.accounts[&id].mark(room) < mark.position {
                 self.mark_read(id, room, mark);

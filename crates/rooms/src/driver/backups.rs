@@ -120,7 +120,10 @@ impl<E: Clone> Driver<E> {
         }
         // What it has only read may lie on one store, so it makes a copy of its own.
         self.apply(id, entries.into_iter().map(|it| (it, Stamp(0))));
-        self.accounts.entry(id).and_modify(|it| it.is_inherited &= it.is_catching_up);
+        let caught_up = self.accounts.get_mut(&id).filter(|it| !it.is_catching_up);
+        if caught_up.is_some_and(|it| std::mem::take(&mut it.is_inherited)) {
+            self.save_account(id);
+        }
     }
 
     pub(super) fn on_backed_up(

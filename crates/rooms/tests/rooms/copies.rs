@@ -134,3 +134,15 @@ fn an_acceptance_can_be_repeated_after_a_crash_but_not_after_a_removal() {
     world.run(SECOND);
     assert_eq!(world.ask(bob, accept), Err(Error::NoInvitation));
 }
+
+#[test]
+fn an_undated_export_adds_what_its_account_knows_nothing_of_and_revives_nothing() {
+    let (mut world, [ada, bob, cy]) = World::of(["Ada", "Bob", "Cy"]);
+    let mut undated = world.account(ada).clone();
+    undated.ignored.extend([bob.id, cy.id]);
+    assert!(undated.is_undated());
+    let driver = &mut world.nodes[ada.node].driver;
+    driver.ignore(ada.id, cy.id, false).unwrap();
+    driver.merge_account(undated).unwrap();
+    assert!(world.account(ada).ignored.iter().eq([&bob.id]));
+}
