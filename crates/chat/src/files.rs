@@ -42,7 +42,9 @@ impl Caller {
             return Err(too_large());
         }
         self.ask::<Value>(Call::Upload { room, size, data: String::new(), name: None }).await?;
+        self.chat.files.admit(&self.user, size)?;
         let piece = self.chat.uploads.run(self.user.number, self.store(&data)).await?;
+        self.chat.files.on_stored(&self.user, size, piece);
         self.spare_rate(piece);
         Ok(json!({ "piece": piece.to_string() }))
     }

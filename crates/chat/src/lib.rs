@@ -51,6 +51,7 @@ mod turns;
 mod unread;
 mod updates;
 mod uplink;
+mod uploads;
 mod view;
 mod window;
 mod words;
@@ -104,6 +105,7 @@ pub struct Chat {
     users: Mutex<HashMap<rooms::AccountId, Arc<User>>>,
     sign_ups: Semaphore,
     sign_up_key: [u8; 32],
+    files: uploads::Uploads,
     uploads: Window,
     downloads: Window,
     faults: Mutex<damage::Faults>,
@@ -135,6 +137,7 @@ impl Chat {
             users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &identity.seed()[..]),
+            files: uploads::Uploads::default(),
             uploads: Window::default(),
             downloads: Window::default(),
             faults: Mutex::default(),
@@ -280,6 +283,10 @@ impl Caller {
             Call::Upload { room, size, data, name } => {
                 name.iter().try_for_each(|it| files::check_name(it))?;
                 detached(self.upload(room, size, data)).await
+            }
+            Call::SendFile(_) => {
+                chat.files.on_sent(user);
+                self.ask(call).await
             }
             Call::Download { .. } | Call::Preview { .. } => detached(self.download(call)).await,
             Call::AddWebhook { url } => self.subscribe(Target::webhook(&url)?).await,

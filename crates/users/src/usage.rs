@@ -138,9 +138,11 @@ impl Commons {
         }
     }
 
-    /// Whether a user who has `sent` so much may send no more.
-    fn is_part_sent(&self, sent: u64) -> bool {
-        self.sendable.lock().is_some_and(|(budget, used)| sent >= left_of(budget, used))
+    /// Whether a user who has `sent` so much must stop after so many `more` bytes.
+    fn is_part_sent(&self, sent: u64, more: u64) -> bool {
+        self.sendable
+            .lock()
+            .is_some_and(|(budget, used)| sent + more >= left_of(budget, used.saturating_add(more)))
     }
 
     /// What the node may publish and read in 30 days, of so many `stores`.
@@ -210,7 +212,7 @@ impl Usage {
     pub fn check_request(&self) -> Result<(), Refusal> {
         let has_no_quota = self.meters[Kind::Read as usize].quota.load(Relaxed) == NONE;
         let Some(commons) = self.commons.as_ref().filter(|_| has_no_quota) else { return Ok(()) };
-        let is_within = !commons.is_part_sent(self.meters[REQUESTS].lately());
+        let is_within = !commons.is_part_sent(self.meters[REQUESTS].lately(), 0);
         is_within.then_some(()).ok_or_else(|| traffic_refusal("requests"))
     }
 
@@ -293,26 +295,36 @@ impl Usage {
     }
 
     pub fn check(&self, kind: Kind) -> Result<(), Refusal> {
+        self.check_more(kind, 0)
+    }
+
+    /// Whether the user could still go on after so many `more` bytes.
+    pub fn check_more(&self, kind: Kind, more: u64) -> Result<(), Refusal> {
         let (Some(commons), Some(quota)) = (&self.commons, self.quota()) else { return Ok(()) };
         let (common, meter) = (&commons.kinds[kind as usize], &self.meters[kind as usize]);
-        let left = left_of(common.allowance.load(Relaxed), common.used.load(Relaxed));
+        let left =
+            left_of(common.allowance.load(Relaxed), common.used.load(Relaxed).saturating_add(more));
         let used = self.used()[kind as usize];
         let is_shared = meter.quota.load(Relaxed) == NONE;
         let sent =
             self.sent.load(Relaxed) + meter.fresh.load(Relaxed) + self.meters[REQUESTS].lately();
-        let limit = if used >= quota[kind as usize] {
+        let limit = if used + more >= quota[kind as usize] {
             "their quota"
-        } else if is_shared && meter.lately() >= left {
+        } else if is_shared && meter.lately() + more >= left {
             "their part of what the network allows this node"
-        } else if is_shared && kind == Kind::Publish && commons.is_part_sent(sent) {
+        } else if is_shared && kind == Kind::Publish && commons.is_part_sent(sent, more) {
             return Err(traffic_refusal("publishes, retries and other requests"));
         } else {
             return Ok(());
         };
         let verb = if kind == Kind::Publish { "published" } else { "read" };
         let used = ByteSize(used).display().si();
+        let which = match more {
+            0 => "which is".into(),
+            _ => format!("so {} more do not fit in", ByteSize(more).display().si()),
+        };
         let message = format!(
-            "this user has {verb} {used} in 30 days, which is {limit}; \
+            "this user has {verb} {used} in 30 days, {which} {limit}; \
              wait for older use to lapse, or ask the operator for more"
         );
         Err(Refusal::new(Code::OverQuota, message))
