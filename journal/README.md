@@ -313,6 +313,11 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## Rooms
 
+- [A failed read of `rooms.db` is no damage, and a damaged file is kept](a-failed-read-is-no-damage.md)
+- [Expired and retracted text leaves `rooms.db`](deleted-text-leaves-the-disk.md)
+- [Rooms' records have a copy beside the config](room-records-are-backed-up.md)
+- [A file must fit in its sender's quota](a-file-must-fit-its-quota.md)
+- [An undated export says what it had](what-an-undated-export-had.md)
 - [Rooms converge without an agreed order](rooms-without-an-order.md)
 - [Why rooms do not use p2panda](rooms-trying-p2panda.md)
 - [Copies of a room's key are repeatable, by a published construction](rooms-review-of-key-copies.md)
@@ -575,7 +580,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A call waits only for the reviews that it found](a-call-waits-only-for-earlier-reviews.md)
 - [A chapter outlasted its keepers' room](a-chapter-that-outlasted-its-room.md)
 - [A config's error quotes no value](a-config-error-quotes-no-value.md)
-- [A damaged `rooms.db` is made anew](a-damaged-timeline-is-made-anew.md)
 - [A deletion, an edit and a leave last as long as what they end (K41)](a-deletion-lasts-as-long-as-its-message.md)
 - [In IRC, a deletion takes its quotes and any number of lines](a-deletion-takes-its-quotes.md)
 - [A file that is attached to a reply is that reply](a-file-can-be-a-reply.md)
@@ -722,6 +726,7 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [sixteen-by-sixteen](sixteen-by-sixteen.md), [fourth-hop](fourth-hop.md) | [two-hops](two-hops.md) |
 | [lazy-acknowledgements](lazy-acknowledgements.md) | [datagrams](datagrams.md) |
 | [hedging](hedging.md) | [the-relay-turns-to-a-spare](the-relay-turns-to-a-spare.md), [one-window-one-budget](one-window-one-budget.md) |
+| [a-damaged-timeline-is-made-anew](a-damaged-timeline-is-made-anew.md) | [a-failed-read-is-no-damage](a-failed-read-is-no-damage.md) |
 | [gift-rules](gift-rules.md) | [allowances](allowances.md) |
 | [churn](churn.md) | [a-tenth-down](a-tenth-down.md) |
 | [subscriptions](subscriptions.md), [mending-trees](mending-trees.md) | [one-feed](one-feed.md), [a-source-fills-the-gap](a-source-fills-the-gap.md) |

@@ -1,6 +1,8 @@
 //! What the two SQLite files share: how they are opened, their transactions, and the driver's rows.
 
+mod failures;
 mod image;
+mod renewal;
 #[cfg(test)]
 mod tests;
 mod wal;
@@ -14,11 +16,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rooms::Saved;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, Params, Row, ffi};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, ffi};
 
+use failures::explained;
 use image::Image;
+pub(crate) use renewal::name_aside;
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 pub struct Database {
     pub path: PathBuf,
@@ -39,24 +43,36 @@ impl Database {
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
                 durable::sync_name(path)?;
             }
-            let is_in_doubt = wal::vet(&path.canonicalize()?)?;
+            let file = &path.canonicalize()?;
+            wal::vet(file)?;
+            wal::begin_run(file, |it| format_of(it, FORMAT).map(drop))?;
             let database = Self::prepare(path, Connection::open(path)?, schema, FORMAT, None)?;
-            if is_in_doubt {
-                database.connection.execute_batch("CREATE TABLE IF NOT EXISTS doubt (unused)")?;
-            }
-            if database.is_in_doubt()? {
-                let sql = "PRAGMA integrity_check(1)";
-                let verdict: String = database.connection.query_one(sql, [], |row| row.get(0))?;
-                let code = ffi::Error::new(ffi::SQLITE_CORRUPT);
-                ensure!(verdict == "ok", rusqlite::Error::SqliteFailure(code, Some(verdict)));
-            }
-            database.serial.set(Some(wal::begin_run(&database.connection)?));
+            explained(&database.connection, || database.take_up(file))?;
             anyhow::Ok(database)
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
 
-    /// The same, for a file that may be copied while it is in use. Each write must follow from its
+    /// Goes on from the file's serial, and checks it if it is in doubt.
+    fn take_up(&self, file: &Path) -> Result<()> {
+        self.serial.set(Some(wal::serial(&self.connection)?));
+        let note = wal::doubt_of(file);
+        if durable::exists(&note)? {
+            self.write("CREATE TABLE IF NOT EXISTS doubt (unused)", [])?;
+            self.commit()?;
+            self.sync()?;
+            std::fs::remove_file(note)?;
+        }
+        if self.is_in_doubt()? {
+            let sql = "PRAGMA integrity_check(1)";
+            let verdict: String = self.connection.query_one(sql, [], |row| row.get(0))?;
+            let code = ffi::Error::new(ffi::SQLITE_CORRUPT);
+            ensure!(verdict == "ok", rusqlite::Error::SqliteFailure(code, Some(verdict)));
+        }
+        Ok(())
+    }
+
+    /// The same as [`open`](Self::open), for a file that may be copied while it is in use. Each write must follow from its
     /// parameters and the rows alone, since the next start may run it again.
     pub fn open_image(path: &Path, schema: &str) -> Result<Self> {
         Image::load(path, schema)
@@ -81,7 +97,8 @@ impl Database {
             let mut connection =
                 Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
             connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-            connection.execute_batch("PRAGMA temp_store = MEMORY; BEGIN")?;
+            let sql = "PRAGMA temp_store = MEMORY; BEGIN";
+            explained(&connection, || Ok(connection.execute_batch(sql)?))?;
             connection.progress_handler(steps, Some(is_over))?;
             let (image, serial, damage) = Default::default();
             anyhow::Ok(Self { path: path.into(), connection, image, serial, damage })
@@ -99,22 +116,25 @@ impl Database {
         connection.set_prepared_statement_cache_capacity(64);
         // It would otherwise compile a statement again for each new value of a range.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-        let format: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        ensure!(format <= latest, "a later release has written it");
-        connection.execute_batch(schema)?;
-        connection.execute_batch(
-            "CREATE TABLE IF NOT EXISTS saved (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
-        )?;
-        if format < latest {
-            connection.pragma_update(None, "user_version", latest)?;
-        }
+        explained(&connection, || {
+            let format = format_of(&connection, latest)?;
+            connection.execute_batch(schema)?;
+            connection.execute_batch(
+                "CREATE TABLE IF NOT EXISTS saved (key BLOB PRIMARY KEY, value BLOB NOT NULL)",
+            )?;
+            if format < latest {
+                connection.pragma_update(None, "user_version", latest)?;
+            }
+            Ok(())
+        })?;
         let (image, damage) = (image.map(RefCell::new), RefCell::default());
         Ok(Self { path: path.into(), connection, image, serial: Cell::default(), damage })
     }
 
     /// Names the file in any error.
     fn naming<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        work().with_context(|| format!("cannot use {}", self.path.display()))
+        explained(&self.connection, work)
+            .with_context(|| format!("cannot use {}", self.path.display()))
     }
 
     pub fn damage(&self) -> Ref<'_, BTreeSet<String>> {
@@ -164,6 +184,31 @@ impl Database {
 
     pub fn end_doubt(&self) -> Result<()> {
         self.write("DROP TABLE doubt", []).map(drop)
+    }
+
+    /// From now on each commit gives back the pages that it frees. A file that did not is written anew for
+    /// that, without what was deleted. Returns false if the disk has no room for it.
+    pub fn begin_shrinking(&self) -> Result<bool> {
+        const FULL: u8 = 1;
+        if self.one("PRAGMA auto_vacuum", [], |row| Ok(row.get(0)?))? == Some(FULL) {
+            return Ok(true);
+        }
+        let sql = format!("PRAGMA auto_vacuum = {FULL}; VACUUM; {}", self.next_stamp());
+        let done = self.naming(|| Ok(self.connection.execute_batch(&sql)?));
+        match done.as_ref().err().and_then(failures::code) {
+            Some(ErrorCode::DiskFull | ErrorCode::CannotOpen) => self.truncate_log().map(|_| false),
+            _ => done.map(|()| true),
+        }
+    }
+
+    /// Moves all of the log into the file, and empties it. Returns false if a reader prevents that.
+    pub fn truncate_log(&self) -> Result<bool> {
+        self.naming(|| wal::truncate(&self.connection))
+    }
+
+    /// Of rows, those of an index's own tables among them.
+    pub fn total_changes(&self) -> u64 {
+        self.connection.total_changes()
     }
 
     /// Counts of the changes to rows, and to tables.
@@ -285,6 +330,13 @@ impl Drop for Database {
             image.get_mut().close(&self.connection);
         }
     }
+}
+
+/// Refuses a file that is newer than the `latest`.
+fn format_of(connection: &Connection, latest: u32) -> Result<u32> {
+    let format = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    ensure!(format <= latest, "a later release has written it");
+    Ok(format)
 }
 
 /// SQLite's integers are signed.

@@ -1,17 +1,15 @@
 //! Rows that cannot be decoded. Each is left as it is, and takes at most its own room or account out of
-//! service. A timeline with a damaged page is begun anew.
+//! service. A timeline with a damaged page is moved aside and begun anew.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Now;
 use chat_store::Database;
+use chat_store::record_copy;
 use chat_store::timeline::{self, Timeline};
 use rooms::{Network, RoomId, Saved};
-use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
 
 use super::Chat;
 use super::registry::{self, Registry};
@@ -30,6 +28,8 @@ pub struct Faults {
     pub busy_since: Option<Instant>,
     /// Those in which it has come upon a damaged row while it ran.
     pub rooms: BTreeSet<RoomId>,
+    /// The copy of rooms' records cannot be read or written.
+    pub lacks_copy: bool,
     /// When the timeline was last begun anew.
     renewed: Option<Instant>,
     /// What has been logged, by the names of the files.
@@ -61,6 +61,12 @@ impl Faults {
                 return Some(format!("rooms have stood still for {seconds} s; check disk and CPU"));
             }
             let Some((file, _)) = self.rows.first() else {
+                if self.lacks_copy {
+                    return Some(format!(
+                        "{} is not up to date; the log says why",
+                        record_copy::FILE
+                    ));
+                }
                 let warning = || {
                     format!(
                         "{} was damaged, and has been made anew; check the disk",
@@ -77,37 +83,27 @@ impl Faults {
     }
 }
 
-/// Empties the timeline, if `error` says that its pages are damaged. Returns whether it did.
+/// Begins the timeline anew, if `error` comes from damage to its pages. Returns whether it did.
+///
+/// The new one has only read marks and rooms' records, which the network may lack.
 pub fn renew(chat: &Chat, error: &anyhow::Error) -> Result<bool> {
-    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
-    if !matches!(code, Some(DatabaseCorrupt | NotADatabase))
-        || !error.chain().any(|it| it.to_string().ends_with(timeline::FILE))
+    if !error.chain().any(|it| it.to_string().ends_with(timeline::FILE))
         || chat.faults.lock().has_just_renewed()
     {
         return Ok(false);
     }
-    salvage(&chat.timeline)?;
-    let (path, cause) = (chat.timeline.display(), error.root_cause());
-    tracing::error!("{path} was damaged, so all rooms are read again: {cause}");
+    let Some(aside) = Database::renew(&chat.timeline, error, Driver::outlasts_messages)? else {
+        return Ok(false);
+    };
+    let (path, aside, cause) = (chat.timeline.display(), aside.display(), error.root_cause());
+    tracing::error!(
+        "{path} was damaged, so all rooms are read again: {cause}; once they are back, delete {aside}*"
+    );
     let mut faults = chat.faults.lock();
     faults.renewed = Some(Instant::now());
     faults.rooms.clear();
     faults.rows.retain(|it| it.0 != timeline::FILE);
     Ok(true)
-}
-
-/// Keeps only read marks and rooms' records, which the network may lack, and those only if they can be read.
-fn salvage(path: &Path) -> Result<()> {
-    let rows = Database::open_snapshot(path, i32::MAX, || false).and_then(|it| it.saved());
-    // SQLite removes the log of an empty file.
-    File::create(path)?.sync_all()?;
-    let database = Database::open(path, "")?;
-    for (key, value) in
-        rows.unwrap_or_default().into_iter().filter(|it| Driver::outlasts_messages(&it.0))
-    {
-        database.save(Saved { key, value: Some(value), is_of_account: false })?;
-    }
-    database.commit()
 }
 
 /// Afterwards the driver and the timeline have set the same rooms aside.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base::Stamp;
+use chat_store::record_copy::RecordCopy;
 use chat_store::timeline::{Aliases, Damaged, Room, Timeline};
 use client::{Code, Refusal};
 use mesh::Command;
@@ -47,6 +48,7 @@ pub struct Engine {
     pub registry: Registry,
     /// They end before the timeline closes its file.
     pub searches: Searches,
+    record_copy: RecordCopy,
     pub timeline: Timeline,
     pub uplink: Uplink,
     pub turns: Turns<Party, Work>,
@@ -133,9 +135,11 @@ impl Engine {
         let now = clock::now();
         let registry = Registry::open(&chat.registry)?;
         registry.claim_sign_ups(service.users.open_links().inherited)?;
-        let remedy = || format!("if {} is damaged, remove it", chat.timeline.display());
+        let remedy = || format!("if {} never will open, move it away", chat.timeline.display());
         let mut timeline = Timeline::open(&chat.timeline, now.wall).with_context(remedy)?;
         chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
+        let record_copy =
+            RecordCopy::new(&chat.record_copy, &chat.timeline, Driver::is_irreplaceable);
         let mut engine = Self {
             driver: damage::open_driver(
                 network(&service, *membership),
@@ -150,6 +154,7 @@ impl Engine {
             timeline,
             turns: Turns::new(),
             searches: Searches::new(),
+            record_copy,
             owners: HashMap::new(),
             accounts: HashMap::new(),
             unserved: BTreeSet::new(),
@@ -268,6 +273,9 @@ impl Engine {
 
     fn tick(&mut self) -> Result<()> {
         self.chat.faults.lock().report(&self.registry, &self.timeline);
+        self.driver.recall(self.record_copy.tend());
+        self.chat.faults.lock().lacks_copy = self.record_copy.failure.is_some();
+        self.timeline.check_index()?;
         self.uplink.ask_for_membership();
         let sessions::Blocked { accounts, messages, origins: nodes, .. } =
             (**self.service.blocked.load()).clone();
@@ -394,7 +402,10 @@ impl Engine {
             }
             Output::Unfollow(ticket) => self.uplink.unfollow(ticket),
             Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
-            Output::Save(row) => self.timeline.database.save(row)?,
+            Output::Save(row) => {
+                self.record_copy.on_save(&row.key);
+                self.timeline.database.save(row)?
+            }
             Output::Retract { room, author, messages, until } => {
                 self.timeline.retract(room, author, &messages, until)?
             }
@@ -407,6 +418,9 @@ impl Engine {
                 )?;
                 let is_shown = self.driver.shows(room, message.origin, &message.post.byline());
                 let is_told = self.is_told(room, &message, is_shown);
+                let edited = message.post.body.content.amendment().filter(|it| it.emoji.is_none());
+                let id = edited.map_or(message.post.id, |it| it.message);
+                self.erase_if_retracted(room, id, message.post.author)?;
                 self.timeline.keep(room, *message, is_shown, is_told)?;
             }
             Output::HasRead(room, entered) => {
@@ -419,6 +433,7 @@ impl Engine {
                 {
                     self.recall_deletion(room, id, author, published)?;
                     self.driver.on_kept(room, id, author, published);
+                    self.erase_if_retracted(room, id, author)?;
                 }
                 self.timeline
                     .review(room, scope, |origin, it| self.driver.shows(room, origin, it))?;
@@ -478,6 +493,7 @@ impl Engine {
         // Accounts go first: a room that the timeline lacks is read again.
         self.registry.0.commit()?;
         self.timeline.commit()?;
+        self.record_copy.on_commit();
         self.uplink.release();
         self.chat.faults.lock().failure = None;
         self.answers.drain(..).for_each(|(reply, answer)| reply.send(answer));

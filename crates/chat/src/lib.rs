@@ -95,6 +95,7 @@ pub struct Chat {
     pub service: Arc<Service>,
     registry: PathBuf,
     timeline: PathBuf,
+    record_copy: PathBuf,
     notifications: Notifications,
     engine: Mutex<Option<(mpsc::UnboundedSender<Errand>, JoinHandle<()>)>>,
     /// By the keys of users. Each rings when its user may have news, and says if they have an account.
@@ -130,6 +131,7 @@ impl Chat {
             service,
             registry: home.join(registry::FILE),
             timeline: data.join(timeline::FILE),
+            record_copy: home.join(chat_store::record_copy::FILE),
             notifications,
             engine: Mutex::default(),
             bells: Mutex::default(),

@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use chat_store::timeline::Kept;
 use client::Refusal;
-use rooms::{Done, Error, RoomId};
+use rooms::{AccountId, Done, Error, RecordId, RoomId};
 
 use super::dispatch::Asker;
 use super::engine::Engine;
+use super::wrapping;
 use super::{Call, Errand};
 
 pub enum Held {
@@ -49,6 +50,20 @@ impl Engine {
         *is_shown
             && (!self.timeline.unreviewed.contains(room)
                 || self.driver.shows(*room, message.origin, &message.post.byline()))
+    }
+
+    /// Only its author's deletion is final. A moderator's can be undone, so that text stays until it expires.
+    pub fn erase_if_retracted(&mut self, room: RoomId, id: RecordId, by: AccountId) -> Result<()> {
+        if self.driver.is_retracted(room, id, by) {
+            self.timeline.erase_soon(room, id, by)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be more to erase.
+    pub fn erase_next(&mut self) -> Result<bool> {
+        let is_retracted = |room, id, author| self.driver.is_retracted(room, id, author);
+        self.timeline.erase_next(is_retracted, wrapping::blank)
     }
 
     /// Does a small part of what keeps the room busy.

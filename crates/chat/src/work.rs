@@ -28,6 +28,7 @@ pub enum Party {
     Lists(RoomId),
     Index,
     Sweep,
+    Erase,
 }
 
 pub enum Work {
@@ -42,6 +43,7 @@ pub enum Work {
     Busy,
     Index,
     Sweep,
+    Erase,
 }
 
 impl Work {
@@ -98,6 +100,7 @@ impl Engine {
             .map(|room| (Party::Mail(Subject::Room(room)), Work::Busy))
             .chain((!unindexed.is_empty()).then_some((Party::Index, Work::Index)))
             .chain((!forgotten.is_empty()).then_some((Party::Sweep, Work::Sweep)))
+            .chain(self.timeline.has_to_erase().then_some((Party::Erase, Work::Erase)))
     }
 
     pub fn list(&mut self, ticket: Ticket, room: RoomId, scope: Scope, after: i64) -> Result<()> {
@@ -152,6 +155,7 @@ impl Engine {
                 Work::List(ticket, room, scope, after) => self.list(ticket, room, scope, after)?,
                 Work::Busy => {}
                 Work::Sweep => while self.timeline.sweep()? && start.elapsed() < TURN {},
+                Work::Erase => while self.erase_next()? && start.elapsed() < TURN {},
                 Work::Index => while self.timeline.index_next()? && start.elapsed() < TURN {},
             }
         }

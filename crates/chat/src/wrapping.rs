@@ -26,6 +26,11 @@ pub fn most_lines(text: &str, is_plain: bool) -> usize {
     (lines.len() + notes).min(MOST_LINES)
 }
 
+/// A text that says nothing, and has as many [lines](most_lines) as this one.
+pub(crate) fn blank(text: &str) -> String {
+    vec!["-"; most_lines(text, true)].join("\n")
+}
+
 /// What to store for the text of a `PRIVMSG`. `None` for any CTCP but an action.
 pub fn payload(text: &str) -> Option<String> {
     match text.strip_prefix(ACTION) {

@@ -35,7 +35,7 @@ impl Timeline {
                     AND max(it.published, ifnull(copies.published, 0)) > ?2)";
         let words = format!("DELETE FROM words WHERE rowid IN (SELECT position {posts})");
         room.revision += self.database.write(&words, values)? as u64;
-        self.database.write(&format!("DELETE {posts}"), values)?;
+        self.erasing.is_logged |= self.database.write(&format!("DELETE {posts}"), values)? > 0;
         self.database.write("DELETE FROM copies WHERE room = ? AND published <= ?", range)?;
         self.database.write("DELETE FROM tries WHERE room = ? AND sent_at <= ?", range)?;
         self.database.write("DELETE FROM retractions WHERE room = ? AND until <= ?", range)?;
@@ -68,6 +68,7 @@ impl Timeline {
         let rows = self.database.all(sql, [key, A_PART], |row| Ok(row.get(0)?))?;
         if rows.is_empty() {
             self.forgotten.remove(&key);
+            self.erasing.is_logged = true;
             for table in [
                 "copies",
                 "retractions",

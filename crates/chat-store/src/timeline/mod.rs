@@ -13,6 +13,7 @@
 mod amendments;
 mod arrivals;
 mod dropping;
+mod erasing;
 mod index;
 mod lookup;
 mod marks;
@@ -29,7 +30,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use base::{MessageId, NodeId, Stamp};
 use rooms::record::Signed;
-use rooms::{Message, RoomId};
+use rooms::{Message, RecordId, RoomId};
 use rusqlite::Row;
 
 pub use amendments::Outlived;
@@ -48,6 +49,7 @@ const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -32000;
+    PRAGMA secure_delete = ON;
     CREATE TABLE IF NOT EXISTS rooms (
         key INTEGER PRIMARY KEY, id BLOB NOT NULL,
         has_history INTEGER NOT NULL DEFAULT 0, last_position INTEGER NOT NULL DEFAULT 0,
@@ -107,6 +109,14 @@ const SCHEMA: &str = "
     ) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS by_second ON owed (room, account, second);
     CREATE TABLE IF NOT EXISTS forgotten (room INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS erasures (
+        room BLOB, id BLOB, author BLOB, after INTEGER NOT NULL, PRIMARY KEY (room, id, author)
+    ) WITHOUT ROWID;
+    -- Before version 5, deleted messages kept their text. Writing the file anew may renumber its rows.
+    UPDATE reviews SET after = 0 WHERE (SELECT user_version FROM pragma_user_version) < 5;
+    INSERT OR IGNORE INTO erasures SELECT rooms.id, posts.id, author, 0
+        FROM (SELECT 1 FROM pragma_user_version WHERE user_version < 5) CROSS JOIN rooms CROSS JOIN posts
+        WHERE room = key AND shown = 0 AND target IS NULL;
     -- Before version 4, the voicing mark of a kana was a word by itself.
     INSERT OR IGNORE INTO unindexed SELECT key, words.rowid FROM pragma_user_version CROSS JOIN rooms CROSS JOIN words
         WHERE user_version < 4 AND words MATCH format('%dw\u{3099} OR %dw\u{309a}', key, key);
@@ -167,6 +177,7 @@ pub struct Timeline {
     /// Those with messages whose words the index lacks.
     pub unindexed: BTreeSet<RoomId>,
     indexing: index::Progress,
+    erasing: erasing::Progress,
     /// The keys of rooms that were [forgotten](Self::forget), and still have rows.
     pub forgotten: BTreeSet<i64>,
     /// The rooms with a review under way.
@@ -218,6 +229,10 @@ pub struct Kept {
 impl Timeline {
     pub fn open(path: &Path, now: Stamp) -> Result<Self> {
         let database = Database::open(path, SCHEMA)?;
+        if !database.begin_shrinking()? {
+            let path = path.display();
+            tracing::warn!("{path} cannot shrink until a start finds room for two more copies");
+        }
         take_back_wild_positions(&database)?;
         // A file that has runs and no such row began its numbers at the time.
         let sql =
@@ -300,6 +315,7 @@ impl Timeline {
             outliving: BTreeSet::new(),
             unindexed: BTreeSet::new(),
             indexing: index::Progress::default(),
+            erasing: erasing::Progress::new(),
             forgotten: BTreeSet::new(),
             unreviewed: BTreeSet::new(),
             reviewed: HashMap::new(),
@@ -369,7 +385,7 @@ impl Timeline {
             self.database.sync()?;
             self.synced = self.number;
         }
-        Ok(())
+        self.truncate_log()
     }
 }
 
@@ -409,7 +425,9 @@ fn kept(room: RoomId, row: &Row) -> Result<Kept> {
         row: row.get(0)?,
         room,
         message: Message {
-            post: post.filter(|it| it.id.0 == id).context("a kept message is damaged")?,
+            post: post
+                .and_then(|it| erasing::with_id(it, RecordId(id)))
+                .context("a kept message is damaged")?,
             origin,
             sent_at,
             published,
@@ -421,5 +439,7 @@ fn kept(room: RoomId, row: &Row) -> Result<Kept> {
     })
 }
 
+#[cfg(test)]
+mod file_tests;
 #[cfg(test)]
 mod tests;

@@ -231,6 +231,9 @@ impl Timeline {
 
     /// The text that a message has now, and whether that is an edit's.
     pub fn text(&self, kept: &Kept) -> Result<(Option<String>, bool)> {
+        if kept.is_erased() {
+            return Ok((None, false));
+        }
         let post = &kept.message.post;
         let edit = self.standing(kept.room, post.id, post.author, None)?;
         let text = edit.as_ref().unwrap_or(kept).message.post.body.content.text().map(Into::into);

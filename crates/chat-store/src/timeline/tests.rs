@@ -8,15 +8,15 @@ use rooms::{AccountId, RecordId, Scope};
 
 use super::*;
 
-const ROOM: RoomId = RoomId(MessageId([1; 16]));
-const HOUR: Duration = Duration::from_secs(3600);
+pub(super) const ROOM: RoomId = RoomId(MessageId([1; 16]));
+pub(super) const HOUR: Duration = Duration::from_secs(3600);
 
-fn open() -> (Timeline, tempfile::TempDir) {
+pub(super) fn open() -> (Timeline, tempfile::TempDir) {
     let dir = tempfile::tempdir().unwrap();
     (Timeline::open(&dir.path().join(FILE), clock::wall_clock()).unwrap(), dir)
 }
 
-fn post(author: u8, age: Duration, content: Content) -> Message {
+pub(super) fn post(author: u8, age: Duration, content: Content) -> Message {
     let (key, origin) = (Identity::from_seed([author; 32]), NodeId([1; 32]));
     let post =
         Post { salt: fastrand::u64(..).to_le_bytes(), name: "x".into(), after: [].into(), content };
@@ -24,11 +24,11 @@ fn post(author: u8, age: Duration, content: Content) -> Message {
     Message { post: Signed::sign(&key, &(ROOM, origin), post), origin, sent_at, published: sent_at }
 }
 
-fn edit(author: u8, message: RecordId, version: u64, text: &str) -> Message {
+pub(super) fn edit(author: u8, message: RecordId, version: u64, text: &str) -> Message {
     post(author, Duration::ZERO, Content::Edit { message, version, text: text.into() })
 }
 
-fn find(timeline: &Timeline, words: &str) -> usize {
+pub(super) fn find(timeline: &Timeline, words: &str) -> usize {
     let mut count = 0;
     let counts = |_, _| {
         count += 1;

@@ -13,6 +13,7 @@ mod feed;
 mod follow_up;
 mod jobs;
 mod plan;
+mod recall;
 mod refresh;
 mod space;
 
@@ -291,6 +292,11 @@ impl<E: Clone> Driver<E> {
             && !self.blocked.accounts.contains(&post.author)
             && !self.blocked.messages.contains(&post.id)
             && !self.blocked.nodes.contains(&origin)
+    }
+
+    /// Whether `author` has deleted their message, which nothing undoes.
+    pub fn is_retracted(&self, room: RoomId, id: RecordId, author: AccountId) -> bool {
+        self.spaces.get(&room).is_some_and(|space| space.room.is_retracted(id, author))
     }
 
     /// Whether a read is under way that may bring messages from before those that have just come.

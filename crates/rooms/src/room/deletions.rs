@@ -57,7 +57,7 @@ impl Room {
         self.roster.deleted.contains(&id) || self.is_retracted(id, author)
     }
 
-    pub(super) fn is_retracted(&self, id: RecordId, author: AccountId) -> bool {
+    pub(crate) fn is_retracted(&self, id: RecordId, author: AccountId) -> bool {
         self.retracted.contains(&(author, id))
             || self.tombstones.get(&id).is_some_and(|it| it.is_retracted)
     }

@@ -1,0 +1,141 @@
+//! A copy of rooms' records, among the files that an operator backs up.
+//!
+//! Stores drop a record that nobody renews. So once a room's nodes have been off for long, only they have its
+//! roles, bans and keys. The copy is replaced at one stroke, soon after a change, on a thread of its own.
+
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use base::codec;
+
+use crate::database::{Database, name_aside};
+
+pub const FILE: &str = "room-records";
+/// Then come a checksum and the rows.
+const HEADER: &[u8] = b"ledgerpost room records 1\n";
+/// After a write, or a failure, it rests for so long and for as long as the file takes at this rate.
+const REST: Duration = Duration::from_secs(2);
+const BYTES_A_SECOND: f64 = (128 << 10) as f64;
+
+/// Keys and values of the table `saved`.
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+#[derive(Clone)]
+struct Job {
+    path: PathBuf,
+    source: PathBuf,
+    is_copied: fn(&[u8]) -> bool,
+}
+
+pub struct RecordCopy {
+    job: Job,
+    /// Until then it may have rows that the source lacks, and is not written.
+    has_been_read: bool,
+    /// The source has changes that the copy lacks: in its open transaction, and committed.
+    has_pending: bool,
+    is_stale: bool,
+    due: Instant,
+    writer: Option<JoinHandle<Result<usize>>>,
+    /// Why the last read or write has failed.
+    pub failure: Option<String>,
+}
+
+impl RecordCopy {
+    /// Of the saved rows of the database at `source` whose keys pass `is_copied`.
+    pub fn new(path: &Path, source: &Path, is_copied: fn(&[u8]) -> bool) -> Self {
+        Self {
+            job: Job { path: path.into(), source: source.into(), is_copied },
+            has_been_read: false,
+            has_pending: false,
+            is_stale: false,
+            due: Instant::now(),
+            writer: None,
+            failure: None,
+        }
+    }
+
+    pub fn on_save(&mut self, key: &[u8]) {
+        self.has_pending |= (self.job.is_copied)(key);
+    }
+
+    pub fn on_commit(&mut self) {
+        self.is_stale |= std::mem::take(&mut self.has_pending);
+    }
+
+    /// Does what is due. Once it returns the file's rows, the next commit must have those that still matter.
+    pub fn tend(&mut self) -> Rows {
+        if let Some(writer) = self.writer.take_if(|it| it.is_finished()) {
+            let written = writer.join().expect("it does not panic");
+            let bytes = self.note(written);
+            self.is_stale |= bytes.is_none();
+            self.due += Duration::from_secs_f64(bytes.unwrap_or(0) as f64 / BYTES_A_SECOND);
+        }
+        if self.writer.is_some() || Instant::now() < self.due {
+            return Rows::new();
+        }
+        if !self.has_been_read {
+            let rows = self.note(self.job.read());
+            (self.has_been_read, self.has_pending, self.is_stale) = (rows.is_some(), true, false);
+            return rows.unwrap_or_default();
+        }
+        if self.is_stale {
+            let (job, thread) = (self.job.clone(), std::thread::Builder::new().name(FILE.into()));
+            match thread.spawn(move || job.write()) {
+                Ok(writer) => (self.writer, self.is_stale) = (Some(writer), false),
+                Err(error) => _ = self.note::<()>(Err(error.into())),
+            }
+        }
+        Rows::new()
+    }
+
+    fn note<T>(&mut self, result: Result<T>) -> Option<T> {
+        let failure = result.as_ref().err().map(|it| format!("{it:#}"));
+        if let (None, Some(failure)) = (&self.failure, &failure) {
+            tracing::warn!("rooms' records have no current copy: {failure}");
+        }
+        (self.failure, self.due) = (failure, Instant::now() + REST);
+        result.ok()
+    }
+}
+
+impl Drop for RecordCopy {
+    fn drop(&mut self) {
+        let has_failed = self.writer.take().is_some_and(|it| !matches!(it.join(), Ok(Ok(_))));
+        if self.has_been_read && (self.is_stale || has_failed) {
+            self.note(self.job.write());
+        }
+    }
+}
+
+impl Job {
+    fn read(&self) -> Result<Rows> {
+        let Some(bytes) = durable::read_if_there(&self.path)? else { return Ok(Rows::new()) };
+        let parts = bytes.strip_prefix(HEADER).and_then(|it| it.split_first_chunk());
+        let body = parts.filter(|(checksum, body)| blake3::hash(body) == **checksum);
+        if let Some(rows) = body.and_then(|it| codec::decode(it.1).ok()) {
+            return Ok(rows);
+        }
+        let aside = name_aside(&self.path, "damaged");
+        std::fs::rename(&self.path, &aside)?;
+        tracing::error!("{} was damaged, and is now {}", self.path.display(), aside.display());
+        Ok(Rows::new())
+    }
+
+    /// Returns its length.
+    fn write(&self) -> Result<usize> {
+        let mut rows = Database::open_snapshot(&self.source, i32::MAX, || false)?.saved()?;
+        rows.retain(|it| (self.is_copied)(&it.0));
+        rows.sort();
+        let (body, old) = (codec::encode(&rows), durable::read_if_there(&self.path)?);
+        let bytes = [HEADER, blake3::hash(&body).as_bytes(), &body].concat();
+        if old.map_or(!rows.is_empty(), |old| old != bytes) {
+            // A link stays one.
+            let path = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
+            durable::write_private(&path, &bytes)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(bytes.len())
+    }
+}
