@@ -22,3 +22,5 @@
 **Wrong guess:** that a join's answer is the moment to note who has just joined. The account's backup often tells of the join first, so it is noted as the call begins.
 
 **A test was replaced.** `backlog_notifies_a_new_webhook` demanded that a node which is cut off accept the webhook. It now takes a refusal, repeats the call right after the heal, and demands the same.
+
+**Checked.** The simulator shows that a reader whom a flood outpaces reaches its mark, with and without chapters (`a_reader_that_a_flood_outpaces…`). The rooms' model and storms passed 600 fresh seeds.

@@ -39,6 +39,8 @@ struct Verdicts<'a> {
     roster: &'a Roster,
     /// Moderators' removals that others have voided, by their targets.
     undone: BTreeMap<AccountId, Vec<(&'a Record, &'a Removal)>>,
+    /// The removals that have voided those.
+    undoings: BTreeMap<AccountId, Ids>,
 }
 
 impl Room {
@@ -71,7 +73,7 @@ impl Room {
 
     /// The grants to `who` that have ended or are void.
     pub(crate) fn dead_grants(&self, roster: &Roster, who: AccountId) -> Vec<RecordId> {
-        let verdicts = Verdicts { room: self, roster, undone: BTreeMap::new() };
+        let verdicts = Verdicts::new(self, roster);
         let is_theirs = |it: &&Record| matches!(it.body.act, Act::Grant { to, .. } if to == who);
         let is_dead = |it: &&Record| match roster.person(who).fate(Some(it.id)) {
             Some((_, ends)) => !ends.is_empty(),
@@ -94,13 +96,14 @@ impl Room {
         if self.address.kind != Kind::Private {
             return Vec::new();
         }
-        let mut verdicts = Verdicts { room: self, roster, undone: BTreeMap::new() };
+        let mut verdicts = Verdicts::new(self, roster);
         for record in self.records().filter(|it| !roster.valid.contains(&it.id)) {
             if let Act::Remove(removal) = &record.body.act
                 && removal.who != record.author
                 && removal.sanction != Sanction::Purge
-                && verdicts.moderators_voiders(record).is_some()
+                && let Some(voiders) = verdicts.moderators_voiders(record)
             {
+                verdicts.undoings.entry(removal.who).or_default().extend(voiders);
                 let undone = verdicts.undone.entry(removal.who).or_default();
                 undone.extend((undone.len() < MAX_OVERRULED).then_some((record, removal)));
             }
@@ -111,6 +114,10 @@ impl Room {
 }
 
 impl<'a> Verdicts<'a> {
+    fn new(room: &'a Room, roster: &'a Roster) -> Self {
+        Self { room, roster, undone: BTreeMap::new(), undoings: BTreeMap::new() }
+    }
+
     /// Of a void change, the removals that void it or a grant above it, and the role that those took.
     fn voiders(&self, change: &'a Record) -> Option<(Role, &'a [RecordId])> {
         let chain = iter::once(change).chain(self.room.chain(change.body.under));
@@ -139,8 +146,8 @@ impl<'a> Verdicts<'a> {
         };
         // A removal can come to count again, after a renewal has overruled it.
         let authors = ends.iter().filter_map(|id| self.room.record(*id)).map(|it| it.author);
-        let again = self.causes(authors.flat_map(|it| self.undone(it)).map(|it| it.0));
-        let causes = again.into_iter().chain(ends.iter().copied()).collect();
+        let again = authors.filter_map(|it| self.undoings.get(&it)).flatten();
+        let causes = again.chain(ends).copied().collect();
         Some(Letter::new(to, grant.id, causes, None, reads_log))
     }
 
@@ -157,14 +164,10 @@ impl<'a> Verdicts<'a> {
             takers.first()?;
             overruled.extend(takers);
         }
-        let causes = self.causes(overruled.iter().copied()).into_iter().collect();
+        let voiders = overruled.iter().filter_map(|it| self.moderators_voiders(it)).flatten();
+        let causes = Vec::from_iter(voiders.copied().collect::<Ids>());
         let overrules = overruled.iter().map(|it| it.id).take(MAX_OVERRULED).collect();
         Some(Letter::new(to, grant.id, causes, Some(overrules), false))
-    }
-
-    /// The removals that void those.
-    fn causes(&self, undone: impl Iterator<Item = &'a Record>) -> Ids {
-        undone.filter_map(|it| self.moderators_voiders(it)).flatten().copied().collect()
     }
 
     /// The undone removals that would end this grant of `holder`, or void it.

@@ -99,3 +99,35 @@ fn only_a_cursor_that_begins_afresh_gives_at_once_what_came_late_during_its_lap(
     let next = |after| page(&mut busy, Start::After(after)).messages[0].key.id;
     assert_eq!([cursor.clone(), cursor.afresh()].map(next), [second, late]);
 }
+
+/// Some of the flood is dated back, and some ahead. The mark is taken in the middle of a lap.
+#[test]
+fn a_reader_that_a_flood_outpaces_reaches_a_mark_and_then_has_all_from_before_it() {
+    for (seed, largest_chapter) in (0..6).zip([u64::MAX, 100_000].into_iter().cycle()) {
+        let mut busy = Busy::new(Settings { largest_chapter, ..lossy(seed, 12, 4) });
+        let [reader, writer, ..] = busy.world.relays()[..] else { unreachable!() };
+        let mut cursor = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+        let start = busy.world.now();
+        let (mut read, mut mark) = (base::Set::default(), None);
+        for round in 0.. {
+            assert!(round < 200, "seed {seed}: the mark is never reached");
+            busy.publish(1, 60, 300);
+            let stamp = if round % 2 == 0 { start } else { busy.world.now() + 20 * SECOND };
+            let record = busy.world.seal(writer, stamp, &topic(0), &[round]);
+            busy.send(writer, record);
+            if round == 12 {
+                let earlier = busy.expected();
+                let end = busy.world.page(reader, &topic(0), Start::Latest, 1).unwrap().newer;
+                mark = Some((end, earlier));
+            }
+            let page = busy.world.page(reader, &topic(0), Start::After(cursor), 40).unwrap();
+            read.extend(ids(&page.messages));
+            cursor = page.newer;
+            if let Some((_, earlier)) = mark.as_ref().filter(|it| cursor.has_reached(&it.0)) {
+                assert!(page.more, "seed {seed}: it was not outpaced");
+                assert!(earlier.iter().all(|it| read.contains(it)), "seed {seed}: it lacks some");
+                break;
+            }
+        }
+    }
+}
