@@ -66,6 +66,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 
 ## The ledger
 
+- [Custodians keep copies of checkpoints](checkpoints-have-custodians.md)
 - [Honest debt never balances, so it is forgiven](honest-debt.md)
 - [The two ends sign in turn, and save before they sign](checkpoint-exchange.md)
 - [An unanswered proposal is saved and made again](a-signature-lost-with-its-disk.md)

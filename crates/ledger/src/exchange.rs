@@ -203,6 +203,11 @@ impl Exchange {
         newer.is_some()
     }
 
+    /// Takes a valid checkpoint as the newest, while there is no link.
+    pub fn adopt(&mut self, checkpoint: Checkpoint) {
+        self.unsynced = Some(Box::new(checkpoint));
+    }
+
     /// Drops a checkpoint that is not yet on disk, too. Our next greeting may leave before it is,
     /// and the peer can be held only to what it was shown.
     pub fn on_close(&mut self) {

@@ -1,6 +1,7 @@
 //! A node's ledger: opening and closing accounts, timers, and the way out to link and disk.
 
 mod admission;
+mod copies;
 mod operators;
 mod signing;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use base::{Identity, Instant, NetworkId, NodeId, Set, Stakes};
 
+pub use self::copies::{Restoring, Sealed, Unsealed};
 use crate::account::{Account, State};
 use crate::exchange::Signer;
 use crate::gift::Gift;
@@ -51,6 +53,8 @@ pub struct Ledger {
     /// The peers whose saves are on their way to disk, and how many saves came before them.
     saving: VecDeque<NodeId>,
     saves_done: u64,
+    /// See [`Self::take_signed`].
+    signed: Set<NodeId>,
     /// Whether the network is large, so that a member waits from its first failure until it serves.
     strict: bool,
     started: Instant,
@@ -96,6 +100,7 @@ impl Ledger {
             actions: VecDeque::new(),
             saving: VecDeque::new(),
             saves_done: 0,
+            signed: Set::default(),
             strict: false,
             started: now,
             connected: 0,

@@ -37,7 +37,7 @@ pub use check::false_conviction_rate;
 pub use checkpoint::{Checkpoint, Offer, Tally, signed_bytes};
 pub use config::{Config, is_name};
 pub use insistence::LULL;
-pub use ledger::Ledger;
+pub use ledger::{Ledger, Restoring, Sealed, Unsealed};
 pub use own::{OwnStanding, Service};
 pub use price::Price;
 pub use report::{CheckpointReport, LiveTotals, PeerReport};

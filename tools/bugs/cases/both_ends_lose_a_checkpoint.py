@@ -1,4 +1,4 @@
-"""A countersigned balance must never roll back, but it does if both ends of the link lose their disks.
+"""A countersigned balance must never roll back, even if both ends of the link lose their disks.
 
 --control: only the relay loses its disk.
 """

@@ -133,7 +133,9 @@ impl Ledger {
     }
 
     pub(super) fn on_synced(&mut self, id: AccountId) {
-        self.accounts[id].state.book.on_synced();
+        let Account { peer, exchange, state, .. } = &mut self.accounts[id];
+        state.book.on_synced();
+        self.signed.extend((exchange.newest() != exchange.durable()).then_some(*peer));
         if let Some(note) = self.accounts[id].exchange.on_synced() {
             self.actions.push_back(Action::Send { account: id, note });
             // An old time can only put a signature off until the next tick.
@@ -149,7 +151,13 @@ impl Ledger {
     }
 
     /// Only a `new` checkpoint answers a demand, or showing the old one again would.
-    fn apply(&mut self, now: Instant, id: AccountId, checkpoint: &Checkpoint, new: bool) {
+    pub(super) fn apply(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        checkpoint: &Checkpoint,
+        new: bool,
+    ) {
         let account = &mut self.accounts[id];
         let (ours, theirs) = account.exchange.sides(checkpoint);
         let state = &mut account.state;

@@ -13,6 +13,9 @@ use crate::wire::frame::Frame;
 impl Core {
     pub(super) fn ledger_step(&mut self) -> bool {
         self.ledger.poll().map(|action| self.for_ledger(action)).is_some()
+            || (self.ledger.take_signed())
+                .map(|peers| self.overlay(|overlay, cx| overlay.on_signed(cx, peers)))
+                .is_some()
             || (self.ledger.allowances_mut().poll_save())
                 .map(|(key, value)| self.save_meter(&key, value))
                 .is_some()

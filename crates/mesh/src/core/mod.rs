@@ -163,6 +163,7 @@ impl Core {
             partners: saved.take_one(Shelf::Partners),
             signers: saved.take_one(Shelf::Signers),
             deposits: saved.take(Shelf::Deposits),
+            copies: saved.take(Shelf::Copies),
         };
         let overlay = Overlay::new(config, now.instant);
         let mut core = Self {

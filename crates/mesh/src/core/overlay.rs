@@ -43,6 +43,7 @@ impl Core {
             Action::Revoked(call, result) => self.on_revoked(call, result),
             Action::SavePartners(value) => self.save(Shelf::Partners, &[], Some(value)),
             Action::SaveSigners(value) => self.save(Shelf::Signers, &[], Some(value)),
+            Action::SaveCopy { key, value } => self.save(Shelf::Copies, &key, value),
             Action::SaveDeposit { owner, value } => self.save(Shelf::Deposits, &owner.0, value),
         }
         true
@@ -54,6 +55,11 @@ impl Core {
             self.overlay(Overlay::vet);
         }
         self.overlay(Overlay::tick);
+        if self.keeper.as_ref().is_some_and(|it| it.replica().lacks_past())
+            && !self.twin.stands_by()
+        {
+            self.overlay(Overlay::announce_setback);
+        }
         let stays = self.keeper.as_ref().is_some_and(|it| {
             !it.is_leaving() && it.disk_fault().is_none_or(|fault| fault == store::DiskFault::Full)
         });

@@ -22,6 +22,8 @@ pub enum Shelf {
     Signers = b'g',
     /// The rest of the key is the owner's id.
     Deposits = b'p',
+    /// The rest of the key is the owner's id, its peer's and who brought it.
+    Copies = b'c',
     Retention = b't',
     Replays = b'y',
     /// The rest of the key is a chapter's id and a message's.

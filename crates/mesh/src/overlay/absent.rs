@@ -33,6 +33,16 @@ struct Missed {
     /// Until then it is dialed whatever the budget, if it is in doubt.
     eager_until: Instant,
     next_knock: Instant,
+    turn: Turn,
+}
+
+/// How far a partner has come in the line for a first dial, which hundreds of dead ones can make long.
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    Waiting,
+    /// It has answered a knock, and so goes first.
+    Next,
+    Taken,
 }
 
 impl Missed {
@@ -60,9 +70,10 @@ impl Absent {
         let (unmet, recalled) =
             self.missed.get(&id).map_or((false, false), |it| (it.unmet, it.recalled));
         let (since, eager_until) = (now, now + REMEMBERED);
-        // Those from before a start would all have their turn at once.
-        let next_knock = eager_until + KNOCK_EVERY * u32::from(id.0[0]) / 256;
-        let missed = Missed { address, since, pressing, unmet, recalled, eager_until, next_knock };
+        let next_knock = now + KNOCK_EVERY + spread(&id);
+        let turn = Turn::Waiting;
+        let missed =
+            Missed { address, since, pressing, unmet, recalled, eager_until, next_knock, turn };
         self.missed.insert(id, missed);
         if self.missed.len() > MAX_ABSENT {
             let spared = self.missed.values().position(|it| !it.pressing);
@@ -121,6 +132,13 @@ impl Absent {
         news
     }
 
+    pub fn on_dialed(&mut self, peer: &NodeId) {
+        if let Some(missed) = self.missed.get_mut(peer).filter(|it| it.turn != Turn::Taken) {
+            missed.turn = Turn::Taken;
+            missed.next_knock = missed.since + REMEMBERED + spread(peer);
+        }
+    }
+
     /// Both ends have seen each other's checkpoint.
     pub fn on_met(&mut self, peer: &NodeId) {
         self.missed.shift_remove(peer);
@@ -134,6 +152,10 @@ impl Absent {
 
     pub fn contains(&self, peer: &NodeId) -> bool {
         self.missed.contains_key(peer) || self.parted.contains_key(peer)
+    }
+
+    pub fn address_of(&self, peer: &NodeId) -> Option<SocketAddr> {
+        self.missed.get(peer).map(|it| it.address).or(self.parted.get(peer).copied())
     }
 
     pub fn pressing(&self) -> impl Iterator<Item = NodeId> {
@@ -152,26 +174,31 @@ impl Absent {
     ) -> impl Iterator<Item = Dial> {
         self.missed
             .retain(|id, it| now - it.since < REMEMBERED || it.is_in_doubt(|| has_signed(id)));
-        self.missed.iter().map(move |(&id, missed @ &Missed { address, since, pressing, .. })| {
-            let dial = Dial::to(Contact { id, address });
-            let in_doubt = missed.is_in_doubt(|| has_signed(&id));
-            let slow = if in_doubt { LONGEST_DOUBT } else { SLOW_REDIAL };
-            let pause = if now - since < HOPEFUL { dial.pause } else { slow };
-            // One custodian's word must not have us dial whomever it likes without limit.
-            let in_doubt = in_doubt && has_signed(&id) && now < missed.eager_until;
-            Dial { pressing, in_doubt, pause, knock: true, ..dial }
-        })
+        let those =
+            |are_next| self.missed.iter().filter(move |it| (it.1.turn == Turn::Next) == are_next);
+        those(true).chain(those(false)).map(
+            move |(&id, missed @ &Missed { address, since, pressing, .. })| {
+                let dial = Dial::to(Contact { id, address });
+                let in_doubt = missed.is_in_doubt(|| has_signed(&id));
+                let slow = if in_doubt { LONGEST_DOUBT } else { SLOW_REDIAL };
+                let pause = if now - since < HOPEFUL { dial.pause } else { slow };
+                // One custodian's word must not have us dial whomever it likes without limit.
+                let in_doubt = in_doubt && has_signed(&id) && now < missed.eager_until;
+                Dial { pressing, in_doubt, pause, knock: true, ..dial }
+            },
+        )
     }
 
     /// Partners that are gone for good add up over the years. So after a day, one in doubt is dialed
-    /// outside the budget only if it answers a knock, which costs far less.
+    /// outside the budget only if it answers a knock, which costs far less. So is the line for first dials jumped.
     pub fn knocks(
         &mut self,
         now: Instant,
         has_signed: impl Fn(&NodeId) -> bool,
     ) -> impl Iterator<Item = Contact> {
         let due = self.missed.iter_mut().filter(move |(id, it)| {
-            now >= it.next_knock && !it.pressing && has_signed(id) && it.is_in_doubt(|| true)
+            let is_of_use = it.turn == Turn::Waiting || it.turn == Turn::Taken && !it.pressing;
+            now >= it.next_knock && is_of_use && has_signed(id) && it.is_in_doubt(|| true)
         });
         due.map(move |(&id, missed)| {
             missed.next_knock = now + KNOCK_EVERY;
@@ -185,10 +212,18 @@ impl Absent {
         let mut is_news = false;
         for missed in there {
             is_news |= missed.eager_until <= now;
+            if missed.turn == Turn::Waiting {
+                missed.turn = Turn::Next;
+            }
             missed.eager_until = missed.eager_until.max(now + ANSWER_LASTS);
         }
         is_news
     }
+}
+
+/// Those from before a start would all be knocked at once.
+fn spread(peer: &NodeId) -> Duration {
+    KNOCK_EVERY * u32::from(peer.0[0]) / 256
 }
 
 #[cfg(test)]
@@ -213,6 +248,7 @@ mod tests {
             }
             for dial in dialer.choose(now, 0, absent.dials(now, |_| true).collect()) {
                 dialer.on_failed(now + Duration::from_secs(3), dial.address);
+                absent.on_dialed(&dial.peer.unwrap());
                 dials += 1;
                 longest = longest.max(second - last.insert(dial.address, second).unwrap_or(second));
             }

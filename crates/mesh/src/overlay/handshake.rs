@@ -31,6 +31,9 @@ impl Overlay {
             self.dialer.on_connected(now, reached_at);
             self.dial_soon(now);
         }
+        if !self.custody.may_greet(cx, &peer) {
+            return self.close(cx, id, "its checkpoint is not yet saved");
+        }
         let seeks = match dialed {
             true if self.entries.seeks_at(&peer) => Some(Seeks::Entry),
             true if self.shortcuts.wants(&peer) => Some(Seeks::Shortcut),
@@ -232,8 +235,11 @@ impl Overlay {
         let told = !link.is_shortcut()
             && (!regular || self.plan.gossips_with(cx.gossip.directory(), &peer));
         cx.gossip.set_told(&peer, told);
-        if regular && self.plan.custodians().contains(&peer) && self.depositor.asks(peer) {
-            self.send(id, Note::Recall);
+        if regular && self.plan.custodians().contains(&peer) {
+            if self.depositor.asks(peer) {
+                self.send(id, Note::Recall);
+            }
+            self.compare_copies(cx, id);
         }
     }
 
@@ -294,6 +300,7 @@ impl Overlay {
             .into_iter()
             .for_each(|id| self.send(id, Note::Stranded));
         self.depositor.on_link_down(&peer);
+        self.custody_on_closed(cx, &peer);
         let Some(contact) = link.contact().filter(|_| link.member) else { return };
         let pressing = cx.ledger.doubt(&peer) > 0;
         // A link that ends before the peer's word may have been a neighbour's.

@@ -6,6 +6,7 @@
 mod absent;
 mod addressing;
 mod call_backs;
+mod custody;
 mod deposits;
 mod dialer;
 mod entries;
@@ -18,6 +19,7 @@ mod plan;
 mod roll_call;
 mod room;
 mod scope;
+mod setbacks;
 mod shortcuts;
 mod signers;
 mod silence;
@@ -39,6 +41,7 @@ use membership::{Charter, Credential, Gossip};
 
 use self::absent::Absent;
 use self::call_backs::Callers;
+use self::custody::Custody;
 use self::deposits::{Depositor, Vault};
 use self::dialer::{Dial, Dialer};
 use self::entries::Entries;
@@ -49,6 +52,7 @@ use self::joining::Joining;
 use self::plan::Plan;
 use self::roll_call::RollCalls;
 pub use self::scope::is_private;
+use self::setbacks::Setbacks;
 use self::shortcuts::Shortcuts;
 use self::signers::Signers;
 pub use self::tunnels::Tunnel;
@@ -87,6 +91,8 @@ pub struct Config {
     pub signers: Option<Vec<u8>>,
     /// The last [`Action::SaveDeposit`] of each owner.
     pub deposits: Vec<(Vec<u8>, Vec<u8>)>,
+    /// The last [`Action::SaveCopy`] of each key.
+    pub copies: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 /// What the overlay borrows for one call. No other part writes to `links`.
@@ -116,6 +122,10 @@ pub enum Action {
     Revoked(Call, Result<(), membership::Error>),
     SavePartners(Vec<u8>),
     SaveSigners(Vec<u8>),
+    SaveCopy {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
     SaveDeposit {
         owner: NodeId,
         value: Option<Vec<u8>>,
@@ -151,6 +161,8 @@ pub struct Overlay {
     signers: Signers,
     depositor: Depositor,
     vault: Vault,
+    custody: Custody,
+    setbacks: Setbacks,
     /// When to dial next, if before the next tick.
     round: Option<Instant>,
     /// Nothing was missing at the last round, and nothing has changed since.
@@ -203,6 +215,8 @@ impl Overlay {
             signers: Signers::default(),
             depositor: Depositor::new(&secret),
             vault: Vault::open(config.deposits),
+            custody: Custody::new(config.copies),
+            setbacks: Setbacks::default(),
             round: None,
             complete: false,
             unsaved: false,
@@ -276,6 +290,7 @@ impl Overlay {
             }
         }
         self.review_address(cx);
+        self.heed_setbacks(cx);
         if directory.len() >= COPIES {
             self.joining.postpone(now);
         }
@@ -325,6 +340,7 @@ impl Overlay {
             }
             Note::Recall => {}
             Note::Recalled(contacts) => self.on_recalled(cx, peer, contacts),
+            Note::Custody(word) => self.on_custody(cx, id, word),
             Note::Look(calls) => self.on_look(cx, id, &calls),
             Note::Seen(address) => self.whereabouts.on_seen(id, address),
             Note::Where(store) => self.on_where(cx, id, store),
@@ -409,6 +425,7 @@ impl Overlay {
         }
         self.address_tick(cx);
         self.tunnels_tick(cx);
+        self.custody_tick(cx);
         if !self.complete {
             self.dial_missing(cx);
         }
@@ -453,7 +470,7 @@ impl Overlay {
             self.unsaved |= cx.links.mark_for_deposit(id);
         }
         self.record_partners(cx);
-        if self.signers.on_save(cx.now.instant, *peer) {
+        if !self.custody.is_restoring(peer) && self.signers.on_save(cx.now.instant, *peer) {
             let signers: Vec<_> = self.signers.all().chain(self.absent.pressing()).collect();
             self.actions.push_back(Action::SaveSigners(codec::encode(&signers)));
         }
@@ -522,6 +539,7 @@ impl Overlay {
         let busy = |it: &Contact| self.dialer.is_calling(it.address) || meeting(&it.id);
         let (calls, asked) = self.entries.dials(cx, &self.plan, busy);
         dials.extend(calls);
+        dials.extend(self.custody.dials(cx));
         asked.into_iter().for_each(|link| self.send(link, Note::Seek));
         dials.extend(
             self.shortcuts
@@ -573,6 +591,7 @@ impl Overlay {
                 self.actions.push_back(Action::Unanswered(address));
             }
             peer.inspect(|peer| self.shortcuts.on_dialed(peer));
+            peer.inspect(|peer| self.absent.on_dialed(peer));
             self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
                 Some(peer) => Output::Knock { address, peer },
                 None => Output::Dial { address, peer },

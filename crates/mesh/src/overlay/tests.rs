@@ -48,6 +48,7 @@ impl Rig {
             partners: None,
             signers: None,
             deposits: Vec::new(),
+            copies: Vec::new(),
         };
         let ledger =
             Ledger::new(<_>::default(), key.clone(), charter.network(), vec![], now.instant);

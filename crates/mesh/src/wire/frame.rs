@@ -250,6 +250,9 @@ impl Frame {
             Self::Refused { .. } => Purpose::Refusal,
             Self::Item { .. } if self.live_messages().next().is_some() => Purpose::Delivery,
             Self::Ledger(_) => Purpose::Checkpoint,
+            Self::Overlay(note) if matches!(**note, meeting::Note::Custody(_)) => {
+                Purpose::Checkpoint
+            }
             Self::Replica(_) | Self::Keeper(_) => Purpose::Replica,
             Self::Hello(_)
             | Self::Place(_)

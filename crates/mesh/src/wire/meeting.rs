@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use arrayvec::ArrayVec;
 use base::{NodeId, Stamp};
 use bytes::Bytes;
+use ledger::Sealed;
 use membership::{Abilities, Credential, Revocation};
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +116,24 @@ pub enum Note {
     },
     /// The revocation of that roll call was refused.
     CalledOff(u32),
+    Custody(Custody),
+}
+
+/// What is said of the copies of a node's checkpoints that its custodians keep. Release 0.4.0 skips it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Custody {
+    /// The versions that their owner has, by peer. Answered once on a link.
+    Compare(Vec<(ShortId, u64)>),
+    /// The peers of those that are later than the custodian's.
+    Lacking(Vec<ShortId>),
+    /// From their owner to a custodian.
+    Keep(Vec<Sealed>),
+    /// From a custodian to their owner, which may lack them.
+    Return(Vec<Sealed>),
+    /// The sender reaches no custodian, and asks the peer that signed this to take it there.
+    Entrust(Box<Sealed>),
+    /// From that peer to a custodian of this owner.
+    Leave(NodeId, Box<Sealed>),
 }
 
 pub type Process = [u8; 4];

@@ -218,9 +218,8 @@ fn a_relay_meets_those_that_signed_only_with_its_twin() {
     (0..4).for_each(|seed| assert_eq!(disagreements_after_a_relays_twin(seed, true), []));
 }
 
-/// Nobody whom the relay asks has heard of those, and they know only the twin's address.
+/// Those know only the twin's address, so they must take word to its custodians.
 #[test]
-#[should_panic(expected = "they disagree")]
 fn a_relay_meets_those_that_signed_with_a_twin_which_reached_no_custodian() {
     for seed in 0..4 {
         assert_eq!(disagreements_after_a_relays_twin(seed, false), [], "they disagree");

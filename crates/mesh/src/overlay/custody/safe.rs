@@ -1,0 +1,204 @@
+//! The custodian's side: the latest sealed checkpoint of each owner with each of its peers.
+
+use base::{Map, NodeId, Set, codec};
+use ledger::Sealed;
+use serde::{Deserialize, Serialize};
+
+use crate::link::Family;
+use crate::wire::frame::ShortId;
+
+/// About 20 MB. A store of a network of 40,000 nodes keeps about 8,000.
+const MAX_KEPT: usize = 1 << 16;
+/// The family that has sent the most then loses this many, so that a flood pays for few searches.
+const EVICTED: usize = MAX_KEPT / 64;
+/// The versions of so many fit one frame.
+pub const MAX_OF_AN_OWNER: usize = 1 << 13;
+/// Leaves a later release room to seal more.
+pub const MAX_SEALED: usize = 384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    pub owner: NodeId,
+    pub peer: NodeId,
+    /// The peer has brought it, and could have made it up. So it replaces nothing that the owner has sent.
+    pub is_left: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    copy: Sealed,
+    /// That of the sender.
+    family: Family,
+}
+
+#[derive(Default)]
+pub struct Safe {
+    owners: Map<NodeId, Map<Slot, Row>>,
+    len: usize,
+    unsaved: Set<Slot>,
+}
+
+impl Safe {
+    pub fn open(saved: Vec<(Vec<u8>, Vec<u8>)>) -> Self {
+        let mut safe = Self::default();
+        for (key, value) in saved {
+            if let (Ok(slot), Ok((row, _))) = (codec::decode(&key), codec::decode_prefix(&value)) {
+                safe.insert(slot, row);
+            }
+        }
+        safe
+    }
+
+    pub fn keep(&mut self, owner: NodeId, is_left: bool, family: Family, copy: Sealed) {
+        let slot = Slot { owner, peer: copy.peer, is_left };
+        let held = [false, is_left].map(|is_left| self.version(&Slot { is_left, ..slot }));
+        if copy.bytes.len() > MAX_SEALED || held.iter().any(|it| copy.version <= *it) {
+            return;
+        }
+        let left = Slot { is_left: true, ..slot };
+        if self.version(&left) <= copy.version {
+            self.remove(&left);
+        }
+        self.insert(slot, Row { copy, family });
+        self.unsaved.insert(slot);
+        if self.owners[&owner].len() > MAX_OF_AN_OWNER {
+            // No flood of made-up copies pushes the owner's own out.
+            let rows = self.owners[&owner].keys();
+            let mut oldest = Vec::from_iter(rows.copied());
+            oldest.sort_by_key(|it| !it.is_left);
+            let left = oldest.iter().filter(|it| it.is_left).count();
+            let count = if left > 0 { left.min(EVICTED) } else { EVICTED };
+            self.remove_all(oldest[..count].to_vec());
+        }
+        if self.len > MAX_KEPT {
+            let mut counts = Map::<_, usize>::default();
+            self.rows().for_each(|(_, row)| *counts.entry(row.family).or_default() += 1);
+            let most = counts.into_iter().max_by_key(|it| it.1).map(|it| it.0);
+            let theirs = self.rows().filter(|it| Some(it.1.family) == most);
+            self.remove_all(theirs.map(|it| *it.0).take(EVICTED).collect());
+        }
+    }
+
+    /// The copies that are later than the `versions` of their `owner`, and the peers of those that are not as late.
+    pub fn compare(
+        &self,
+        owner: &NodeId,
+        versions: Vec<(ShortId, u64)>,
+    ) -> (Vec<Sealed>, Vec<ShortId>) {
+        let mut lacking: Map<_, _> = versions.into_iter().take(MAX_OF_AN_OWNER).collect();
+        let rows = || self.owners.get(owner).into_iter().flatten();
+        let theirs = |slot: &Slot| lacking.get(&ShortId::from(&slot.peer)).copied().unwrap_or(0);
+        let later = rows().filter(|it| it.1.copy.version > theirs(it.0));
+        let later = later.map(|it| it.1.copy.clone()).collect();
+        for (slot, row) in rows().filter(|it| !it.0.is_left) {
+            let peer = ShortId::from(&slot.peer);
+            if lacking.get(&peer).is_some_and(|it| *it <= row.copy.version) {
+                lacking.swap_remove(&peer);
+            }
+        }
+        (later, lacking.into_keys().collect())
+    }
+
+    pub fn get(&self, slot: &Slot) -> Option<&Sealed> {
+        self.row(slot).map(|it| &it.copy)
+    }
+
+    pub fn take_unsaved(&mut self) -> Set<Slot> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    /// Its key, and its value unless it is empty.
+    pub fn encode(&self, slot: &Slot) -> (Vec<u8>, Option<Vec<u8>>) {
+        (codec::encode(slot), self.row(slot).map(codec::encode))
+    }
+
+    fn row(&self, slot: &Slot) -> Option<&Row> {
+        self.owners.get(&slot.owner)?.get(slot)
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&Slot, &Row)> {
+        self.owners.values().flatten()
+    }
+
+    fn version(&self, slot: &Slot) -> u64 {
+        self.get(slot).map_or(0, |it| it.version)
+    }
+
+    fn insert(&mut self, slot: Slot, row: Row) {
+        let rows = self.owners.entry(slot.owner).or_default();
+        self.len += usize::from(rows.insert(slot, row).is_none());
+    }
+
+    fn remove(&mut self, slot: &Slot) {
+        if self.owners.get_mut(&slot.owner).and_then(|it| it.swap_remove(slot)).is_some() {
+            self.len -= 1;
+            self.unsaved.insert(*slot);
+        }
+    }
+
+    fn remove_all(&mut self, slots: Vec<Slot>) {
+        slots.iter().for_each(|slot| self.remove(slot));
+        self.owners.retain(|_, rows| !rows.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(number: usize) -> NodeId {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&(number as u64).to_be_bytes());
+        NodeId(id)
+    }
+
+    fn copy(peer: usize, version: u64) -> Sealed {
+        Sealed { peer: id(peer), version, bytes: vec![version as u8; 20] }
+    }
+
+    fn restarted(safe: &mut Safe) -> Safe {
+        let saves = safe.take_unsaved().into_iter().map(|it| safe.encode(&it));
+        Safe::open(saves.filter_map(|(key, value)| Some((key, value?))).collect())
+    }
+
+    #[test]
+    fn each_side_learns_of_the_others_later_checkpoints_in_whatever_order_they_came() {
+        let mut safe = Safe::default();
+        for (peer, version) in [(1, 5), (1, 4), (2, 5), (3, 5), (4, 5)] {
+            safe.keep(id(0), false, None, copy(peer, version));
+        }
+        let owners = [(1, 4), (2, 5), (3, 6), (5, 1)].map(|it| (ShortId::from(&id(it.0)), it.1));
+        let (later, mut lacking) = restarted(&mut safe).compare(&id(0), owners.into());
+        lacking.sort_by_key(|it| it.0);
+        assert_eq!(
+            (later, lacking),
+            (vec![copy(1, 5), copy(4, 5)], vec![owners[2].0, owners[3].0])
+        );
+    }
+
+    #[test]
+    fn what_a_peer_leaves_hides_nothing_of_the_owners_and_goes_once_that_has_as_much() {
+        let mut safe = Safe::default();
+        safe.keep(id(0), true, None, copy(1, 9));
+        safe.keep(id(0), false, None, copy(1, 5));
+        assert_eq!(safe.compare(&id(0), vec![]).0, [copy(1, 9), copy(1, 5)]);
+        safe.keep(id(0), false, None, copy(1, 9));
+        safe.keep(id(0), true, None, copy(1, 9));
+        assert_eq!(restarted(&mut safe).compare(&id(0), vec![]).0, [copy(1, 9)]);
+    }
+
+    #[test]
+    fn floods_are_bounded_and_flush_no_other_familys_copy() {
+        let mut mint = membership::mint::Mint::new("test", 1, 1);
+        let [ours, theirs] = [(); 2].map(|()| Some(mint.credential(&id(0)).pedigree().family()));
+        let mut safe = Safe::default();
+        safe.keep(id(0), false, ours, copy(1, 5));
+        for (owner, peer) in (0..12).flat_map(|it| (2..9000).map(move |peer| (it, peer))) {
+            safe.keep(id(owner), owner == 0, theirs, copy(peer, 7));
+            assert!(safe.len <= MAX_KEPT && safe.owners[&id(owner)].len() <= MAX_OF_AN_OWNER);
+        }
+        safe.keep(id(0), false, ours, Sealed { bytes: vec![0; MAX_SEALED + 1], ..copy(1, 6) });
+        assert!(safe.compare(&id(0), vec![]).0.contains(&copy(1, 5)));
+        assert_eq!(restarted(&mut safe).len, safe.rows().count());
+    }
+}
