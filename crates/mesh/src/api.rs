@@ -62,6 +62,9 @@ pub enum Command {
     /// The same, but streams give it after the session's earlier ones of this kind, unless those fail.
     /// It may wait a round trip for that.
     PublishInTurn(Record),
+    /// A [`Command::Publish`] that may have been tried before, perhaps in an earlier run. It reaches the
+    /// streams that have begun since, and may wait some seconds for that.
+    Retry(Record),
     /// Answered by [`Reply::Page`]. With `partial`, one keeper is enough if no more answer.
     /// A page passes `max_bytes` by one keeper's answer at most, and has a message if there is one.
     History { topic: Topic, start: Start, limit: usize, max_bytes: usize, partial: bool },

@@ -274,7 +274,10 @@ impl Shell {
             && let Some((_, call, command)) = self.commands.pop_front()
         {
             spent += EVENT_COST;
-            if let Command::Publish(record) | Command::PublishInTurn(record) = &command {
+            if let Command::Publish(record)
+            | Command::PublishInTurn(record)
+            | Command::Retry(record) = &command
+            {
                 spent += record.bytes().len();
             }
             self.handle(Input::Command { call, command });

@@ -69,13 +69,13 @@ pub struct Outgoing {
     pub call: Call,
     pub record: Record,
     pub key: Option<(KeyId, Digest)>,
-    pub waits_its_turn: bool,
+    /// Makes the command that says what kind of try it is.
+    pub kind: fn(Record) -> Command,
 }
 
 impl Outgoing {
     pub fn command(self) -> (Call, Command) {
-        let publish = if self.waits_its_turn { Command::PublishInTurn } else { Command::Publish };
-        (self.call, publish(self.record))
+        (self.call, (self.kind)(self.record))
     }
 }
 
@@ -394,7 +394,7 @@ mod tests {
         let publish = |number| {
             let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 16])));
             keys.publish(
-                Outgoing { call, record: record.clone(), key, waits_its_turn: false },
+                Outgoing { call, record: record.clone(), key, kind: Command::Publish },
                 Arc::default(),
             )
         };

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Stamp, Topic, TopicId};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal, invalid};
 use foldhash::HashSet;
-use mesh::Call;
+use mesh::{Call, Command};
 use users::Kind;
 
 use super::charges::Charge;
@@ -28,6 +28,17 @@ pub enum Time {
     Stamp(wire::Stamp),
     /// No try has stored it, so its client can still choose again.
     FirstTry(wire::Stamp),
+}
+
+impl Time {
+    /// A stamp that is not called a first try may have come before, in an earlier run too.
+    fn kind(self) -> fn(Record) -> Command {
+        match self {
+            Self::Node => Command::Publish,
+            Self::Stamp(_) => Command::Retry,
+            Self::FirstTry(_) => Command::PublishInTurn,
+        }
+    }
 }
 
 /// Those that wait for the session's flush.
@@ -135,7 +146,7 @@ impl Session {
                     call,
                     record,
                     key: None,
-                    waits_its_turn: false,
+                    kind: Command::Publish,
                 });
             }
         }
@@ -160,8 +171,7 @@ impl Session {
         let wait = awaited(tag, record.topic(), message, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
-        let waits_its_turn = matches!(time, Time::FirstTry(_));
-        self.publishes.signed.push(Outgoing { call, record, key: None, waits_its_turn });
+        self.publishes.signed.push(Outgoing { call, record, key: None, kind: time.kind() });
         Ok(message)
     }
 
@@ -185,9 +195,12 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
-        let waits_its_turn = matches!(time, Time::FirstTry(_));
+        let mut kind: fn(Record) -> Command = Command::Retry;
         // Only a new key's stamp is checked, since the clock may have been put right since.
-        let time = |now| self.publishes.time(&self.service, now, topic.id(), time);
+        let time = |now| {
+            kind = time.kind();
+            self.publishes.time(&self.service, now, topic.id(), time)
+        };
         let known = self.service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
         let record = self.service.topics.seal_alone(topic, draft)?;
@@ -198,12 +211,7 @@ impl Session {
         let wait = awaited(tag, record.topic(), record.key(), Some(key));
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, Some(record.key()), payload.len());
-        self.publishes.signed.push(Outgoing {
-            call,
-            record,
-            key: Some((key, known.digest)),
-            waits_its_turn,
-        });
+        self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)), kind });
         Ok(())
     }
 

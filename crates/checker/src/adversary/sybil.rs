@@ -67,7 +67,9 @@ impl Filter for Sybil {
 
 fn refusal_of(command: &Command) -> Option<Reply> {
     match command {
-        Command::Publish(_) => Some(Reply::Published(Err(Refusal::Unreachable))),
+        Command::Publish(_) | Command::PublishInTurn(_) | Command::Retry(_) => {
+            Some(Reply::Published(Err(Refusal::Unreachable)))
+        }
         Command::History { .. } => Some(Reply::Page(Err(Refusal::Unreachable))),
         _ => None,
     }

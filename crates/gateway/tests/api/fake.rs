@@ -122,7 +122,7 @@ impl Core {
             Command::History { topic, start, limit, .. } if is_dropped(topic.id()) => {
                 Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
             }
-            Command::Publish(record) | Command::PublishInTurn(record) => {
+            Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
                 let verdict = self.publish_refusal.map_or(verdict, Err);
                 self.publishes += 1;
                 if self.black_hole == Some(record.topic()) {

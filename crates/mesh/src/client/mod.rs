@@ -160,7 +160,7 @@ impl Client {
             rng,
             errands,
             bundler,
-            retries: Retries::new(now),
+            retries: Retries::new(now.instant),
             history,
             sessions,
             delay,
@@ -175,6 +175,11 @@ impl Client {
         if let Some(full) = self.bundler.add(cx.net.directory, call, record, lane) {
             self.start_publish(cx, full, deadline);
         }
+    }
+
+    /// Call before the publish of a [`Command::Retry`](crate::Command::Retry).
+    pub fn announce_retry(&mut self, now: Instant, record: &Record) {
+        self.retries.announce(now, record.key());
     }
 
     /// Publishes in one bundle, as far as they have one place and fit.
@@ -438,8 +443,8 @@ impl Client {
         if let (Work::Store(bundle), Err(_)) = (&errand.task.work, result)
             && errand.traces.may_have_arrived()
         {
-            let now = Now { instant: cx.net.now, wall: cx.wall };
-            let is_late = now.instant >= errand.task.deadline && errand.traces.awaits_answers();
+            let now = cx.net.now;
+            let is_late = now >= errand.task.deadline && errand.traces.awaits_answers();
             let cut_short = match purpose {
                 Purpose::Retry(_, before) if is_late => before + 1,
                 _ => 0,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Instant, Key, Map, Now, Record, TopicId};
+use base::{Instant, Key, Map, Record, Set, TopicId};
 use hashlink::LinkedHashMap;
 use store::REARRIVAL;
 
@@ -34,8 +34,10 @@ impl Retry {
 pub struct Retries {
     /// The tries that have failed lately and may have arrived, oldest first. In another chapter, a retry is new anyway.
     failed: LinkedHashMap<(TopicId, Key), Failure>,
-    /// Messages that were sent before this may have failed unnoted until then, as in an earlier run.
-    unnoted: Now,
+    /// Tries may have failed unnoted until then, as in an earlier run.
+    unnoted: Instant,
+    /// The messages whose callers have said since that they may have been tried before.
+    announced: Set<Key>,
     /// By when they are due.
     waiting: BTreeMap<(Instant, Call), Retry>,
     /// When the last of those is due, by a user's session and the place. Its later publishes wait as long.
@@ -48,23 +50,28 @@ struct Failure {
 }
 
 impl Retries {
-    pub fn new(now: Now) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             failed: LinkedHashMap::new(),
             unnoted: now,
+            announced: Set::default(),
             waiting: BTreeMap::new(),
             last_due: Map::default(),
         }
     }
 
-    pub fn on_failed(&mut self, now: Now, record: &Record, cut_short: u8) {
-        self.failed.insert((record.topic(), record.key()), Failure { at: now.instant, cut_short });
+    pub fn on_failed(&mut self, now: Instant, record: &Record, cut_short: u8) {
+        self.failed.insert((record.topic(), record.key()), Failure { at: now, cut_short });
         if self.failed.len() > MAX_FAILED
-            && let Some(((_, key), Failure { at, .. })) = self.failed.pop_front()
+            && let Some((_, Failure { at, .. })) = self.failed.pop_front()
         {
-            let sent_by = (key.sent_at + Duration::from_micros(1)).max(self.unnoted.wall);
-            self.unnoted = Now { instant: at, wall: sent_by.min(now.wall) };
+            self.unnoted = at;
         }
+    }
+
+    /// The publish of this message that comes next may not be its first try.
+    pub fn announce(&mut self, now: Instant, key: Key) {
+        self.announced.extend((now < self.unnoted + PAUSE).then_some(key));
     }
 
     /// Gives `record` back, unless it must wait.
@@ -76,7 +83,7 @@ impl Retries {
         deadline: Instant,
     ) -> Option<Record> {
         let failure = self.failed.get(&(record.topic(), record.key()));
-        let unnoted = (record.sent_at() < self.unnoted.wall).then_some(self.unnoted.instant);
+        let unnoted = self.announced.contains(&record.key()).then_some(self.unnoted);
         let own = failure.map(|it| it.at).or(unnoted).map(|at| at + PAUSE);
         let sender = (call.session, record.topic());
         let Some(due) = own.max(self.last_due.get(&sender).copied()).filter(|it| *it > now) else {
@@ -104,6 +111,9 @@ impl Retries {
             self.failed.pop_front();
         }
         self.last_due.retain(|_, due| *due > now);
+        if now >= self.unnoted + PAUSE {
+            self.announced = Set::default();
+        }
         if self.failed.is_empty() {
             self.last_due.shrink_to_fit();
             self.failed.shrink_to_fit();

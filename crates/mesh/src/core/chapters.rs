@@ -19,8 +19,12 @@ impl Core {
     }
 
     pub(super) fn on_user_command(&mut self, call: Call, command: Command) {
-        self.calls.on_command(call, &command);
         let now = self.now.instant;
+        if let Command::Retry(record) = command {
+            self.client.announce_retry(now, &record);
+            return self.on_user_command(call, Command::Publish(record));
+        }
+        self.calls.on_command(call, &command);
         let command = match command {
             Command::PublishInTurn(record) => return self.turns.add(now, call, record),
             Command::Publish(record) if self.turns.has_waiting(call, record.topic()) => {

@@ -306,7 +306,7 @@ impl Core {
 
     fn on_command(&mut self, call: Call, command: Command) {
         match command {
-            Command::Publish(record) | Command::PublishInTurn(record) => {
+            Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
                 self.on_publish(call, record)
             }
             Command::History { topic, start, limit, max_bytes, partial } => {

@@ -2,13 +2,17 @@
 //!
 //! A message reaches its keepers at different moments, so one that is late at one keeper may have
 //! been read at another. The keepers that did not list it are asked when they had it. It is left
-//! out only if two of them say so, or if the cursor's digest does.
+//! out only if two of them say so, or one beside the cursor itself.
+//!
+//! That is a word about one *try*. A reader may have begun after a try that failed, so that its cursor has
+//! passed a message which it never got. A later try is therefore always given.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
 use base::{Key, Map, NodeId, Set, Stamp};
+use store::{REARRIVAL, follows_copy};
 
 use crate::wire::arrival::{ARRIVAL_SPREAD, Came, original, published_since};
 use crate::wire::cursor::{Cursor, LOOK_BACK, Marks};
@@ -16,7 +20,7 @@ use crate::wire::digest::Digest;
 use crate::wire::frame::{Finding, Print};
 
 /// What arrives this long after a keeper's mark is seldom a repeat, and not worth a round.
-const FAR: Duration = ARRIVAL_SPREAD.saturating_add(store::REARRIVAL);
+const FAR: Duration = ARRIVAL_SPREAD.saturating_add(REARRIVAL);
 /// An arrival that a look-back skipped is at least this far from any that a reader is still owed.
 const MARGIN: Duration = LOOK_BACK.checked_sub(ARRIVAL_SPREAD).expect("a look-back must reach");
 
@@ -26,6 +30,8 @@ pub struct Late {
     listed: BTreeMap<Key, Vec<(NodeId, Stamp)>>,
     /// Those that one keeper says were read, and that keeper.
     vouched: Map<Key, NodeId>,
+    /// Those that the cursor itself says it has passed: its own key, and what its digest stands for.
+    claimed: Set<Key>,
     sound: Vec<NodeId>,
     /// They may keep the page waiting, so they are asked last, and only of likely repeats.
     doubted: Vec<NodeId>,
@@ -46,7 +52,8 @@ impl Late {
                 listed.entry(key).or_default().push((*keeper, original(arrived)));
             }
         }
-        Self { listed, vouched: Map::default(), sound, doubted, awaited: Vec::new() }
+        let (vouched, claimed, awaited) = Default::default();
+        Self { listed, vouched, claimed, sound, doubted, awaited }
     }
 
     pub fn leave_out(&mut self, keys: &Set<Key>) {
@@ -72,9 +79,9 @@ impl Late {
     ) -> Option<(Vec<Key>, Vec<NodeId>)> {
         let can_tell = |keeper: &NodeId, (key, listed): (&Key, &Vec<(NodeId, Stamp)>)| {
             let reach = if self.vouched.contains_key(key) { reach.max(FAR) } else { reach };
-            // One keeper's word is of use only beside a digest.
+            // One keeper's word is of use only beside the cursor's.
             let listing = listed.iter().filter(|it| marks.get(it.0).is_some()).count();
-            (listing + 1 < marks.len() || !lone.is_empty())
+            (listing + 1 < marks.len() || !lone.is_empty() || self.claimed.contains(key))
                 && listed.iter().all(|it| it.0 != *keeper)
                 && marks.get(keeper).is_some_and(|mark| is_within(reach, mark, listed))
         };
@@ -107,9 +114,9 @@ impl Late {
         had
     }
 
-    /// Takes out the messages that `digest` stands for, if they are all that are left, or all that
+    /// Finds the messages that `digest` stands for, if they are all that are left, or all that
     /// one keeper vouches for, or all but one of those. It may also stand for the cursor's `own`.
-    pub fn take_recalled(&mut self, digest: Digest, own: Key) -> Vec<Key> {
+    pub fn recall(&mut self, digest: Digest, own: Key) -> Vec<Key> {
         let matching = |mut keys: Vec<Key>| {
             let rest = digest.without(keys.iter().copied().map(Print::of));
             let rests = [rest, rest.without([Print::of(own)])];
@@ -123,9 +130,18 @@ impl Late {
         let vouched = all.iter().copied().filter(|key| self.vouched.contains_key(key)).collect();
         let recalled = [vouched, all].into_iter().filter_map(matching).max_by_key(Vec::len);
         let recalled = recalled.unwrap_or_default();
-        self.listed.retain(|key, _| recalled.binary_search(key).is_err());
-        self.vouched.retain(|key, _| self.listed.contains_key(key));
+        self.claimed.extend(recalled.iter().chain([&own]));
         recalled
+    }
+
+    /// Takes out the [recalled](Self::recall) messages that cannot be on a later try.
+    pub fn take_claimed(&mut self, marks: &Marks) -> Set<Key> {
+        let is_read = |key: &Key, listed: &mut Vec<(NodeId, Stamp)>| {
+            self.claimed.contains(key)
+                && (self.vouched.swap_remove(key).is_some()
+                    || !listed.iter().any(|it| is_unread_publish(marks, it.0, it.1)))
+        };
+        self.listed.extract_if(.., is_read).map(|it| it.0).collect()
     }
 
     /// Whether some message is about to come again, though one keeper says that it was read.
@@ -141,7 +157,12 @@ impl Late {
         let marks = &cursor.marks;
         let Some(listed) = self.listed.get(&key) else { return false };
         let behind = marks.get(keeper).is_some_and(|mark| arrived <= mark);
+        let is_later_try = |&(by, at): &(NodeId, Stamp)| {
+            is_unread_publish(marks, by, at)
+                && (at - arrived > REARRIVAL || follows_copy(arrived, at))
+        };
         Came::of(arrived) != Came::Backdated
+            && !listed.iter().any(is_later_try)
             && (marks.have_read(keeper, arrived) || behind && is_within(MARGIN, arrived, listed))
     }
 }
@@ -156,6 +177,17 @@ pub fn stale(findings: &[(NodeId, Finding)], marks: &Marks) -> Set<Key> {
     });
     let fresh: Set<Key> = fresh.into_iter().map(|it| it.1.0).collect();
     stale.into_iter().map(|it| it.1.0).filter(|key| !fresh.contains(key)).collect()
+}
+
+/// Whether `findings` list a publish of `key` that a reader at `marks` has not passed.
+pub fn is_published_anew(findings: &[(NodeId, Finding)], marks: &Marks, key: Key) -> bool {
+    findings.iter().any(|(keeper, it)| {
+        it.late.iter().any(|it| it.0 == key && is_unread_publish(marks, *keeper, it.1))
+    })
+}
+
+fn is_unread_publish(marks: &Marks, keeper: NodeId, arrived: Stamp) -> bool {
+    Came::of(arrived) == Came::Published && Some(arrived) > marks.get(keeper)
 }
 
 /// When each late message was last published, by any keeper's word.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::{Instant, Key, MAX_RECORD, Message, NodeId, Record, Set, Stamp};
 use store::Direction;
 
-use super::late::{Late, published, stale};
+use super::late::{Late, is_published_anew, published, stale};
 use super::merge::{Bounds, Entry, Merged};
 use super::outset::{Doubtful, Outset};
 use super::paging::{MAX_ROUNDS, Paging, Round, Step, USUAL_RECORD, Waiting};
@@ -241,15 +241,16 @@ impl Paging {
         let mut round =
             Round { through, found: merged.entries.len(), merged, recalled: <_>::default() };
 
-        // A cursor's own key is that of a message already read, or of none. And a stream knows what
+        // A cursor's own key is that of a try which has gone by, or of none. And a stream knows what
         // it has given, which saves asking the keepers.
+        let may_be_retried = is_published_anew(findings, &self.from.marks, passed);
         let stale = if self.complete { Set::default() } else { stale(findings, &self.from.marks) };
         let published = published(findings);
         let memory = |key| given(key, published.get(&key).copied().unwrap_or_default());
         let had = |key| {
             key <= passed
                 && match memory(key) {
-                    Memory::None => key == passed || stale.contains(&key),
+                    Memory::None => key == passed && !may_be_retried || stale.contains(&key),
                     known => known == Memory::Had,
                 }
         };
@@ -293,12 +294,12 @@ impl Paging {
         mut late: Late,
         findings: &[(NodeId, Finding)],
     ) -> Step {
-        let had = late.take_answers(&mut self.from, findings);
+        let mut had = late.take_answers(&mut self.from, findings);
         if round.recalled.is_empty() {
-            round.recalled = late.take_recalled(self.from.lone, self.from.through).into();
+            round.recalled = late.recall(self.from.lone, self.from.through).into();
         }
-        let is_had = |key: Key| had.contains(&key) || round.recalled.binary_search(&key).is_ok();
-        round.merged.entries.retain(|entry| !is_had(entry.0));
+        had.extend(late.take_claimed(&self.from.marks));
+        round.merged.entries.retain(|entry| !had.contains(&entry.0));
         let Some((mut keys, keepers)) = late.question(&self.from) else {
             // A digest shows nothing until all its messages are listed in one round.
             let longer = Some(round.longer_listing()).filter(|it| self.listing < Some(*it));

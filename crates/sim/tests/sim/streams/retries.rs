@@ -1,7 +1,7 @@
 //! A retry reaches those who have subscribed since the first try.
 
 use base::Record;
-use mesh::{Call, Command, Input, Reply};
+use mesh::{Call, Command, Cursor, Input, Reply, Start};
 use sim::{Blocks, Node, SHARED, World};
 
 use crate::readers::keepers;
@@ -67,7 +67,7 @@ fn assert_that_a_stream_between_two_tries_gets_the_retry(meanwhile: fn(&mut Worl
         let (writer, reader) = (world.relays()[0], world.relays()[1]);
         let stream = world.subscribe(reader, &topic(0), None).unwrap();
         meanwhile(&mut world, writer);
-        let retry = world.command(writer, Command::Publish(record));
+        let retry = world.command(writer, Command::Retry(record));
         assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
         world.run_for(90 * SECOND);
         assert!(!world.events(stream).is_empty(), "the stream misses the retry: {takers:?}");
@@ -196,4 +196,75 @@ fn a_connections_later_publish_does_not_pass_its_retry() {
     world.run_for(10 * SECOND);
     let given: Vec<_> = world.events(stream).iter().map(|it| it.message.key).collect();
     assert_eq!(given, sent.map(|it| it.key()));
+}
+
+/// Its stamp says nothing of when it was first tried.
+#[test]
+fn a_stream_gets_a_retry_that_was_stamped_ahead_though_the_origin_crashed_during_its_first_try() {
+    let mut world = World::running(lossy(1, 5, 2));
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let record = world.seal(writer, world.now() + 8 * SECOND, &topic(0), b"twice");
+    world.command(writer, Command::Publish(record.clone()));
+    world.run_for(SECOND / 2);
+    world.kill(writer);
+    world.start(writer);
+    world.run_for(SECOND);
+    let stream = world.subscribe(reader, &topic(0), None).unwrap();
+    let retry = world.command(writer, Command::Retry(record));
+    assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+    world.run_for(90 * SECOND);
+    assert_eq!(world.events(stream).len(), 1, "the stream misses the retry");
+}
+
+/// The cursors that a stream hands out, from its first on. Those who share it may begin at any.
+fn cursors_of_a_stream(world: &mut World, others: usize) -> Vec<Cursor> {
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let stream = world.command(reader, Command::Subscribe { topic: topic(0), after: None });
+    let Reply::Subscribed(Ok(first)) = world.wait(stream) else { panic!("it is refused") };
+    (0..others).for_each(|_| _ = world.publish(writer, &topic(0), b"other").unwrap());
+    world.run_for(SECOND / 2);
+    [*first].into_iter().chain(world.events(stream).into_iter().map(|it| it.cursor)).collect()
+}
+
+fn assert_that_cursors_get_a_retry(world: &mut World, cursors: Vec<Cursor>, record: &Record) {
+    let (writer, reader) = (world.relays()[0], world.relays()[1]);
+    let retry = world.command(writer, Command::Retry(record.clone()));
+    assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
+    world.run_for(SECOND);
+    for (number, cursor) in cursors.into_iter().enumerate() {
+        let cursor = Cursor::decode(&cursor.encode(), topic(0).id()).unwrap();
+        let page = world.page(reader, &topic(0), Start::After(cursor.clone()), 50).unwrap();
+        assert!(page.messages.iter().any(|it| it.key == record.key()), "page {number} lacks it");
+        let stream = world.subscribe(reader, &topic(0), Some(cursor)).unwrap();
+        world.run_for(10 * SECOND);
+        let is_given = world.events(stream).iter().any(|it| it.message.key == record.key());
+        assert!(is_given, "stream {number} misses it");
+    }
+}
+
+#[test]
+fn the_cursors_of_a_stream_that_began_after_a_failed_publish_get_its_retry() {
+    for takers in [[0, 1], [0, 2], [1, 2], [0, 4], [3, 4]] {
+        for (others, dead) in [(0, None), (2, None), (0, Some(takers[0])), (2, Some(takers[0]))] {
+            let mut world = World::running(lossy(1, 5, 2));
+            world.subscribe(world.relays()[0], &topic(0), None).unwrap();
+            let (mut world, record) = fail_a_publish(world, &takers);
+            let cursors = cursors_of_a_stream(&mut world, others);
+            dead.into_iter().for_each(|rank| world.kill(keepers(&world)[rank]));
+            assert_that_cursors_get_a_retry(&mut world, cursors, &record);
+        }
+    }
+}
+
+/// A user who joins a shared stream gets the cursor of its last message, and not that message.
+#[test]
+fn the_cursor_of_a_failed_try_gets_its_retry() {
+    for takers in [&[0, 1][..], &[0, 2], &[1, 2]] {
+        let mut world = World::running(lossy(1, 5, 2));
+        let stream = world.subscribe(world.relays()[1], &topic(0), None).unwrap();
+        let (mut world, record) = fail_a_publish(world, takers);
+        world.run_for(2 * SECOND);
+        let cursors = world.events(stream).into_iter().map(|it| it.cursor).collect();
+        assert_that_cursors_get_a_retry(&mut world, cursors, &record);
+    }
 }
