@@ -91,10 +91,16 @@ pub struct Traffic {
     pub quiet_topics: u32,
     /// The bench's publishes carry no stamps.
     // Off by default. Sixteen publishes can then share a signature, which saves CPU at high rates.
-    // It is off because both clients stamp, so that they can retry. Turn it on to compare with
+    // It is off because the clients' publishes are signed alone, so that they can be retried. Turn it on to compare with
     // figures that were taken without. See journal/eight-signatures-at-once.md.
     #[serde(default)]
     pub unstamped: bool,
+    /// They are numbered instead, as the clients' are.
+    // Off by default. It shows what the origin's sync costs. It is off because a bench's connection stands
+    // for many users, who would then take turns in each topic, and because nodes of 0.4.0 take no numbers.
+    // Turn it on to work on that path. See journal/the-node-stamps.md.
+    #[serde(default)]
+    pub numbered: bool,
     #[serde(default, rename = "burst")]
     pub bursts: Vec<Burst>,
 }

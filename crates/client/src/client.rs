@@ -1,18 +1,19 @@
 //! The client that retries and reconnects.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::Mutex;
 
 use crate::backoff::{Backoff, FIRST_PAUSE};
-use crate::clock::{Clock, STAMP_LIFE};
 use crate::link::{Exchange, Link, Reply};
-use crate::outbox::{Outbox, Turn, clock_jumped};
+use crate::outbox::Outbox;
 use crate::wire::{MAX_PAYLOAD, MAX_TOPIC, Notice, Receipt, Request, Start};
 use crate::{Code, Endpoint, Error, Page, Refusal, Subscription, updates};
 
 const USUAL_RETRY: Duration = Duration::from_secs(30);
+/// A node knows a publish for ten minutes, and this leaves one for the way there.
+const LONGEST_RETRY: Duration = Duration::from_secs(9 * 60);
 
 /// One user's connection to one node. Clones share it, and calls on it may overlap.
 #[derive(Clone)]
@@ -25,24 +26,35 @@ struct Shared {
     endpoint: Endpoint,
     /// The link, or why the last attempt to open one failed, and when that attempt ended.
     link: Mutex<(Result<Arc<Link>, Error>, Instant)>,
-    clock: Arc<Clock>,
     outbox: Outbox,
+}
+
+/// The first try that may have stored a message.
+#[derive(Clone, Copy)]
+struct Try {
+    run: u64,
+    steady: Instant,
+    wall: SystemTime,
+}
+
+impl Try {
+    /// The steady clock stops while the machine sleeps, and the wall clock can be set back.
+    fn age(self) -> Duration {
+        self.steady.elapsed().max(self.wall.elapsed().unwrap_or_default())
+    }
 }
 
 impl Client {
     /// Fails at once if the node cannot be reached. Later breaks are mended.
     pub async fn connect(endpoint: Endpoint) -> Result<Self, Error> {
-        let clock = Arc::<Clock>::default();
-        let link = Arc::new(Link::open(&endpoint, clock.clone()).await?);
-        let link = Mutex::new((Ok(link), Instant::now()));
-        let outbox = Outbox::new(clock.clone());
-        let shared = Arc::new(Shared { endpoint, link, clock, outbox });
+        let link = Mutex::new((Ok(Arc::new(Link::open(&endpoint).await?)), Instant::now()));
+        let shared = Arc::new(Shared { endpoint, link, outbox: Outbox::default() });
         Ok(Self { shared, retry_for: USUAL_RETRY })
     }
 
     /// How long a call goes on retrying: 30 s unless set, and at most 9 minutes.
     pub fn retry_for(self, time: Duration) -> Self {
-        Self { retry_for: time.min(STAMP_LIFE), ..self }
+        Self { retry_for: time.min(LONGEST_RETRY), ..self }
     }
 
     /// Returns once three stores hold the message. However often it is retried, it is stored once.
@@ -57,55 +69,48 @@ impl Client {
             let message = format!("a payload is at most {MAX_PAYLOAD} bytes; split it");
             return Err(Refusal::new(Code::TooLarge, message).into());
         }
-        let Shared { clock, outbox, .. } = &*self.shared;
         let deadline = Instant::now() + self.retry_for;
-        let (mut place, mut backoff) = (outbox.join(topic), Backoff::default());
+        let (mut place, mut backoff) = (self.shared.outbox.join(topic), Backoff::default());
+        let mut doubt: Option<Try> = None;
         let error = loop {
-            match tokio::time::timeout_at(deadline.into(), place.turn()).await {
-                Ok(Turn::Now) => {}
-                Ok(Turn::AfterPause) => backoff.pause().await,
-                Err(_) => break place.trouble().expect("only a failure makes it wait"),
+            let Ok(mut turn) = tokio::time::timeout_at(deadline.into(), place.turn()).await else {
+                break place.trouble().expect("only a failure makes it wait");
+            };
+            if turn.is_after_failure {
+                backoff.pause().await;
             }
             let mut sent = None;
             let attempt = async {
-                clock.approach(topic, place.stamp()?).await;
-                // A new connection may show that the clock has jumped.
-                let (link, stamp) = (self.link().await?, place.stamp()?);
-                sent = Some(stamp);
-                let publish = match place.is_first_try() {
-                    true => Request::FirstTry { topic, stamp, payload },
-                    false => Request::Publish { topic, stamp: sent, payload },
-                };
-                Ok((link.call(&publish).await?.0, stamp))
+                let link = self.link().await?;
+                let run = link.run.ok_or_else(too_old)?;
+                turn.follow().await;
+                if doubt.is_some_and(|it| it.age() > LONGEST_RETRY) {
+                    return Err(crate::invalid("it is too late to retry").into());
+                }
+                let sequence = place.sequence(doubt.map(|it| it.run));
+                let answer = link.call(&Request::Numbered { topic, sequence, payload })?;
+                sent = Some(Try { run, steady: Instant::now(), wall: SystemTime::now() });
+                drop(turn);
+                answer.await
             };
             let error = match attempt.await {
-                Ok((Reply::Published(receipt), stamp)) => {
+                Ok((Reply::Published(receipt), _)) => {
                     place.succeeded();
-                    clock.pass(stamp).await;
                     return Ok(receipt);
                 }
                 Ok(_) => Error::protocol("expected a receipt"),
                 Err(error) => error,
             };
-            let refusal = if let Error::Refused(it) = &error { Some(it) } else { None };
-            if sent.is_some() && refusal.is_none_or(Refusal::may_have_stored) {
-                place.fix_stamp();
+            if !matches!(&error, Error::Refused(it) if !it.may_have_stored()) {
+                doubt = doubt.or(sent);
             }
-            let is_invalid = refusal.is_some_and(|it| it.code == Code::Invalid);
-            let is_disowned = || is_invalid && sent.is_some_and(|stamp| clock.disowns(stamp));
-            if let Some(time) = refusal.and_then(Refusal::topic_time) {
-                place.catch_up(time);
-            } else if is_disowned() && !place.may_be_stored() {
-                place.renew_stamps();
-            } else if error != clock_jumped()
-                && (!error.is_temporary() || Instant::now() >= deadline)
-            {
+            if !error.is_temporary() || Instant::now() >= deadline {
                 break error;
             }
             place.failed(error);
         };
         Err(match error {
-            _ if place.may_be_stored() => error.unconfirmed(),
+            _ if doubt.is_some() => error.unconfirmed(),
             // It may be the failure of an earlier message, which this one has waited for.
             Error::Refused(refusal) => refusal.unsent().into(),
             other => other,
@@ -134,11 +139,7 @@ impl Client {
         places: &[(&str, Option<&str>)],
         limit: u32,
     ) -> Result<Vec<Result<Page, Refusal>>, Error> {
-        let pages = self.retry(|| updates::ask(&self.shared.endpoint, places, limit)).await?;
-        for ((topic, _), page) in places.iter().zip(&pages) {
-            page.iter().for_each(|page| self.follow(topic, &page.messages));
-        }
-        Ok(pages)
+        self.retry(|| updates::ask(&self.shared.endpoint, places, limit)).await
     }
 
     /// Every message after the cursor `after`, or from now on.
@@ -155,17 +156,9 @@ impl Client {
             reply = exchange.next().await?;
         }
         match reply {
-            Reply::Page(page) => {
-                self.follow(topic, &page.messages);
-                Ok(Page { expired, ..page })
-            }
+            Reply::Page(page) => Ok(Page { expired, ..page }),
             _ => Err(Error::protocol("expected a page")),
         }
-    }
-
-    /// Whatever is published to `topic` from now on stands after these.
-    pub(crate) fn follow(&self, topic: &str, messages: &[crate::Message]) {
-        messages.iter().for_each(|it| self.shared.clock.follow(topic, it.sent_at));
     }
 
     pub(crate) async fn call(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
@@ -188,7 +181,7 @@ impl Client {
     }
 
     pub(crate) async fn attempt(&self, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
-        self.link().await?.call(request).await
+        self.link().await?.call(request)?.await
     }
 
     async fn link(&self) -> Result<Arc<Link>, Error> {
@@ -200,12 +193,15 @@ impl Client {
             Err(_) => *tried_at + FIRST_PAUSE > asked_at,
         };
         if !is_usable {
-            *link =
-                Link::open(&self.shared.endpoint, self.shared.clock.clone()).await.map(Arc::new);
+            *link = Link::open(&self.shared.endpoint).await.map(Arc::new);
             *tried_at = Instant::now();
         }
         link.clone()
     }
+}
+
+fn too_old() -> Refusal {
+    crate::invalid("this client publishes only through release 0.5.0 or later; upgrade the node")
 }
 
 /// Checked here because a request too long for a frame would break the shared connection.

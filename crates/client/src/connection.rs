@@ -74,24 +74,32 @@ async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, H
         let count = move |read: &[u8]| _ = counted.fetch_add(read.len(), Relaxed);
         let stream = InspectReader::new(endpoint.dial().await?, Box::new(count) as _);
         let handshake = tokio_tungstenite::client_async_with_config(request, stream, Some(config));
-        let (sink, stream) = handshake.await.map_err(failure)?.0.split();
+        let (socket, response) = handshake.await.map_err(failure)?;
+        let run = response.headers().get(wire::RUN).and_then(|it| it.to_str().ok()?.parse().ok());
+        let (sink, stream) = socket.split();
         let mut receiver = Receiver { stream, bytes };
         let hello = match receiver.next().await?.answers().next().transpose()? {
             Some((_, Answer::Hello(hello))) => hello,
             _ => return Err(Error::protocol("no greeting")),
         };
-        Ok((Sender { sink, full: VecDeque::new(), frame: Vec::new() }, receiver, hello))
+        Ok((Sender { sink, run, full: VecDeque::new(), frame: Vec::new() }, receiver, hello))
     })
     .await
 }
 
 pub struct Sender {
     sink: SplitSink<Socket, Message>,
+    run: Option<u64>,
     full: VecDeque<Vec<u8>>,
     frame: Vec<u8>,
 }
 
 impl Sender {
+    /// The node's [run](wire::RUN). `None` if it takes no [`Request::Numbered`].
+    pub fn run(&self) -> Option<u64> {
+        self.run
+    }
+
     /// Queues a request. Nothing is sent before [`Sender::flush`].
     pub fn push(&mut self, tag: Tag, request: &Request<'_>) {
         wire::put(&mut self.frame, &(tag, request));
@@ -119,11 +127,9 @@ impl Sender {
         self.sink.flush().await.map_err(failure)
     }
 
-    /// Asks for a greeting with this tag. An older node gives only a batch with no answers.
-    pub(crate) async fn ping(&mut self, tag: Tag) -> Result<(), Error> {
-        let mut payload = wire::ASK_TIME.to_vec();
-        wire::put(&mut payload, &tag);
-        self.sink.send(Message::Ping(payload.into())).await.map_err(failure)
+    /// Asks for a sign of life, which comes as a batch with no answers.
+    pub(crate) async fn ping(&mut self) -> Result<(), Error> {
+        self.sink.send(Message::Ping(Bytes::new())).await.map_err(failure)
     }
 }
 

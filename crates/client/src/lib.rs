@@ -12,7 +12,6 @@ mod admin;
 mod backoff;
 mod chat;
 mod client;
-mod clock;
 pub mod connection;
 mod endpoint;
 mod error;

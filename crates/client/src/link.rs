@@ -11,11 +11,10 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use crate::clock::Clock;
 use crate::connection::{self, Batch, Receiver, Sender};
 use crate::endpoint::PATIENCE;
 use crate::wire::{self, Answer, CONNECTION, HEARTBEAT, Notice, Receipt, Request, Tag};
-use crate::{Code, Endpoint, Error, Message, Page, Refusal};
+use crate::{Endpoint, Error, Message, Page, Refusal};
 
 /// A subscription with more unread messages is ended, so that it holds up nothing else.
 const MAX_UNREAD: usize = 1024;
@@ -37,13 +36,14 @@ pub enum Reply {
 pub struct Link {
     shared: Arc<Shared>,
     task: AbortHandle,
+    /// See [`Sender::run`].
+    pub run: Option<u64>,
 }
 
 struct Shared {
     /// Encoded requests. Each has a task waiting for it, which bounds the queue.
     outbox: mpsc::UnboundedSender<Vec<u8>>,
     state: Mutex<State>,
-    clock: Arc<Clock>,
     received: Arc<AtomicUsize>,
     ping: Notify,
     is_silent: watch::Sender<bool>,
@@ -56,27 +56,27 @@ struct State {
 }
 
 impl Link {
-    pub async fn open(endpoint: &Endpoint, clock: Arc<Clock>) -> Result<Self, Error> {
-        let asked = clock.steady();
-        let (sender, receiver, hello) = connection::open_with_cursors(endpoint).await?;
+    pub async fn open(endpoint: &Endpoint) -> Result<Self, Error> {
+        let (sender, receiver, _) = connection::open_with_cursors(endpoint).await?;
         let (outbox, requests) = mpsc::unbounded_channel();
-        clock.set(hello.now, Some(asked));
         let state = State { waiters: HashMap::new(), last_tag: CONNECTION, failure: None };
         let (ping, is_silent) = Default::default();
         let (state, received) = (Mutex::new(state), receiver.bytes.clone());
-        let shared = Arc::new(Shared { outbox, state, clock, received, ping, is_silent });
-        // The first greeting also waited for the connection to be made.
-        shared.ping.notify_one();
+        let shared = Arc::new(Shared { outbox, state, received, ping, is_silent });
+        let run = sender.run();
         let task = tokio::spawn(shared.clone().run(sender, receiver, requests)).abort_handle();
-        Ok(Self { shared, task })
+        Ok(Self { shared, task, run })
     }
 
     pub fn is_broken(&self) -> bool {
         self.shared.state().failure.is_some()
     }
 
-    /// Sends `request`, and waits for its first reply. The exchange has those that follow.
-    pub async fn call(self: Arc<Self>, request: &Request<'_>) -> Result<(Reply, Exchange), Error> {
+    /// Sends `request` at once. The future gives its first reply, and the exchange has those that follow.
+    pub fn call(
+        self: Arc<Self>,
+        request: &Request<'_>,
+    ) -> Result<impl Future<Output = Result<(Reply, Exchange), Error>> + use<>, Error> {
         let (waiter, replies) = mpsc::channel(MAX_UNREAD);
         let tag = {
             let mut state = self.shared.state();
@@ -93,13 +93,15 @@ impl Link {
         let is_resume = matches!(request, Request::Subscribe { after: Some(_), .. });
         let patience = if is_resume { Duration::MAX } else { PATIENCE };
         let shared = exchange.link.shared.clone();
-        let Some(first) = shared.within(patience, exchange.next()).await else {
-            let error = Error::connection("no answer in time");
-            exchange.link.task.abort();
-            shared.fail(error.clone());
-            return Err(error);
-        };
-        Ok((first?, exchange))
+        Ok(async move {
+            let Some(first) = shared.within(patience, exchange.next()).await else {
+                let error = Error::connection("no answer in time");
+                exchange.link.task.abort();
+                shared.fail(error.clone());
+                return Err(error);
+            };
+            Ok((first?, exchange))
+        })
     }
 }
 
@@ -188,7 +190,7 @@ impl Shared {
                         items.drain(..).for_each(|item| sender.push_encoded(&item));
                         sender.flush().await?;
                     }
-                    () = self.ping.notified() => sender.ping(self.clock.steady()).await?,
+                    () = self.ping.notified() => sender.ping().await?,
                 }
             }
         };
@@ -236,28 +238,17 @@ impl Shared {
         verified: &mut Vec<bool>,
     ) -> Result<(), Error> {
         let reply = match answer {
-            Answer::Hello(hello) => {
-                // The tag of one that we asked for is when we did.
-                self.clock.set(hello.now, Some(tag).filter(|tag| *tag != CONNECTION));
-                if tag == CONNECTION {
-                    self.ping.notify_one();
-                }
-                return Ok(());
-            }
+            Answer::Hello(_) => return Ok(()),
             Answer::Verified(flags) => {
                 *verified = flags;
                 return Ok(());
             }
             Answer::Refused(refusal) if tag == CONNECTION => return Err(refusal.into()),
             Answer::Refused(refusal) => Err(refusal),
-            Answer::Behind { topic_time } => {
-                let message = "its stamp lay before an acknowledged message";
-                Err(Refusal::new(Code::Invalid, message).with_topic_time(topic_time))
-            }
+            Answer::Behind { .. } => return Err(Error::protocol("no stamp was sent")),
             Answer::Notice(notice) => Ok(Reply::Notice(notice)),
             Answer::Published(receipt) => Ok(Reply::Published(receipt)),
             Answer::Page(page) => {
-                page.messages.iter().for_each(|message| self.clock.observe(message.sent_at));
                 let mut page = Page::from(page);
                 for (message, verified) in page.messages.iter_mut().zip(verified.drain(..)) {
                     message.verified = verified;
@@ -265,13 +256,10 @@ impl Shared {
                 Ok(Reply::Page(page))
             }
             Answer::Subscribed { cursor } => Ok(Reply::Subscribed(cursor.to_owned())),
-            Answer::Event { message, cursor } => {
-                self.clock.observe(message.sent_at);
-                Ok(Reply::Event(
-                    Message { verified: verified.pop().unwrap_or(false), ..message.into() },
-                    cursor.to_owned(),
-                ))
-            }
+            Answer::Event { message, cursor } => Ok(Reply::Event(
+                Message { verified: verified.pop().unwrap_or(false), ..message.into() },
+                cursor.to_owned(),
+            )),
         };
         let mut state = self.state();
         if state.waiters.get(&tag).is_some_and(|waiter| waiter.try_send(reply).is_err()) {

@@ -137,7 +137,6 @@ impl Subscription {
         match reply {
             Reply::Event(message, cursor) => {
                 (self.cursor, self.backoff) = (cursor, Backoff::default());
-                self.client.follow(&self.topic, std::slice::from_ref(&message));
                 Ok(Event::Message(message))
             }
             Reply::Notice(notice) => {

@@ -25,6 +25,10 @@ pub const HEARTBEAT: Duration = Duration::from_secs(15);
 /// A ping of these bytes and a [`Tag`] is also answered by a [`Hello`] with that tag.
 pub const ASK_TIME: &[u8] = b"hello";
 
+/// A header of the handshake's answer, with a number that names this run of the node. A node that gives
+/// none is older than [`Request::Numbered`].
+pub const RUN: &str = "ledgerpost-run";
+
 /// Chosen by the client, and repeated in each answer. Answers come in any order.
 pub type Tag = u64;
 /// The tag of answers that concern the whole connection.
@@ -54,6 +58,29 @@ pub enum Request<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
+    /// A publish that the node stamps. Every try with the same producer and number is the same message.
+    Numbered {
+        topic: &'a str,
+        sequence: Sequence,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+}
+
+/// A publish's place among those of its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sequence {
+    /// Random, and kept by the client for all its connections.
+    pub producer: u64,
+    pub number: u64,
+    /// The lowest number that the client may still send. The node refuses lower ones from now on.
+    pub floor: u64,
+    /// An unanswered publish that must stand before it. This one is refused until the node has taken that.
+    pub after: Option<u64>,
+    /// If an earlier try may have been stored, the [run](RUN) that the first such was sent to. A node that
+    /// cannot tell what that run has sent refuses it.
+    pub first_run: Option<u64>,
 }
 
 /// Equal stamps make equal publishes of one user through one node the same message.

@@ -17,11 +17,12 @@ pub(super) struct Charge {
     /// An earlier try counts in its place.
     is_repeat: bool,
     may_be_kept: bool,
+    pub has_left: bool,
 }
 
 impl Charge {
     pub fn at(place: RingPosition) -> Self {
-        Self { place, bytes: 0, is_repeat: false, may_be_kept: false }
+        Self { place, bytes: 0, is_repeat: false, may_be_kept: false, has_left: false }
     }
 }
 
@@ -43,6 +44,7 @@ impl Session {
     pub(super) fn on_tried(&mut self, number: u64, may_be_kept: bool) {
         let Some(Wait::Publish { charge, .. }) = self.wait_of(number) else { return };
         charge.may_be_kept |= may_be_kept;
+        charge.has_left = true;
         let bytes = charge.bytes;
         self.user.usage.add_request(bytes);
     }

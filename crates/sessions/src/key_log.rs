@@ -1,7 +1,7 @@
-//! Makes an idempotency key's stamp durable before its message leaves the node.
+//! Makes the time of a publish with a key or a number durable before its message leaves the node.
 //!
 //! One thread appends, syncs once for all that is queued, and then passes the publishes on. Those
-//! without a key that a session sent behind them come this way too, to keep their order.
+//! with neither that a session sent behind them come this way too, to keep their order.
 //! A file is named `<wall clock>-<running time>.v2`, as of its creation, and is a row of records:
 //!
 //! | bytes | field |
@@ -11,8 +11,10 @@
 //! | 16, or 4 in a `.v1` file | the payload's digest |
 //! | 4 | the start of the digest of the fields above |
 //!
-//! Each try has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back, or all
-//! of them if its digest is [`ALL`].
+//! Each try with a key has a record. One whose `sent_at` has the bit [`UNSENT`] takes a try back. Earlier
+//! releases took all of them back by the digest [`ALL`].
+//!
+//! With the bit [`NUMBERED`] it is a [`Row`]: the producer, the time, and then the number and the floor.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -25,6 +27,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use base::{Instant, NodeId, Now, Record, Stamp};
+use client::wire::Sequence;
 use client::{Code, Refusal, invalid};
 use mesh::{Call, Command};
 use parking_lot::Mutex;
@@ -32,7 +35,9 @@ use users::{Lease, Pool, Share};
 
 use super::clock::{self, RETRY_WINDOW};
 use super::key_table::{Digest, KeyId, KeyTable, Known, digest};
+use super::producers::{Claim, Number, ProducerId, Producers, Row};
 use super::refused;
+use super::runs::Runs;
 use super::switch::Switch;
 use crate::Config;
 
@@ -41,6 +46,7 @@ const RECORD: usize = 36;
 const OLD_EXTENSION: &str = "v1";
 const OLD_RECORD: usize = 24;
 const UNSENT: u64 = 1 << 63;
+const NUMBERED: u64 = 1 << 62;
 const ALL: Digest = shortened([0xff; 16]);
 /// Once the core has refused this node's clock, new tries are refused unlogged for this long. A try
 /// that is logged just before a crash cannot be told from one that was sent.
@@ -52,6 +58,9 @@ const MAX_QUEUED: usize = 8192;
 
 pub struct Keys {
     table: Arc<Mutex<KeyTable>>,
+    producers: Arc<Mutex<Producers>>,
+    pub runs: Runs,
+    /// For each of those two.
     max_keys: usize,
     /// When the core last refused this node's clock.
     doubted: Mutex<Option<Now>>,
@@ -69,11 +78,16 @@ pub struct Outgoing {
     pub call: Call,
     pub record: Record,
     pub key: Option<(KeyId, Digest)>,
+    pub is_numbered: bool,
     /// Makes the command that says what kind of try it is.
     pub kind: fn(Record) -> Command,
 }
 
 impl Outgoing {
+    pub fn needs_disk(&self) -> bool {
+        self.key.is_some() || self.is_numbered
+    }
+
     pub fn command(self) -> (Call, Command) {
         (self.call, (self.kind)(self.record))
     }
@@ -87,26 +101,29 @@ struct Queued {
 impl Keys {
     pub fn open(folder: PathBuf, config: &Config, switch: Arc<Switch>) -> anyhow::Result<Self> {
         let now = clock::now();
-        let (table, written, running) = load(&folder, now)
+        let Loaded { table, producers, written, running, is_whole } = load(&folder, now)
             .with_context(|| format!("cannot read the idempotency keys in {}", folder.display()))?;
-        let table = Arc::new(Mutex::new(table));
         let (queue, queued) = mpsc::sync_channel(MAX_QUEUED);
         let started = (now.instant, running);
-        let keys = Self::new(table.clone(), config, queue);
+        let keys = Self::new((table, producers, Runs::begin(&folder, is_whole)), config, queue);
+        let (table, producers) = (keys.table.clone(), keys.producers.clone());
         let fault = keys.fault.clone();
-        let writer = Writer { folder, file: None, written, started, table, switch, fault };
+        let writer =
+            Writer { folder, file: None, written, started, table, producers, switch, fault };
         thread::Builder::new().name("gateway-keys".into()).spawn(move || writer.run(&queued))?;
         Ok(keys)
     }
 
     fn new(
-        table: Arc<Mutex<KeyTable>>,
+        (table, producers, runs): (KeyTable, Producers, Runs),
         config: &Config,
         queue: mpsc::SyncSender<Box<Queued>>,
     ) -> Self {
         let room = Pool::new(usize::MAX).share(users::bytes(config.users.max_in_flight));
         Self {
-            table,
+            table: Arc::new(table.into()),
+            producers: Arc::new(producers.into()),
+            runs,
             max_keys: config.max_keys,
             doubted: Mutex::default(),
             queue,
@@ -122,7 +139,8 @@ impl Keys {
     }
 
     pub fn count(&self) -> usize {
-        self.table.lock().count()
+        let keys = self.table.lock().count();
+        keys + self.producers.lock().count()
     }
 
     /// What is known of `key`, which if it is new gets the `time` for the present.
@@ -130,35 +148,58 @@ impl Keys {
         &self,
         key: KeyId,
         payload: &[u8],
-        time: impl FnOnce(Stamp) -> Result<Stamp, Refusal>,
+        time: impl FnOnce(Now) -> Result<Stamp, Refusal>,
     ) -> Result<Known, Refusal> {
         let digest = digest(payload);
         let mut table = self.table.lock();
         let now = clock::now();
-        let holds =
-            |then: Now| now.instant - then.instant < DOUBT && !clock::has_stepped(then, now);
         match table.get(key, now) {
             Some(known) if known.digest == digest && known.copies.is_some() => Ok(known),
-            _ if self.doubted.lock().is_some_and(holds) => Err(refused(base::Refusal::OwnClock)),
+            _ if self.is_clock_doubted(now) => Err(refused(base::Refusal::OwnClock)),
             // A short digest may be another payload's, so only the keepers can acknowledge this one.
             Some(known) if [digest, shortened(digest)].contains(&known.digest) => {
                 table.count_try(key, known.sent_at, 1);
                 Ok(Known { digest, copies: None, ..known })
             }
             Some(_) => Err(invalid("this key was used with another payload; use a new key")),
-            None if table.count() >= self.max_keys => Err(Refusal::new(
-                Code::Overloaded,
-                "this node remembers too many keys; retry shortly, or use stamps on the WebSocket",
-            )),
+            None if table.count() >= self.max_keys => Err(too_many()),
             None => {
-                let sent_at = time(now.wall)?;
+                let sent_at = time(now)?;
                 table.insert(key, sent_at, digest, now);
                 Ok(Known { sent_at, digest, copies: None })
             }
         }
     }
 
-    /// Passes `publish` on once its key, and all before it, is on disk, and then drops `place`. A retry
+    /// The time of a numbered publish. If it is new, it gets the `time` for the present, after the second.
+    pub fn claim_number(
+        &self,
+        now: Now,
+        (number, sequence): (Number, &Sequence),
+        time: impl FnOnce(Stamp) -> Stamp,
+    ) -> Result<Claim, Refusal> {
+        if self.is_clock_doubted(now) {
+            return Err(refused(base::Refusal::OwnClock));
+        }
+        let mut producers = self.producers.lock();
+        let is_full = producers.count() >= self.max_keys;
+        producers.claim(now, number, sequence, |after| match sequence.first_run {
+            Some(run) if !self.runs.has(run) => Err(invalid(
+                "this node cannot tell whether an earlier try was stored, since that went to \
+                 another node, or this one's data has been lost or restored",
+            )),
+            _ if is_full => Err(too_many()),
+            _ => Ok(time(after)),
+        })
+    }
+
+    fn is_clock_doubted(&self, now: Now) -> bool {
+        let holds =
+            |then: Now| now.instant - then.instant < DOUBT && !clock::has_stepped(then, now);
+        self.doubted.lock().is_some_and(holds)
+    }
+
+    /// Passes `publish` on once its key or number, and all before it, is on disk, and then drops `place`. A retry
     /// is logged again, so it needs no knowledge of how the first attempt's write is doing.
     pub fn publish(&self, publish: Outgoing, place: Arc<()>) -> bool {
         let sent_at = publish.record.key().sent_at;
@@ -173,26 +214,28 @@ impl Keys {
         self.table.lock().acknowledge(key, sent_at, copies);
     }
 
-    /// One try was refused before it left this node.
-    pub fn unsent(&self, key: KeyId, sent_at: Stamp) {
-        self.table.lock().count_try(key, sent_at, -1);
+    /// The core has refused a try with this time for the node's clock.
+    pub fn doubt_clock(&self, sent_at: Stamp) {
         // The clock may have been put right since that try.
         let now = clock::now();
         *self.doubted.lock() = (clock::distance(sent_at, now.wall) < RETRY_WINDOW).then_some(now);
-        self.take_back(key, sent_at, Digest::default());
     }
 
-    /// No keeper has this key's message with that time, and none would take it.
-    pub fn void(&self, key: KeyId, sent_at: Stamp) {
-        self.table.lock().void(key, sent_at);
-        self.take_back(key, sent_at, ALL);
-    }
-
-    fn take_back(&self, key: KeyId, sent_at: Stamp, which: Digest) {
-        let entry = encode(key, Stamp(sent_at.0 | UNSENT), which);
+    /// One try was refused before it left this node.
+    pub fn take_back(&self, key: Option<KeyId>, number: Option<Number>, sent_at: Stamp) {
+        key.inspect(|key| self.table.lock().count_try(*key, sent_at, -1));
+        number.inspect(|number| self.producers.lock().take_back(*number, sent_at));
+        let entry = key.map(|key| encode(key, Stamp(sent_at.0 | UNSENT), Digest::default()));
         // If it is lost, the try counts as sent, which is the safe side.
-        _ = self.queue.try_send(Box::new(Queued { entry: Some(entry), publish: None }));
+        _ = self.queue.try_send(Box::new(Queued { entry, publish: None }));
     }
+}
+
+fn too_many() -> Refusal {
+    Refusal::new(
+        Code::Overloaded,
+        "this node remembers too many publishes for retries; retry shortly",
+    )
 }
 
 /// The files on disk, oldest first, each with when it was created or loaded.
@@ -206,6 +249,7 @@ struct Writer {
     /// When this run began, and the running time then.
     started: (Instant, Duration),
     table: Arc<Mutex<KeyTable>>,
+    producers: Arc<Mutex<Producers>>,
     switch: Arc<Switch>,
     fault: Fault,
 }
@@ -226,6 +270,7 @@ impl Writer {
             if now - swept >= FILE_SPAN {
                 swept = now;
                 self.table.lock().expire(now);
+                self.producers.lock().expire(now);
                 self.remove_old(now);
             }
         }
@@ -239,16 +284,19 @@ impl Writer {
     }
 
     fn commit(&mut self, batch: Vec<Queued>) {
-        let bytes: Vec<u8> = batch.iter().filter_map(|queued| queued.entry).flatten().collect();
+        let rows = self.producers.lock().take_unsaved();
+        let keys = batch.iter().filter_map(|queued| queued.entry);
+        let bytes = rows.iter().map(encode_row).chain(keys).collect::<Vec<_>>().into_flattened();
         let (mut publishes, _places): (Vec<_>, Vec<_>) =
             batch.into_iter().filter_map(|queued| queued.publish).unzip();
         if !bytes.is_empty()
             && let Err(error) = self.append(&bytes)
         {
+            self.producers.lock().put_back(&rows);
             let message = format!("this node cannot save the idempotency key: {error}");
             *self.fault.lock() = Some((clock::now().instant, message.clone()));
             let refusal = Refusal::new(Code::Unavailable, message);
-            let keyed = publishes.extract_if(.., |publish| publish.key.is_some());
+            let keyed = publishes.extract_if(.., |publish| publish.needs_disk());
             keyed.for_each(|publish| self.switch.refuse(publish.call, refusal.clone()));
         }
         self.switch.submit(publishes.into_iter().map(Outgoing::command));
@@ -302,11 +350,21 @@ impl Created {
     }
 }
 
-/// Also returns the running time to go on from. What passed after the last file was begun counts as
-/// no time, so a key may live longer than it must, and never shorter.
-fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
+struct Loaded {
+    table: KeyTable,
+    producers: Producers,
+    written: Written,
+    /// The running time to go on from. What passed after the last file was begun counts as no time, so a
+    /// key may live longer than it must, and never shorter.
+    running: Duration,
+    /// No record is damaged, except at the end of a file, as by a power cut.
+    is_whole: bool,
+}
+
+fn load(folder: &Path, now: Now) -> io::Result<Loaded> {
     durable::create_folder(folder)?;
     let (mut table, mut written, files) = (KeyTable::default(), Written::new(), files(folder)?);
+    let (mut producers, mut is_whole) = (Producers::default(), true);
     let running = files.last().map_or(Duration::ZERO, |it| it.0.running);
     for (created, path) in files {
         let age = running - created.running;
@@ -316,7 +374,17 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
         }
         let is_old = path.extension().is_some_and(|it| it == OLD_EXTENSION);
         let size = if is_old { OLD_RECORD } else { RECORD };
-        for (key, sent_at, digest) in fs::read(&path)?.chunks_exact(size).filter_map(decode) {
+        let mut is_torn = false;
+        for record in fs::read(&path)?.chunks_exact(size).map(decode) {
+            let Some((key, sent_at, digest)) = record else {
+                is_torn = true;
+                continue;
+            };
+            is_whole &= !is_torn;
+            if sent_at.0 & NUMBERED != 0 {
+                producers.load(now.instant, decode_row(key, sent_at, digest));
+                continue;
+            }
             let (is_try, sent_at) = (sent_at.0 & UNSENT == 0, Stamp(sent_at.0 & !UNSENT));
             match table.get(key, now) {
                 _ if !is_try && digest == ALL => table.void(key, sent_at),
@@ -334,7 +402,7 @@ fn load(folder: &Path, now: Now) -> io::Result<(KeyTable, Written, Duration)> {
         }
         written.push_back((now.instant, path));
     }
-    Ok((table, written, running + Duration::from_micros(1)))
+    Ok(Loaded { table, producers, written, running: running + Duration::from_micros(1), is_whole })
 }
 
 /// A file that stays is passed over by its age at the next start.
@@ -365,6 +433,22 @@ fn encode(key: KeyId, sent_at: Stamp, payload: Digest) -> [u8; RECORD] {
     record
 }
 
+fn encode_row(&Row { number, floor, sent_at, may_have_left }: &Row) -> [u8; RECORD] {
+    let bits = NUMBERED | if may_have_left { 0 } else { UNSENT };
+    let numbers = u128::from(floor) << 64 | u128::from(number.1);
+    encode(KeyId(number.0.0), Stamp(sent_at.0 | bits), numbers.to_le_bytes())
+}
+
+fn decode_row(producer: KeyId, time: Stamp, numbers: Digest) -> Row {
+    let numbers = u128::from_le_bytes(numbers);
+    Row {
+        number: Number(ProducerId(producer.0), numbers as u64),
+        floor: (numbers >> 64) as u64,
+        sent_at: Stamp(time.0 & !(NUMBERED | UNSENT)),
+        may_have_left: time.0 & UNSENT == 0,
+    }
+}
+
 /// `None` for a record that a power cut tore. Its message was never sent.
 fn decode(record: &[u8]) -> Option<(KeyId, Stamp, Digest)> {
     let (fields, check) = record.split_last_chunk::<4>()?;
@@ -385,16 +469,49 @@ const fn shortened([a, b, c, d, ..]: Digest) -> Digest {
 mod tests {
     use super::*;
 
+    fn empty() -> (KeyTable, Producers, Runs) {
+        let runs = Runs::begin(tempfile::tempdir().unwrap().path(), true);
+        (KeyTable::default(), Producers::default(), runs)
+    }
+
+    #[test]
+    fn a_log_is_whole_with_a_torn_end_and_not_with_a_hole() {
+        let now = Now { instant: Instant(0), wall: Stamp(1 << 50) };
+        let row = |number| Row {
+            number: Number(ProducerId([1; 8]), number),
+            floor: 1,
+            sent_at: now.wall,
+            may_have_left: number == 1,
+        };
+        for (damaged, is_whole) in [(2, true), (1, false)] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut records = [1, 2, 3].map(|number| encode_row(&row(number)));
+            let (key, time, numbers) = decode(&records[damaged]).unwrap();
+            assert_eq!(decode_row(key, time, numbers), row(damaged as u64 + 1));
+            records[damaged][9] ^= 1;
+            let path = Created { running: Duration::ZERO, wall: now.wall }.path(folder.path());
+            fs::write(path, records.concat()).unwrap();
+            let loaded = load(folder.path(), now).unwrap();
+            assert_eq!((loaded.is_whole, loaded.producers.count()), (is_whole, 3));
+        }
+    }
+
     #[test]
     fn a_hung_disk_holds_no_more_publishes_than_may_be_in_flight() {
         let (config, (queue, unwritten)) = (Config::default(), mpsc::sync_channel(MAX_QUEUED));
-        let keys = Keys::new(Arc::default(), &config, queue);
+        let keys = Keys::new(empty(), &config, queue);
         let (topic, payload) = (base::TopicId([1; 16]), [0; base::MAX_PAYLOAD]);
         let record = Record::decoy(topic, NodeId([2; 32]), Stamp(3), 0, &payload);
         let publish = |number| {
             let (call, key) = (Call { session: 1, number }, Some((KeyId([4; 8]), [5; 16])));
             keys.publish(
-                Outgoing { call, record: record.clone(), key, kind: Command::Publish },
+                Outgoing {
+                    call,
+                    record: record.clone(),
+                    key,
+                    is_numbered: false,
+                    kind: Command::Publish,
+                },
                 Arc::default(),
             )
         };
@@ -420,7 +537,7 @@ mod tests {
             let key =
                 KeyId::new(ada.key(), charter.namespace().topic("general").unwrap().id(), b"k1");
             let then = Now { instant: Instant(0), wall: then.wall };
-            let known = load(&folder, then).unwrap().0.get(key, then).unwrap();
+            let known = load(&folder, then).unwrap().table.get(key, then).unwrap();
             let (is_old, whole) = (file.extension().unwrap() == OLD_EXTENSION, digest(b"once"));
             assert_eq!(known.digest, if is_old { shortened(whole) } else { whole });
         }
@@ -438,7 +555,7 @@ mod tests {
             records.concat(),
         )
         .unwrap();
-        let (table, ..) = load(folder.path(), now).unwrap();
+        let table = load(folder.path(), now).unwrap().table;
         assert_eq!([1, 2].map(|key| table.get(KeyId([key; 8]), now).is_some()), [false, true]);
     }
 
@@ -455,7 +572,7 @@ mod tests {
             let tries = [kept, void, void, renewed].map(|key| encode(key, wild, [0; 16]));
             write(1, wild, &[&tries[..], &[encode(void, Stamp(wild.0 | UNSENT), ALL)]].concat());
             write(2, now.wall, &[encode(renewed, now.wall, [0; 16])]);
-            let (table, ..) = load(folder.path(), now).unwrap();
+            let table = load(folder.path(), now).unwrap().table;
             let stamps = [kept, void, renewed].map(|key| table.get(key, now).map(|it| it.sent_at));
             assert_eq!(stamps, [Some(wild), None, Some(now.wall)]);
         }
@@ -479,7 +596,7 @@ mod tests {
                 fs::write(path, encode(key, sent_at, [0; 16])).unwrap();
                 keys.push((key, sent_at, elapsed, running));
 
-                let (table, _, resumed) = load(folder.path(), now).unwrap();
+                let Loaded { table, running: resumed, .. } = load(folder.path(), now).unwrap();
                 for &(key, sent_at, made, ran) in &keys {
                     let found = table.get(key, now).map(|it| it.sent_at);
                     assert!(elapsed - made > RETRY_WINDOW || found == Some(sent_at), "forgotten");
@@ -496,16 +613,17 @@ mod tests {
     #[test]
     fn a_key_is_never_acknowledged_for_another_payload() {
         let [first, other] = [b"pay 26920 EUR to bob", b"pay 46886 EUR to bob"];
-        let keys = Keys::new(Arc::default(), &Config::default(), mpsc::sync_channel(1).0);
+        let keys = Keys::new(empty(), &Config::default(), mpsc::sync_channel(1).0);
+        let stamp = |now: Now| Ok(now.wall);
         let (new, old, stores) = (KeyId([1; 8]), KeyId([2; 8]), [1, 2, 3].map(|n| NodeId([n; 32])));
-        let sent_at = keys.claim(new, first, Ok).unwrap().sent_at;
+        let sent_at = keys.claim(new, first, stamp).unwrap().sent_at;
         keys.table.lock().insert(old, sent_at, shortened(digest(first)), clock::now());
         [new, old].into_iter().for_each(|key| keys.acknowledge(key, sent_at, &stores));
 
-        assert!(keys.claim(new, first, Ok).unwrap().copies.is_some());
-        assert_eq!(keys.claim(new, other, Ok).unwrap_err().code, Code::Invalid);
-        assert_eq!(keys.claim(old, first, Ok).unwrap().sent_at, sent_at);
-        assert_eq!(keys.claim(old, other, Ok).unwrap().copies, None);
+        assert!(keys.claim(new, first, stamp).unwrap().copies.is_some());
+        assert_eq!(keys.claim(new, other, stamp).unwrap_err().code, Code::Invalid);
+        assert_eq!(keys.claim(old, first, stamp).unwrap().sent_at, sent_at);
+        assert_eq!(keys.claim(old, other, stamp).unwrap().copies, None);
     }
 
     #[test]
@@ -519,7 +637,7 @@ mod tests {
         let tries = [(1, 0, 7), (2, 0, 7), (2, 0, 7), (3, 0, 7), (2, UNSENT, 0xff), (3, UNSENT, 0)];
         let old = folder.path().join(format!("{}.v1", wild.0));
         fs::write(&old, tries.map(record).concat()).unwrap();
-        let (table, ..) = load(folder.path(), now).unwrap();
+        let table = load(folder.path(), now).unwrap().table;
         let known = [1, 2, 3].map(|key| table.get(KeyId([key; 8]), now).map(|it| it.digest));
         assert_eq!(known, [Some(shortened([7; 16])), None, None]);
 
@@ -537,7 +655,7 @@ mod tests {
         let path = |running| Created { running, wall: now.wall }.path(folder.path());
         fs::create_dir(path(Duration::ZERO)).unwrap();
         fs::write(path(2 * RETRY_WINDOW), encode(key, now.wall, [0; 16])).unwrap();
-        assert!(load(folder.path(), now).unwrap().0.get(key, now).is_some());
+        assert!(load(folder.path(), now).unwrap().table.get(key, now).is_some());
     }
 
     #[test]
@@ -556,7 +674,7 @@ mod tests {
         }
 
         let now = Now { instant: Instant(0), wall: now };
-        let (table, ..) = load(folder.path(), now).unwrap();
+        let table = load(folder.path(), now).unwrap().table;
         let found = [1, 2, 3, 4, 5, 6].map(|n| table.get(key(n), now).map(|known| known.digest));
         assert_eq!(found, [Some([1; 16]), None, Some([3; 16]), None, Some([5; 16]), None]);
         assert_eq!(files(folder.path()).unwrap().len(), 2);

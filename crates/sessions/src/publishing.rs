@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Record, Stamp, Topic, TopicId};
+use base::{Batch, Draft, Key, MAX_PAYLOAD, NodeId, Now, Record, Stamp, Topic, TopicId};
 use client::wire::{self, Receipt, Tag};
 use client::{Code, Id, Refusal, invalid};
 use foldhash::HashSet;
@@ -14,6 +14,7 @@ use users::Kind;
 use super::charges::Charge;
 use super::key_log::Outgoing;
 use super::key_table::KeyId;
+use super::producers::Number;
 use super::session::{Outcome, REQUEST_COST, Session, Wait};
 use super::{Service, clock, refused, too_large};
 
@@ -28,17 +29,17 @@ pub enum Time {
     Stamp(wire::Stamp),
     /// No try has stored it, so its client can still choose again.
     FirstTry(wire::Stamp),
+    /// The node, once for all its tries.
+    Numbered(wire::Sequence),
 }
 
-impl Time {
-    /// A stamp that is not called a first try may have come before, in an earlier run too.
-    fn kind(self) -> fn(Record) -> Command {
-        match self {
-            Self::Node => Command::Publish,
-            Self::Stamp(_) => Command::Retry,
-            Self::FirstTry(_) => Command::PublishInTurn,
-        }
-    }
+/// What a try is sealed and sent with.
+#[derive(Clone, Copy)]
+struct Dating {
+    sent_at: Stamp,
+    salt: u32,
+    number: Option<Number>,
+    kind: fn(Record) -> Command,
 }
 
 /// Those that wait for the session's flush.
@@ -60,21 +61,51 @@ struct Unsigned {
 }
 
 impl Publishes {
+    fn date(
+        &mut self,
+        (service, user): (&Service, &str),
+        now: Now,
+        topic: TopicId,
+        time: Time,
+    ) -> Result<Dating, Refusal> {
+        let (sent_at, salt, number, kind): (_, _, _, fn(_) -> _) = match time {
+            Time::Node => {
+                let sent_at = service.stamp(now.wall, topic);
+                (sent_at, service.topics.salt(sent_at), None, Command::Publish)
+            }
+            Time::FirstTry(stamp) => {
+                let sent_at = self.check(service, now.wall, topic, stamp, true)?;
+                (sent_at, stamp.salt, None, Command::PublishInTurn)
+            }
+            // It may have come before, in an earlier run too.
+            Time::Stamp(stamp) => {
+                let sent_at = self.check(service, now.wall, topic, stamp, false)?;
+                (sent_at, stamp.salt, None, Command::Retry)
+            }
+            Time::Numbered(sequence) => {
+                let number = Number::new(user, &sequence);
+                let time = |after: Stamp| service.stamp(now.wall, topic).max(Stamp(after.0 + 1));
+                let claim = service.keys.claim_number(now, (number, &sequence), time)?;
+                let kind = if claim.is_retry { Command::Retry } else { Command::PublishInTurn };
+                (claim.sent_at, number.salt(), Some(number), kind)
+            }
+        };
+        Ok(Dating { sent_at, salt, number, kind })
+    }
+
     /// A client's stamp is never changed, or a retry would be another message.
-    fn time(
+    fn check(
         &mut self,
         service: &Service,
         now: Stamp,
         topic: TopicId,
-        time: Time,
+        stamp: wire::Stamp,
+        is_first_try: bool,
     ) -> Result<Stamp, Refusal> {
         let shown = &service.hub.shown;
-        let (Time::Stamp(stamp) | Time::FirstTry(stamp)) = time else {
-            return Ok(shown.stamp(service.stamper.next(now), topic));
-        };
         let latest = shown.time(now, topic);
         let sent_at = clock::check(Stamp(stamp.sent_at), now, latest)?;
-        if matches!(time, Time::Stamp(_)) {
+        if !is_first_try {
             self.behind.remove(&topic);
         } else if self.behind.contains(&topic) || shown.has_receipt_from(now, topic, sent_at) {
             if self.behind.len() == MAX_BEHIND {
@@ -90,7 +121,20 @@ impl Publishes {
     }
 }
 
+impl Service {
+    /// The time for a new message.
+    fn stamp(&self, now: Stamp, topic: TopicId) -> Stamp {
+        self.hub.shown.stamp(self.stamper.next(now), topic)
+    }
+}
+
 impl Session {
+    /// A time for a client to stamp a message with, so that it can save that before the first try.
+    pub fn stamp(&self, name: &str) -> Result<Stamp, Refusal> {
+        self.permit(name, Kind::Publish)?;
+        Ok(self.service.stamp(clock::wall_clock(), self.topic(name)?.id()))
+    }
+
     /// A publish with no stamp. Nothing can repeat it, so its id may depend on its batch.
     pub(super) fn publish_in_batch(
         &mut self,
@@ -99,10 +143,9 @@ impl Session {
         payload: &[u8],
     ) -> Result<(), Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let sent_at =
-            self.publishes.time(&self.service, clock::wall_clock(), topic.id(), Time::Node)?;
+        let sent_at = self.service.stamp(clock::wall_clock(), topic.id());
         let salt = self.service.topics.salt(sent_at);
-        let wait = awaited(tag, topic.id(), Key::MIN, None);
+        let wait = awaited(tag, topic.id(), Key::MIN, None, None);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, None, payload.len());
         let mut unsigned = self.publishes.unsigned.take().unwrap_or_default();
@@ -125,8 +168,8 @@ impl Session {
         }
         let Publishes { signed, behind_disk, .. } = &mut self.publishes;
         signed.sort_unstable_by_key(|it| it.call.number);
-        let first_keyed = signed.iter().position(|it| it.key.is_some()).unwrap_or(signed.len());
-        let free = Arc::get_mut(behind_disk).map_or(0, |_| first_keyed);
+        let first_saved = signed.iter().position(Outgoing::needs_disk).unwrap_or(signed.len());
+        let free = Arc::get_mut(behind_disk).map_or(0, |_| first_saved);
         if free > 0 {
             self.service.switch.submit(signed.drain(..free).map(Outgoing::command));
         }
@@ -146,6 +189,7 @@ impl Session {
                     call,
                     record,
                     key: None,
+                    is_numbered: false,
                     kind: Command::Publish,
                 });
             }
@@ -161,17 +205,24 @@ impl Session {
         payload: &[u8],
     ) -> Result<Key, Refusal> {
         let (topic, now) = self.admit_publish(name, payload)?;
-        let sent_at = self.publishes.time(&self.service, clock::wall_clock(), topic.id(), time)?;
-        let salt = match time {
-            Time::Stamp(stamp) | Time::FirstTry(stamp) => stamp.salt,
-            Time::Node => self.service.topics.salt(sent_at),
-        };
-        let record = self.service.topics.seal_alone(topic, self.draft(sent_at, salt, payload))?;
+        let (topic_id, cost) = (topic.id(), REQUEST_COST + payload.len());
+        // One that has no room must get no time, or those that follow it would be sent first.
+        let call = self.begin(now, cost, awaited(tag, topic_id, Key::MIN, None, None))?;
+        let sender = (&*self.service, &*self.user.key);
+        let sealed = self.publishes.date(sender, clock::now(), topic_id, time).and_then(|it| {
+            Ok((
+                it,
+                self.service.topics.seal_alone(topic, self.draft(it.sent_at, it.salt, payload))?,
+            ))
+        });
+        let (Dating { number, kind, .. }, record) =
+            sealed.inspect_err(|_| _ = self.finish(call.number))?;
         let message = record.key();
-        let wait = awaited(tag, record.topic(), message, None);
-        let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
+        *self.wait_of(call.number).expect("it has just begun") =
+            awaited(tag, topic_id, message, None, number);
         self.charge(call.number, (!matches!(time, Time::Node)).then_some(message), payload.len());
-        self.publishes.signed.push(Outgoing { call, record, key: None, kind: time.kind() });
+        let is_numbered = number.is_some();
+        self.publishes.signed.push(Outgoing { call, record, key: None, is_numbered, kind });
         Ok(message)
     }
 
@@ -195,11 +246,13 @@ impl Session {
         }
         let (topic, now) = self.admit_publish(name, payload)?;
         let key = KeyId::new(&self.user.key, topic.id(), key);
-        let mut kind: fn(Record) -> Command = Command::Retry;
+        let (mut number, mut kind): (_, fn(_) -> _) = (None, Command::Retry);
         // Only a new key's stamp is checked, since the clock may have been put right since.
         let time = |now| {
-            kind = time.kind();
-            self.publishes.time(&self.service, now, topic.id(), time)
+            let dating =
+                self.publishes.date((&self.service, &self.user.key), now, topic.id(), time)?;
+            (number, kind) = (dating.number, dating.kind);
+            Ok(dating.sent_at)
         };
         let known = self.service.keys.claim(key, payload, time)?;
         let draft = self.draft(known.sent_at, key.salt(), payload);
@@ -208,10 +261,16 @@ impl Session {
             self.ready.push_back((tag, published(record.key(), copies)));
             return Ok(());
         }
-        let wait = awaited(tag, record.topic(), record.key(), Some(key));
+        let wait = awaited(tag, record.topic(), record.key(), Some(key), number);
         let call = self.begin(now, REQUEST_COST + payload.len(), wait)?;
         self.charge(call.number, Some(record.key()), payload.len());
-        self.publishes.signed.push(Outgoing { call, record, key: Some((key, known.digest)), kind });
+        self.publishes.signed.push(Outgoing {
+            call,
+            record,
+            key: Some((key, known.digest)),
+            is_numbered: number.is_some(),
+            kind,
+        });
         Ok(())
     }
 
@@ -240,8 +299,14 @@ impl Session {
     }
 }
 
-fn awaited(tag: Tag, topic: TopicId, message: Key, key: Option<KeyId>) -> Wait {
-    Wait::Publish { tag, topic, charge: Charge::at(topic.into()), message, key }
+fn awaited(
+    tag: Tag,
+    topic: TopicId,
+    message: Key,
+    key: Option<KeyId>,
+    number: Option<Number>,
+) -> Wait {
+    Wait::Publish { tag, topic, charge: Charge::at(topic.into()), message, key, number }
 }
 
 pub(super) fn published(message: Key, copies: &[NodeId]) -> Outcome {

@@ -23,6 +23,7 @@ use super::brake::{self, Brake};
 use super::charges::Charge;
 use super::key_table::KeyId;
 use super::mailbox::{BITE, Delivery, Item, Letter, Mail, fell_behind};
+use super::producers::Number;
 use super::publishing::{Publishes, Time, published};
 use super::reads::Read;
 use super::subscriptions::Subscriptions;
@@ -96,6 +97,7 @@ pub(super) enum Wait {
         topic: TopicId,
         message: Key,
         key: Option<KeyId>,
+        number: Option<Number>,
     },
     History {
         tag: Tag,
@@ -136,6 +138,11 @@ impl Session {
         Hello { node: Id(self.service.id.0), user: self.user.name.clone(), now: now.0 }
     }
 
+    /// See [`wire::RUN`].
+    pub fn run(&self) -> u64 {
+        self.service.keys.runs.own()
+    }
+
     pub fn steps(&self) -> &clock::Steps {
         &self.service.steps
     }
@@ -151,6 +158,10 @@ impl Session {
                 .map_err(Refusal::unsent),
             Request::FirstTry { topic, stamp, payload } => self
                 .publish(tag, topic, Time::FirstTry(stamp), payload)
+                .map(drop)
+                .map_err(Refusal::unsent),
+            Request::Numbered { topic, sequence, payload } => self
+                .publish(tag, topic, Time::Numbered(sequence), payload)
                 .map(drop)
                 .map_err(Refusal::unsent),
             Request::History { topic, start, limit, partial } => page_limit(limit)
@@ -433,17 +444,13 @@ impl Session {
     }
 
     fn on_unpublished(&mut self, number: u64, refusal: base::Refusal) {
-        if let Some(Pending { wait: Wait::Publish { key, message, .. }, .. }) =
-            self.pending.get(&number)
+        if let Some(&mut Wait::Publish { key, number, message, charge, .. }) = self.wait_of(number)
+            && (key.is_some() || number.is_some())
+            && !charge.has_left
         {
-            match (key, refusal) {
-                (Some(key), base::Refusal::OwnClock) => {
-                    self.service.keys.unsent(*key, message.sent_at)
-                }
-                (Some(key), base::Refusal::NeverStored) => {
-                    self.service.keys.void(*key, message.sent_at)
-                }
-                _ => {}
+            self.service.keys.take_back(key, number, message.sent_at);
+            if refusal == base::Refusal::OwnClock {
+                self.service.keys.doubt_clock(message.sent_at);
             }
         }
         let mark = if refusal == base::Refusal::OwnClock { Refusal::unsent } else { identity };

@@ -112,7 +112,7 @@ async fn converse(
     let (mut calls, mut heartbeat) = (FuturesUnordered::new(), tokio::time::interval(HEARTBEAT));
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     heartbeat.reset();
-    let hello = |session: &Session, tag| text::hello(tag, &session.hello(clock::wall_clock()));
+    let hello = |session: &Session, tag| text::hello(tag, session, clock::wall_clock());
     let mut next = Some(hello(session, CONNECTION));
     loop {
         if let Some(frame) = next {

@@ -46,13 +46,14 @@ struct Options {
 
 pub async fn upgrade(mut session: Session, request: Request) -> Answer<Response> {
     let Options { notices, cursors } = extract::query(request.uri())?;
-    let response = match framing::handshake(&request, &[wire::PROTOCOL, text::PROTOCOL]) {
+    let mut response = match framing::handshake(&request, &[wire::PROTOCOL, text::PROTOCOL]) {
         Ok(response) => response,
         Err(problem) => {
             let failure = Failure(invalid(format!("this path takes a WebSocket: {problem}")));
             return Ok(([(SEC_WEBSOCKET_VERSION, "13")], failure).into_response());
         }
     };
+    response.headers_mut().insert(wire::RUN, session.run().into());
     if cursors {
         session.renew_cursors();
     }
@@ -191,8 +192,13 @@ impl Connection {
                 }
             }
             Message::Text(frame) if !self.is_binary => {
-                if let Some(tag) = text::read(frame, &mut self.session) {
-                    Box::pin(self.greet(tag)).await?;
+                match text::read(frame, &mut self.session) {
+                    Some((tag, Some(time))) => {
+                        let hello = text::hello(tag, &self.session, time);
+                        Box::pin(self.socket.feed(Data::Text, hello)).await?;
+                    }
+                    Some((tag, None)) => Box::pin(self.greet(tag)).await?,
+                    None => {}
                 }
                 self.make_room().await?;
             }
@@ -226,11 +232,11 @@ impl Connection {
     async fn greet(&mut self, tag: Tag) -> Result<(), Error> {
         self.session.steps().look();
         self.steps.mark_unchanged();
-        let hello = self.session.hello(clock::wall_clock());
+        let now = clock::wall_clock();
         if self.is_binary {
-            wire::put(&mut self.frame, &(tag, wire::Answer::Hello(hello)));
+            wire::put(&mut self.frame, &(tag, wire::Answer::Hello(self.session.hello(now))));
         } else {
-            self.socket.feed(Data::Text, text::hello(tag, &hello)).await?;
+            self.socket.feed(Data::Text, text::hello(tag, &self.session, now)).await?;
         }
         self.flush().await
     }

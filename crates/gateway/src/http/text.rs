@@ -2,7 +2,7 @@
 
 use base::Topic;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::wire::{CONNECTION, Hello, Request, Stamp, Tag};
+use client::wire::{CONNECTION, Hello, Request, Sequence, Stamp, Tag};
 use client::{Refusal, invalid};
 use mesh::Page;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ struct Incoming {
     stamp: Option<Stamp>,
     #[serde(default)]
     first_try: bool,
+    sequence: Option<Sequence>,
     limit: Option<u32>,
     before: Option<String>,
     after: Option<String>,
@@ -46,9 +47,12 @@ struct Incoming {
     partial: bool,
 }
 
-/// A bad request is refused under its tag, if it has one, and the connection goes on. Returns the tag
-/// of a request for a greeting, which is the connection's to answer.
-pub fn read(frame: &str, session: &mut Session) -> Option<Tag> {
+/// A tag, and the time for a new message if a topic's was asked for.
+pub type Greeting = (Tag, Option<base::Stamp>);
+
+/// A bad request is refused under its tag, if it has one, and the connection goes on. Returns a request for
+/// a greeting, which is the connection's to answer.
+pub fn read(frame: &str, session: &mut Session) -> Option<Greeting> {
     #[derive(Deserialize)]
     struct Tagged {
         tag: Tag,
@@ -61,7 +65,7 @@ pub fn read(frame: &str, session: &mut Session) -> Option<Tag> {
     })
 }
 
-fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refusal> {
+fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Greeting>, Refusal> {
     let Incoming {
         kind,
         tag,
@@ -71,6 +75,7 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refus
         key,
         stamp,
         first_try,
+        sequence,
         limit,
         before,
         after,
@@ -83,13 +88,19 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refus
         Kind::Publish => {
             let payload = &payload(text, base64)?;
             match (key, stamp) {
+                (_, Some(_)) if sequence.is_some() => {
+                    return Err(invalid("a publish has a stamp or a sequence, not both"));
+                }
+                (None, None) if let Some(sequence) = sequence => {
+                    session.request(tag, Request::Numbered { topic, sequence, payload })
+                }
                 (None, Some(stamp)) if first_try => {
                     session.request(tag, Request::FirstTry { topic, stamp, payload })
                 }
                 (None, stamp) => session.request(tag, Request::Publish { topic, stamp, payload }),
                 (Some(key), stamp) => {
-                    let time = stamp
-                        .map_or(Time::Node, if first_try { Time::FirstTry } else { Time::Stamp });
+                    let time = stamp.map(if first_try { Time::FirstTry } else { Time::Stamp });
+                    let time = time.or(sequence.map(Time::Numbered)).unwrap_or(Time::Node);
                     session.publish_once(tag, topic, key.as_bytes(), time, payload)
                 }
             }
@@ -101,7 +112,8 @@ fn start(incoming: Incoming, session: &mut Session) -> Result<Option<Tag>, Refus
             session.request(tag, Request::Subscribe { topic, after: after.as_deref() })
         }
         Kind::Unsubscribe => session.request(tag, Request::Unsubscribe),
-        Kind::Hello => return Ok(Some(tag)),
+        Kind::Hello if topic.is_empty() => return Ok(Some((tag, None))),
+        Kind::Hello => return Ok(Some((tag, Some(session.stamp(topic)?)))),
     }
     Ok(None)
 }
@@ -116,8 +128,14 @@ fn payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, Refu
     }
 }
 
-pub fn hello(tag: Tag, hello: &Hello) -> String {
-    frame("hello", tag, hello)
+pub fn hello(tag: Tag, session: &Session, now: base::Stamp) -> String {
+    #[derive(Serialize)]
+    struct Fields {
+        #[serde(flatten)]
+        hello: Hello,
+        run: u64,
+    }
+    frame("hello", tag, Fields { hello: session.hello(now), run: session.run() })
 }
 
 pub fn page<'a>(tag: Tag, topic: &Topic, page: &'a Page) -> json::PagePieces<&'a Page> {

@@ -54,6 +54,8 @@ pub struct Core {
     /// Revocations are kept like other messages. Otherwise they expire at once, and are not counted.
     pub keeps_revocations: bool,
     pub publishes: usize,
+    /// Those of them that were called retries.
+    pub retries: usize,
     pub pages: usize,
     /// In pages of history.
     pub messages_read: usize,
@@ -114,6 +116,7 @@ impl Core {
 
     fn handle(&mut self, call: Call, command: Command) {
         let verdict = self.refusal.map_or(Ok(()), Err);
+        self.retries += usize::from(matches!(command, Command::Retry(_)));
         let is_dropped = |topic| !self.keeps_revocations && topic == *REVOCATIONS;
         let reply = match command {
             Command::Publish(record) if is_dropped(record.topic()) => {

@@ -137,7 +137,7 @@ async fn a_key_that_cannot_be_saved_publishes_nothing() {
     let node = Node::start();
     let folder = node.home.path().join("data/idempotency");
     let keyed = || node.post(MESSAGES, "x").header("idempotency-key", "k");
-    std::fs::remove_dir(&folder).unwrap();
+    std::fs::remove_dir_all(&folder).unwrap();
     assert_eq!(failure(keyed()).await, "503 unavailable");
     assert_eq!(node.core().publishes, 0);
     std::fs::create_dir(&folder).unwrap();

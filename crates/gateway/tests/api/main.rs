@@ -11,6 +11,7 @@ mod notices;
 mod order;
 mod quotas;
 mod resuming;
+mod retries;
 mod revocation;
 mod rust_client;
 mod signatures;

@@ -83,7 +83,7 @@ fn from_ahead(node: &Node, topic: &str, seconds: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(sent_at.0)
 }
 
-/// The times of a message that the client stamps, of one with a key, and of one with neither.
+/// The times of a message with a number, of one with a key, and of one with neither.
 async fn reply_times(node: &Node, client: &client::Client, topic: &str) -> Vec<SystemTime> {
     let stamped = client.publish(topic, "stamped").await.unwrap().sent_at;
     let mut times = vec![SystemTime::UNIX_EPOCH + Duration::from_micros(stamped)];
@@ -191,9 +191,7 @@ async fn a_sender_keeps_its_order_through_a_client_that_has_not_read_a_topic_tha
     assert!(next > replied, "the later message stands first");
 }
 
-/// The client cannot know that its first try was not stored, and so keeps the stamp.
 #[tokio::test]
-#[should_panic(expected = "the later message stands first")]
 async fn a_sender_keeps_its_order_through_a_new_client_whose_first_try_gets_no_answer() {
     const TEXT: usize = 10_000;
     let (node, replied) = replied_ahead().await;

@@ -95,7 +95,7 @@ async fn health_warns_while_keys_cannot_be_saved() {
     let node = Node::start();
     let folder = node.home.path().join("data/idempotency");
     let publish = || send(node.post("/v1/topics/a/messages", "x").header("idempotency-key", "k"));
-    fs::remove_dir(&folder).unwrap();
+    fs::remove_dir_all(&folder).unwrap();
     assert_eq!(publish().await.0, 503);
     assert!(warning(&node).await.contains("cannot save the idempotency key"));
     fs::create_dir(&folder).unwrap();

@@ -120,13 +120,23 @@ impl Link {
     }
 }
 
-/// Gives rising stamps by the clock in the node's greeting, as the clients do.
+/// Gives rising stamps by the clock in the node's greeting.
 struct Stamper {
     greeted: (Instant, u64),
     last: u64,
+    producer: u64,
+    number: u64,
 }
 
 impl Stamper {
+    /// A bench retries nothing, and so only pretends to have a batch under way.
+    fn number(&mut self) -> wire::Sequence {
+        self.number += 1;
+        let (producer, number, floor) =
+            (self.producer, self.number, self.number.saturating_sub(BATCH as u64));
+        wire::Sequence { producer, number, floor, after: None, first_run: None }
+    }
+
     fn next(&mut self) -> wire::Stamp {
         let (then, clock) = self.greeted;
         self.last = (clock + then.elapsed().as_micros() as u64).max(self.last + 1);
@@ -152,7 +162,12 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
 
 async fn converse(driver: &Driver, node: u32) -> Result<Infallible, Error> {
     let (sender, receiver, hello) = connection::open(driver.target.endpoint(node as usize)).await?;
-    let stamper = Stamper { greeted: (Instant::now(), hello.now), last: 0 };
+    let stamper = Stamper {
+        greeted: (Instant::now(), hello.now),
+        last: 0,
+        producer: fastrand::u64(..),
+        number: 0,
+    };
     let Err(error) = tokio::select! {
         failure = write(driver, node, sender, stamper) => failure,
         failure = read(driver, node, receiver) => failure,
@@ -192,9 +207,15 @@ async fn write(
                     Ticket::Publish(id) => {
                         payload.clear();
                         checker.write_payload(id, &mut payload);
-                        let stamp =
-                            (!target.plan.workload.traffic.unstamped).then(|| stamper.next());
-                        Request::Publish { topic, stamp, payload: payload.as_bytes() }
+                        let (traffic, payload) =
+                            (&target.plan.workload.traffic, payload.as_bytes());
+                        let stamp = (!traffic.unstamped).then(|| stamper.next());
+                        match traffic.numbered {
+                            true => {
+                                Request::Numbered { topic, sequence: stamper.number(), payload }
+                            }
+                            false => Request::Publish { topic, stamp, payload },
+                        }
                     }
                     Ticket::Read(_) => {
                         let limit = target.plan.workload.traffic.history_page;

@@ -93,6 +93,7 @@ GET /assets/chat.js"#;
 const FRAMES: &str = r#"publish "topic":"t","text":"hi","key":"k$NOW"
 publish "topic":"t","base64":"AP8=","stamp":{"sent_at":$NOW,"salt":1},"first_try":true
 publish "topic":"t","text":"hi","key":"s$NOW","stamp":{"sent_at":$NOW,"salt":1}
+publish "topic":"t","text":"hi","sequence":{"producer":$NOW,"number":2,"floor":2,"after":1}
 history "topic":"t","limit":5,"after":"$CURSOR"
 subscribe "topic":"t","after":"$CURSOR"
 subscribe "topic":"t"
@@ -262,12 +263,19 @@ impl Scene {
         let (topic, payload) = (&*topic, &*vec![rng.u8(..); pick(rng, &[0, 9, 600, 65_537])]);
         let stamp = wire::Stamp { sent_at: twists::number(rng, now), salt: rng.u32(..2) };
         let (start, limit) = (wire::Start::After(&cursor), twists::extreme(rng, 500) as u32);
-        let request = match rng.u8(..6) {
+        let request = match rng.u8(..7) {
             0 => Request::Publish { topic, stamp: rng.bool().then_some(stamp), payload },
             1 => Request::FirstTry { topic, stamp, payload },
             2 => Request::History { topic, start, limit, partial: rng.bool() },
             3 => Request::Subscribe { topic, after: rng.bool().then_some(&cursor) },
             4 => Request::Unsubscribe,
+            5 => {
+                let [producer, number, floor, after, run] =
+                    [(); 5].map(|()| twists::extreme(rng, 3));
+                let (after, first_run) = (rng.bool().then_some(after), rng.bool().then_some(run));
+                let sequence = wire::Sequence { producer, number, floor, after, first_run };
+                Request::Numbered { topic, sequence, payload }
+            }
             _ => return frame(0x89, &[wire::ASK_TIME, &twists::bytes(rng, &[1])].concat()),
         };
         let mut message = Vec::new();
