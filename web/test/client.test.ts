@@ -106,7 +106,7 @@ test("publishes do not wait for each other's answers", async (t) => {
   assert.deepEqual(await stored("piped"), numbered(10));
 });
 
-test("a retry after the stamp has lapsed is unconfirmed, and makes no second message", async (t) => {
+test("a retry after a sleep of eleven minutes is unconfirmed, and makes no second message", async (t) => {
   const proxy = await startProxy(t, relay);
   const client = await cluster.connect(proxy);
   const publish = (text: string) => client.publish("lapsed", text, { patienceMs: Infinity });
@@ -116,19 +116,26 @@ test("a retry after the stamp has lapsed is unconfirmed, and makes no second mes
   proxy.dropsRequests = true;
   const second = publish("request lost");
   await setImmediate();
-  // As if eleven minutes had passed.
-  const sent = new Set<number>();
-  // eslint-disable-next-line @typescript-eslint/unbound-method
-  const { send } = WebSocket.prototype;
-  t.mock.method(WebSocket.prototype, "send", function (this: WebSocket, text: string) {
-    const frame = JSON.parse(text) as { stamp?: Stamp };
-    if (frame.stamp) sent.add((frame.stamp.sent_at -= 11 * 60e6));
-    send.call(this, JSON.stringify(frame));
-  });
+  const now = Date.now.bind(Date);
+  t.mock.method(Date, "now", () => now() + 11 * 60_000);
   proxy.reset();
   await Promise.all([first, second].map((it) => assert.rejects(it, { code: "unconfirmed" })));
-  assert.equal(sent.size, 2);
   assert.deepEqual(await stored("lapsed"), ["answer lost"]);
+});
+
+test("through a node of 0.4.0, publishes are stored once and in order", async (t) => {
+  const parse = JSON.parse;
+  t.mock.method(JSON, "parse", (text: string): unknown => parse(text.replace(/,"run":\d+/, "")));
+  const proxy = await startProxy(t, relay);
+  const client = await cluster.connect(proxy);
+  const send = t.mock.method(WebSocket.prototype, "send");
+  proxy.dropsAnswers = true;
+  const all = Promise.all(numbered(5).map((text) => client.publish("older", text)));
+  await eventually(async () => assert.deepEqual(await stored("older"), numbered(1)));
+  proxy.reset();
+  await all;
+  assert.deepEqual(await stored("older"), numbered(5));
+  assert(send.mock.calls.every((it) => !(it.arguments[0] as string).includes("sequence")));
 });
 
 test("a publish that the end of its connection overtakes is not called refused", async (t) => {
@@ -152,15 +159,9 @@ test("a publish that the end of its connection overtakes is not called refused",
   }
 });
 
-test("a publish follows one that goes on with a saved stamp, though its greeting came late", async (t) => {
+test("a publish follows one that goes on with a saved stamp", async () => {
   let saved: Stamp | undefined;
   await near.publish("resumed", "first", { onStamp: (_, stamp) => (saved = stamp) });
-  const parse = JSON.parse;
-  t.mock.method(JSON, "parse", (text: string) => {
-    const frame = parse(text) as { now?: number };
-    if (frame.now) frame.now -= 60e6;
-    return frame;
-  });
   const client = await cluster.connect(relay);
   await client.publish("resumed", "first", { savedStamp: () => saved });
   await client.publish("resumed", "second");

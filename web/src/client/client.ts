@@ -1,7 +1,7 @@
 import { isRefusal, isTemporary, LedgerpostError, refused, type Refusal } from "./error.ts";
 import { ANSWER_TIMEOUT_MS, call, toBase64 } from "./http.ts";
 import { Link, type OnTrouble } from "./link.ts";
-import { Outbox, type PublishOptions } from "./outbox.ts";
+import { Outbox, Producer, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
 import type { Endpoint, Hello, Page, PageQuery, Receipt } from "./types.ts";
 
@@ -26,6 +26,7 @@ export interface Update {
 export class Client {
   /** Of the topics that have a publish under way. */
   private readonly outboxes = new Map<string, Outbox>();
+  private readonly producer = new Producer();
 
   private constructor(
     private readonly link: Link,
@@ -67,7 +68,8 @@ export class Client {
       throw new LedgerpostError("too_large", "a message holds at most 64 KiB; split it");
     }
     const outbox =
-      this.outboxes.get(topic) ?? new Outbox(this.link, topic, () => this.outboxes.delete(topic));
+      this.outboxes.get(topic) ??
+      new Outbox(this.link, this.producer, topic, () => this.outboxes.delete(topic));
     this.outboxes.set(topic, outbox);
     return outbox.publish(toBase64(bytes), performance.now() + patienceMs, options);
   }
@@ -91,13 +93,11 @@ export class Client {
   }
 
   /** A WebSocket shows nothing of a page until all has come, so a slow line looks dead there. */
-  private async fetchPage(topic: string, query: PageQuery): Promise<Page> {
+  private fetchPage(topic: string, query: PageQuery): Promise<Page> {
     const given = Object.entries(query).filter(([, value]) => value != null);
     const search = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
     const path = `topics/${encodeURIComponent(topic.toWellFormed())}/messages?${search}`;
-    const page = await call<Page>(this.link.endpoint, path);
-    for (const message of page.messages) this.link.clock.observe(message);
-    return page;
+    return call<Page>(this.link.endpoint, path);
   }
 
   /**
@@ -108,8 +108,6 @@ export class Client {
     type Answer = { topics: ({ topic: string } & (Page | Refusal))[] };
     const ask = () => call<Answer>(this.link.endpoint, "updates", { topics, limit });
     const answer = await this.retry(ask);
-    const read = answer.topics.flatMap((it) => ("messages" in it ? it.messages : []));
-    for (const message of read) this.link.clock.observe(message);
     return answer.topics.map(({ topic, ...rest }) =>
       isRefusal(rest) ? { topic, error: refused(rest) } : { topic, page: rest },
     );

@@ -1,6 +1,5 @@
 // One WebSocket, and the requests that share it.
 
-import { steadyTime, type Clock } from "./clock.ts";
 import {
   disconnected,
   hasCode,
@@ -10,7 +9,7 @@ import {
   type Refusal,
 } from "./error.ts";
 import { ANSWER_TIMEOUT_MS, call, checkToken, locate, stringify } from "./http.ts";
-import type { Endpoint, Hello, Message } from "./types.ts";
+import type { Endpoint, Hello } from "./types.ts";
 
 const PROTOCOL = "ledgerpost.v1.json";
 /** The tag of frames that concern the whole connection. */
@@ -39,11 +38,9 @@ export interface Request {
 }
 
 type Frame = { tag: number } & (
-  | ({ type: "hello"; now: number } & Hello)
+  | ({ type: "hello"; run?: number } & Hello)
   | ({ type: "error" } & Refusal)
-  | { type: "event"; message: Message }
-  | { type: "page"; messages: Message[] }
-  | { type: "published" | "subscribed" | "notice" }
+  | { type: "event" | "page" | "published" | "subscribed" | "notice" }
 );
 
 /** The answers to one request. Those that came before a failure are read before it. */
@@ -83,6 +80,8 @@ export class Connection {
   readonly closed: Promise<LedgerpostError>;
   /** That reason, once there is one. */
   failure?: LedgerpostError;
+  /** Names this run of the node, if that takes numbered publishes. */
+  run?: number;
   private readonly socket: WebSocket;
   private readonly requests = new Map<number, Answers>();
   private lastTag = CONNECTION;
@@ -90,14 +89,10 @@ export class Connection {
   private probe?: ReturnType<typeof setTimeout>;
   private isSilent = false;
   private greeting?: Promise<void>;
-  /** When the next greeting was asked for, or for the first, when the connection was begun. */
-  private asked = steadyTime();
-  private isGreeted = false;
   private onClosed!: (reason: LedgerpostError) => void;
 
   constructor(
     endpoint: Endpoint,
-    private readonly clock: Clock,
     private readonly onSilence?: (isSilent: boolean) => void,
   ) {
     checkToken(endpoint.token);
@@ -144,11 +139,10 @@ export class Connection {
     }
   }
 
-  /** Asks for a greeting, which sets the clock. An older node refuses, which shows life too. */
-  greet(): Promise<void> {
+  /** Asks for a sign of life. */
+  private greet(): Promise<void> {
     if (this.failure) return Promise.resolve();
     const done = () => (this.greeting = undefined);
-    if (!this.greeting) this.asked = steadyTime();
     return (this.greeting ??= this.call({ type: "hello" }).then(done, done));
   }
 
@@ -177,12 +171,8 @@ export class Connection {
     this.expectFrame(SILENCE_MS);
     if (this.onSilence) this.watch();
     const { type, ...fields } = frame;
-    if (frame.type === "event") this.clock.observe(frame.message);
-    if (frame.type === "page") frame.messages.forEach((message) => this.clock.observe(message));
     if (frame.type === "hello") {
-      this.clock.set(frame.now, tag !== CONNECTION || !this.isGreeted ? this.asked : undefined);
-      this.isGreeted = true;
-      if (tag === CONNECTION) void this.greet();
+      this.run = frame.run;
       greet({ node: frame.node, user: frame.user });
     }
     if (type !== "error") this.requests.get(tag)?.push(fields);

@@ -1,6 +1,5 @@
 // The way to a node: one connection after another, until the client is closed.
 
-import { Clock, steadyTime } from "./clock.ts";
 import { Connection, type Answers, type Request } from "./connection.ts";
 import { LedgerpostError, unsent } from "./error.ts";
 import type { Endpoint, Hello } from "./types.ts";
@@ -16,14 +15,9 @@ export class Link {
   private ready: Promise<unknown> = Promise.resolve();
   /** Why the link has stopped for good. */
   private failure?: LedgerpostError;
-  /** Settles when the last request for the node's time does. */
-  private timed?: Promise<void>;
-  /** Settles when the last publish may be stamped. */
-  private stampable = Promise.resolve();
 
   private constructor(
     readonly endpoint: Endpoint,
-    readonly clock: Clock,
     private connection: Connection,
     readonly identity: Hello,
     private readonly onTrouble?: OnTrouble,
@@ -32,9 +26,13 @@ export class Link {
   }
 
   static async open(endpoint: Endpoint, onTrouble?: OnTrouble): Promise<Link> {
-    const clock = new Clock();
-    const connection = dial(endpoint, clock, onTrouble);
-    return new Link(endpoint, clock, connection, await connection.hello, onTrouble);
+    const connection = dial(endpoint, onTrouble);
+    return new Link(endpoint, connection, await connection.hello, onTrouble);
+  }
+
+  /** That of the present connection, once it has been greeted. */
+  get run(): number | undefined {
+    return this.connection.run;
   }
 
   /** Sends requests in the order of the calls. Each is made only if it can be sent. */
@@ -45,13 +43,6 @@ export class Link {
   /** One try at a request that has one answer. */
   attempt<T>(request: () => Request): Promise<T> {
     return this.whenReady((connection) => connection.call<T>(request()));
-  }
-
-  /** One try at a request that gets a stamp. */
-  async attemptStamped<T>(request: () => Request): Promise<T> {
-    const since = steadyTime();
-    await (this.stampable = this.stampable.then(() => this.clock.approach(since)));
-    return this.attempt(request);
   }
 
   /** Waits until another try is worth while. */
@@ -67,8 +58,6 @@ export class Link {
   private async whenReady<T>(use: (connection: Connection) => T | Promise<T>): Promise<T> {
     await this.ready;
     const { connection } = this;
-    if (this.clock.needsGreeting) this.timed = connection.greet();
-    await this.timed;
     const failure = this.failure ?? connection.failure;
     if (failure) throw unsent(failure);
     return use(connection);
@@ -96,7 +85,7 @@ export class Link {
   private async redial(failures: number): Promise<LedgerpostError | undefined> {
     await pause(failures);
     if (this.failure) return this.failure;
-    this.connection = dial(this.endpoint, this.clock, this.onTrouble);
+    this.connection = dial(this.endpoint, this.onTrouble);
     return this.connection.hello.then(
       () => undefined,
       (error: unknown) => error as LedgerpostError,
@@ -104,10 +93,10 @@ export class Link {
   }
 }
 
-function dial(endpoint: Endpoint, clock: Clock, onTrouble?: OnTrouble): Connection {
+function dial(endpoint: Endpoint, onTrouble?: OnTrouble): Connection {
   const silence = new LedgerpostError("disconnected", "the node does not answer");
   const onSilence = (isSilent: boolean) => onTrouble?.(isSilent ? silence : undefined);
-  return new Connection(endpoint, clock, onTrouble && onSilence);
+  return new Connection(endpoint, onTrouble && onSilence);
 }
 
 /** Longer after more failures, and jittered so that a node's clients do not return together. */

@@ -1,36 +1,27 @@
 // The publishes to one topic, which keep their order however they are retried.
 //
-// History is in the order of stamps, and a message keeps its stamp. So all are sent at once, until
-// one fails. Then the oldest is retried alone, and each success lets one more go at a time.
+// Each has a number, by which the node knows its retries, and names the one that it follows. So all are
+// sent at once, until one fails. Then the oldest is retried alone, and each success lets one more go at a time.
 //
-// A new stamp makes a new message. A try that failed may have left a copy on a store that nobody can
-// reach, so no reading of history can show that it did not, and its message never gets another stamp.
-//
-// Any other message does if the node says that it is behind one which has been acknowledged, perhaps to
-// the same sender on another client. The node says so once for each publish at most.
-// But one that a later message has passed keeps its stamp, until the node refuses that.
+// One whose caller saves its stamp asks the node for that, and needs no number. It asks again for each try,
+// until it or a later one may be stored. Through a node of 0.4.0, the others have keys and go one at a time.
 
-import { timeOf } from "./clock.ts";
-import {
-  hasCode,
-  isTemporary,
-  leavesDoubt,
-  LedgerpostError,
-  unconfirmed,
-  unsent,
-} from "./error.ts";
+import { isTemporary, leavesDoubt, LedgerpostError, unconfirmed, unsent } from "./error.ts";
 import type { Link } from "./link.ts";
 import type { Receipt, Stamp } from "./types.ts";
 
+/** A node knows a publish for 10 minutes, and this leaves one for the way there. */
+const LONGEST_RETRY_MS = 9 * 60_000;
 /** A refusal does not say whether the stamp was at fault, so this many new ones are tried. */
 const MAX_NEW_STAMPS = 2;
+const TOO_LATE = "it is too late to retry";
 
 export interface PublishOptions {
   /** Publishes with the same key, within 10 minutes, are one message. Retries need none. */
   key?: string;
   /** Hears of each refusal that will be retried. */
   onRetry?: (refusal: LedgerpostError) => void;
-  /** Hears the `sent_at` that the message will have, by which its live copy can be known. */
+  /** Hears the `sent_at` that the message will have, before it is sent. That costs a round trip. */
   onStamp?: (sentAt: string, stamp: Stamp) => void;
   /** Asked just before the first try or verdict, for the stamp of an earlier call that this continues. */
   savedStamp?: () => Stamp | undefined;
@@ -38,112 +29,181 @@ export interface PublishOptions {
   signal?: AbortSignal;
 }
 
+/** Where and when a try was sent. */
+interface Try {
+  run?: number;
+  steady: number;
+  wall: number;
+}
+
 interface Item extends PublishOptions {
   number: number;
   base64: string;
   /** By `performance.now()`. */
   deadline: number;
+  /** The first try that may have stored it. */
+  doubt?: Try;
   stamp?: Stamp;
-  mayBeStored?: boolean;
-  /** Whether its stamp has been found to lie before the topic's time. */
-  isBehind?: boolean;
-  /** The last stamp that was given up to keep the order. */
-  dropped?: Stamp;
+  /** The time of an acknowledged message, if the node has said that its stamp lay before that. */
+  topicTime?: number;
+  /** Whether the node has refused it, or a new one has been asked for. */
+  isStampStale?: boolean;
   refusedStamps: number;
   resolve: (receipt: Receipt) => void;
   reject: (reason: unknown) => void;
 }
 
+/** The numbers of one client's publishes, in all topics. */
+export class Producer {
+  readonly id = Number(crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n);
+  /** Those that may still be sent, lowest first. */
+  readonly open = new Set<number>();
+  private last = 0;
+
+  take(): number {
+    this.open.add(++this.last);
+    return this.last;
+  }
+
+  get floor(): number {
+    return this.open.values().next().value ?? this.last;
+  }
+}
+
 export class Outbox {
   /** Oldest first, except after a failure. */
   private waiting: Item[] = [];
-  private count = 0;
-  /** The last item that may be stored, and the last that has been told the topic's time. */
-  private passed = -1;
-  private told = -1;
-  private inFlight = 0;
+  /** Oldest first. */
+  private readonly inFlight: Item[] = [];
   /** The most that may be in flight. None from a failure until `recover` is done. */
   private window = Infinity;
+  /** The last item that may be stored. */
+  private passed = 0;
   private trouble?: LedgerpostError;
   private failures = 0;
   private recovering = false;
 
   constructor(
     private readonly link: Link,
+    private readonly producer: Producer,
     private readonly topic: string,
     private readonly onEmpty: () => void,
   ) {}
 
   publish(base64: string, deadline: number, options: PublishOptions): Promise<Receipt> {
     const { signal, onRetry } = options;
-    const done = new AbortController();
+    const [number, done] = [this.producer.take(), new AbortController()];
     return new Promise<Receipt>((resolve, reject) => {
       signal?.addEventListener("abort", () => reject(signal.reason as Error), done);
-      const number = this.count++;
-      this.waiting.push({
-        ...options,
-        number,
-        base64,
-        deadline,
-        refusedStamps: 0,
-        resolve,
-        reject,
-      });
+      const item = { ...options, number, base64, deadline, refusedStamps: 0, resolve, reject };
+      this.waiting.push(item);
       if (this.trouble) onRetry?.(this.trouble);
       this.advance();
-    }).finally(() => done.abort());
+    }).finally(() => {
+      done.abort();
+      this.producer.open.delete(number);
+    });
   }
 
   private advance(): void {
-    while (this.inFlight < this.window) {
-      const item = this.waiting.shift();
-      if (!item) break;
+    for (let item; (item = this.waiting[0]) && this.hasRoomFor(item);) {
+      this.waiting.shift();
       if (!item.signal?.aborted) void this.send(item);
     }
-    if (this.inFlight > 0 || this.recovering) return;
+    if (this.inFlight.length > 0 || this.recovering) return;
     if (this.waiting.length > 0) void this.recover();
     else this.onEmpty();
   }
 
+  private hasRoomFor(item: Item): boolean {
+    const [first] = this.inFlight;
+    const kind = this.kindOf(item);
+    const canShare = !first || (kind !== "key" && kind === this.kindOf(first));
+    return canShare && this.inFlight.length < this.window;
+  }
+
+  /** What makes its tries one message, and keeps it in order with others of its kind. */
+  private kindOf({ onStamp, savedStamp, doubt }: Item) {
+    if (onStamp ?? savedStamp) return "stamp";
+    return (doubt ?? this.link).run === undefined ? "key" : "number";
+  }
+
   private async send(item: Item): Promise<void> {
-    const { link, topic } = this;
-    const { base64, key } = item;
-    this.inFlight++;
+    const after = this.inFlight.at(-1)?.number;
+    this.inFlight.push(item);
+    let sent: Try | undefined;
     try {
-      const receipt = await link.attemptStamped<Receipt>(() => {
-        if (this.trouble && this.wouldOvertake(item)) throw unsent(this.trouble);
-        const stamp = this.stampOf(item);
-        const first_try = item.number > Math.max(this.passed, this.told);
-        return { type: "publish", topic, base64, key, stamp, first_try };
+      if (!item.doubt && this.kindOf(item) === "stamp") await this.stamp(item);
+      const receipt = await this.link.attempt<Receipt>(() => {
+        item.signal?.throwIfAborted();
+        const request = this.request(item, after);
+        sent = this.now();
+        return request;
       });
-      this.fixStamp(item);
-      void link.clock.pass(this.stampOf(item)).then(() => item.resolve(receipt));
+      item.resolve(receipt);
+      this.passed = Math.max(this.passed, item.number);
       if (this.window > 0)
         [this.window, this.failures, this.trouble] = [this.window + 1, 0, undefined];
     } catch (error) {
+      if (isTemporary(error) && leavesDoubt(error)) item.doubt ??= sent;
+      if (item.doubt) this.passed = Math.max(this.passed, item.number);
       this.onFailure(item, error);
     }
-    this.inFlight--;
+    this.inFlight.splice(this.inFlight.indexOf(item), 1);
     this.advance();
+  }
+
+  /** Takes the stamp of an earlier call, or else a new one from the node. */
+  private async stamp(item: Item): Promise<void> {
+    let saved = earlierStamp(item);
+    if (!saved && item.stamp && !item.isStampStale && item.number < this.passed) return;
+    if (!saved) {
+      item.isStampStale = true;
+      const request = () => ({ type: "hello", topic: this.topic });
+      const { now } = await this.link.attempt<{ now: number }>(request);
+      // An earlier one has failed meanwhile, and will get a later time.
+      if (this.waiting.some((other) => other.number < item.number && needsStamp(other)))
+        throw unsent(this.trouble ?? outOfTurn());
+      [saved, item.isStampStale] = [earlierStamp(item), false];
+      const sent_at = Math.max(now, (item.topicTime ?? 0) + 1);
+      item.stamp = { sent_at, salt: Math.floor(Math.random() * 2 ** 32) };
+    }
+    item.signal?.throwIfAborted();
+    if (saved) [item.stamp, item.doubt] = [saved, this.now()];
+    item.onStamp?.(timeOf(item.stamp!), item.stamp!);
+  }
+
+  private request(item: Item, after?: number) {
+    const { base64, stamp, doubt, number } = item;
+    const publish = { type: "publish", topic: this.topic, base64, key: item.key };
+    if (stamp) return { ...publish, stamp, first_try: !doubt && !item.topicTime };
+    if (doubt && age(doubt) > LONGEST_RETRY_MS) throw new LedgerpostError("invalid", TOO_LATE);
+    const { id: producer, floor } = this.producer;
+    if (this.kindOf(item) === "number")
+      return { ...publish, sequence: { producer, number, floor, after, first_run: doubt?.run } };
+    // The connection has changed since it was let go.
+    if (this.inFlight[0] !== item || this.window === 0) throw unsent(outOfTurn());
+    return { ...publish, key: (item.key ??= `${producer}/${number}`) };
+  }
+
+  private now(): Try {
+    return { run: this.link.run, steady: performance.now(), wall: Date.now() };
   }
 
   private onFailure(item: Item, error: unknown): void {
     const isLasting = error instanceof LedgerpostError && !error.temporary;
-    if (isLasting && isInDoubt(item)) {
-      const why = error.code === "invalid" ? "it is too late to retry" : undefined;
-      return item.reject(unconfirmed(error, why));
-    }
+    const isInvalid = isLasting && error.code === "invalid";
+    if (isLasting && isInDoubt(item))
+      return item.reject(unconfirmed(error, isInvalid && item.stamp ? TOO_LATE : undefined));
     // The node answers again, so nothing is given up for what went before.
     if (isLasting && this.window > 0) [this.failures, this.trouble] = [0, undefined];
     if (isTemporary(error)) {
-      this.trouble = error;
-      if (item.stamp && leavesDoubt(error)) this.fixStamp(item);
+      // Those behind the first may fail only because of it.
+      if (this.window > 0 || !this.trouble) this.trouble = error;
     } else if (isLasting && error.topicTime !== undefined) {
-      this.link.clock.adopt({ sent_at: error.topicTime, salt: 0 }, this.topic);
-      [this.told, item.isBehind] = [Math.max(this.told, item.number), true];
-    } else if (hasCode(error, "invalid") && item.refusedStamps++ < MAX_NEW_STAMPS) {
-      this.link.clock.doubt();
-      item.stamp = undefined;
+      item.topicTime = error.topicTime;
+    } else if (isInvalid && item.stamp && item.refusedStamps++ < MAX_NEW_STAMPS) {
+      item.isStampStale = true;
     } else {
       return item.reject(error);
     }
@@ -151,33 +211,10 @@ export class Outbox {
     this.waiting.push(item);
   }
 
-  /** Notes that a try may have stored it. */
-  private fixStamp(item: Item): void {
-    [item.mayBeStored, this.passed] = [true, Math.max(this.passed, item.number)];
-  }
-
-  /** Whether it would be stamped before an earlier one, which found no connection. */
-  private wouldOvertake({ stamp, number }: Item): boolean {
-    return !stamp && this.waiting.some((other) => !other.stamp && other.number < number);
-  }
-
-  private stampOf(item: Item): Stamp {
-    if (!item.stamp) {
-      const saved = earlierStamp(item);
-      item.signal?.throwIfAborted();
-      const { clock } = this.link;
-      item.stamp = saved ? clock.adopt(saved, this.topic) : clock.stamp(this.topic);
-      if (saved) this.fixStamp(item);
-      item.onStamp?.(timeOf(item.stamp), item.stamp);
-    }
-    return item.stamp;
-  }
-
   /** Runs while nothing is in flight, so the oldest message is known. */
   private async recover(): Promise<void> {
     this.recovering = true;
     this.waiting.sort((a, b) => a.number - b.number);
-    this.dropOvertakenStamps();
     try {
       if (this.trouble) this.report(this.trouble);
       if (this.waiting.length > 0) await this.link.rest(this.failures++);
@@ -186,17 +223,6 @@ export class Outbox {
     }
     [this.window, this.recovering] = [1, false];
     this.advance();
-  }
-
-  /** A message that needs a stamp will get a later one than those behind it have. */
-  private dropOvertakenStamps(): void {
-    let isOvertaken = false;
-    for (const item of this.waiting) {
-      if (!item.stamp || (item.isBehind && item.number > this.passed)) isOvertaken = true;
-      item.isBehind = false;
-      if (isOvertaken && item.stamp && !item.mayBeStored)
-        [item.dropped, item.stamp] = [item.stamp, undefined];
-    }
   }
 
   private report(trouble: LedgerpostError): void {
@@ -210,9 +236,23 @@ export class Outbox {
   }
 }
 
-function earlierStamp({ refusedStamps, savedStamp, dropped }: Item): Stamp | undefined {
-  const saved = refusedStamps === 0 ? savedStamp?.() : undefined;
-  return saved?.sent_at === dropped?.sent_at && saved?.salt === dropped?.salt ? undefined : saved;
+const outOfTurn = () => new LedgerpostError("unavailable", "an earlier message must go first");
+
+/** The steady clock stops while the device sleeps, and the wall clock can be set back. */
+const age = ({ steady, wall }: Try) => Math.max(performance.now() - steady, Date.now() - wall);
+
+/** Unless that is the one which this call has had it save. */
+function earlierStamp({ savedStamp, stamp }: Item): Stamp | undefined {
+  const saved = savedStamp?.();
+  return saved?.salt === stamp?.salt ? undefined : saved;
 }
 
-const isInDoubt = (item: Item) => item.mayBeStored || (!item.stamp && !!earlierStamp(item));
+const needsStamp = (item: Item) => !item.stamp || !!item.isStampStale || !!item.topicTime;
+
+const isInDoubt = (item: Item) => !!(item.doubt ?? earlierStamp(item));
+
+/** The `sent_at` of the message with this stamp. Such times have one width, so they sort as text. */
+export function timeOf({ sent_at }: Stamp): string {
+  const micros = String(sent_at % 1000).padStart(3, "0");
+  return new Date(Math.floor(sent_at / 1000)).toISOString().replace("Z", `${micros}Z`);
+}
