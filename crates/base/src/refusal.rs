@@ -47,9 +47,13 @@ pub enum Refusal {
     /// Said only by the origin, of a publish that it has not sent.
     #[error("this node's clock is too far from its neighbours'; set it")]
     OwnClock,
-    /// Said only by the origin, once every keeper has refused a message for its time and lacks it.
-    #[error("an earlier try had a wrong time, and no keeper took it; retry")]
-    NeverStored,
+    /// Said only by the origin, once every keeper has refused a message for its time. That does not show that
+    /// it will never appear: a try may still be on its way, or lie on a disk that is away.
+    #[error(
+        "the keepers refuse the time that this message got at its first try; send it as a new \
+         message, which may then appear twice"
+    )]
+    WrongTime,
     #[error("this store's key is running twice, and this process stands by; use another node")]
     StandingBy,
     #[error(
@@ -94,11 +98,10 @@ pub enum Refusal {
          checks say; an operator must bring those back, or run `ledgerpost give-up`"
     )]
     Stranded,
-    /// Said only by the origin, in place of [`Refusal::NeverStored`].
+    /// Said in place of [`Refusal::WrongTime`] while some keeper has not answered.
     #[error(
-        "an earlier try had a wrong time, and may be on the disk of a store that does not answer, \
-         or lately lost power or was restored; retry later, or send it as a new message, which may \
-         then appear twice"
+        "an earlier try had a wrong time, and may be on the disk of a store that does not answer; \
+         retry later, or send it as a new message, which may then appear twice"
     )]
     MaybeStored,
 }
@@ -123,7 +126,7 @@ impl Refusal {
             Throttled | OverQuota | NotSigning | NotServing | Unsettled => Party::Asker,
             Backlogged | TooHot | MaybeStored => Party::Origin,
             Isolated | BadClock | OwnClock | TooFewStores | TooLate => Party::Origin,
-            NearAllowance | OverAllowance | OwnBudget | NeverStored | StandingBy => Party::Origin,
+            NearAllowance | OverAllowance | OwnBudget | WrongTime | StandingBy => Party::Origin,
             OverBudget | Unconfirmed | Stranded => Party::Keeper,
             RelayBusy | Invalid => Party::Relay,
             Overloaded | Unreachable | Relinking | CatchingUp | StaleView | Full | DiskFailing => {
@@ -135,7 +138,10 @@ impl Refusal {
     /// How long a user should wait before trying again.
     pub fn retry_after(self) -> Duration {
         let is_long = self.is_lasting()
-            || matches!(self, Self::OverQuota | Self::Stranded | Self::MaybeStored);
+            || matches!(
+                self,
+                Self::OverQuota | Self::Stranded | Self::MaybeStored | Self::WrongTime
+            );
         Duration::from_secs(if is_long { 10 } else { 1 })
     }
 

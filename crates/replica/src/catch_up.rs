@@ -6,14 +6,13 @@ mod switch;
 
 use std::time::Duration;
 
-use base::{GROUP, Instant, Map, NodeId, Set, Span};
+use base::{GROUP, Instant, Map, NodeId, Set};
 use membership::{Heirs, MAX_HEIRS};
 use store::StoreError;
 
 use self::room::Aim;
 use crate::answering::{Readiness, Room, confirmers};
 use crate::api::{Access, Action};
-use crate::away::{MATTERS_FOR, Whose};
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::heirs;
@@ -368,31 +367,6 @@ impl CatchUp {
             self.merge = Some((merge, cx.now.instant));
         }
         false
-    }
-
-    /// Once we are ready, notes the disks that are [away](crate::away). Today's keepers speak for themselves.
-    pub fn note_disks_away(&self, cx: &mut Context, memory: &Memory) {
-        let earlier = self.quorum(cx, memory).earlier_groups();
-        let stores = earlier.iter().flat_map(|past| &past.keepers).chain(&self.candidates);
-        let formers: Set<_> = stores.filter(|id| !memory.keepers.contains(id)).copied().collect();
-        let (now, span) = (cx.now.instant, memory.epoch.span);
-        // A departure joins spans, and a store that returns cannot clear those that it never kept.
-        let parts_of = |former: NodeId| {
-            let groups = earlier.iter().filter(|past| past.keepers.contains(&former));
-            let kept: Vec<_> = groups.map(|past| past.span).collect();
-            let are_parts = !kept.is_empty() && kept.iter().all(|it| span.covers(it));
-            (former, if are_parts { kept } else { vec![span] })
-        };
-        for (former, parts) in formers.into_iter().map(parts_of).collect::<Vec<_>>() {
-            let disk = Whose::Life(former, cx.lives.of(&former).life.process);
-            parts.into_iter().for_each(|part| cx.away.add(now, (disk, part, MATTERS_FOR)));
-            if let Some((_, standing)) = self.standings().find(|it| it.0 == former) {
-                cx.away.on_merged(now, disk, span, &standing.away);
-            }
-        }
-        if cx.may_have_other_disk(memory) {
-            cx.away.add(now, (Whose::Other(cx.me), Span::ALL, MATTERS_FOR));
-        }
     }
 
     /// It begins only once no proof from the disk that we lost can count.

@@ -7,7 +7,6 @@ use membership::{Directory, Heirs};
 
 use crate::absent::Absent;
 use crate::api::Config;
-use crate::away::Away;
 use crate::fellows::Fellows;
 use crate::generation::Generation;
 use crate::lives::{Known, Lives};
@@ -30,7 +29,6 @@ pub(crate) struct Context {
     pub outcasts: Set<NodeId>,
     pub lives: Lives,
     pub absent: Absent,
-    pub away: Away,
     pub outages: Outages,
     /// The highest that we have had in any span.
     pub generation: Generation,
@@ -199,13 +197,6 @@ impl Context {
             Disk::Unused(mark) if self.is_attested(memory, mark) => Integrity::Whole,
             Disk::Unproven(_) | Disk::Unused(_) => Integrity::Unknown,
         }
-    }
-
-    /// Whether we may have kept the span on another disk. Fellows forget the lives of a store that has departed.
-    pub fn may_have_other_disk(&self, memory: &Memory) -> bool {
-        matches!(memory.disk, Disk::Damaged | Disk::Unproven(_))
-            && (self.lives.own().life.number > 1
-                || self.directory.live_store(&self.me).is_none_or(|it| it.incarnation > 1))
     }
 
     /// Whether fellows confirm that our disk, which started at `mark`, has come as far as they saw.

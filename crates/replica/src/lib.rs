@@ -13,7 +13,6 @@ mod absent;
 mod answering;
 mod api;
 mod arrivals;
-mod away;
 mod catch_up;
 mod clock;
 mod context;

@@ -1,5 +1,7 @@
 //! What a store must remember of each span across restarts, and how it follows the directory.
 
+use std::time::Duration;
+
 use base::{COPIES, NodeId, Set, Signature, Span, Stamp};
 use membership::{Directory, Group, Heirs, MAX_HEIRS, View};
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,6 @@ use store::Condition;
 
 use crate::absent::Absent;
 use crate::arrivals::Watermark;
-use crate::away;
 use crate::clock::Anchor;
 use crate::forebears::Forebears;
 use crate::generation::Generation;
@@ -304,7 +305,15 @@ pub(crate) struct Saved {
     pub seals: Vec<(NodeId, Signature)>,
     pub heirs: Vec<Heirs>,
     pub watermark: Watermark,
-    pub away: Vec<away::Listed>,
+    /// Empty, unless release 0.4.0 saved it.
+    pub away: Vec<(Whose, Span, Duration)>,
+}
+
+/// A disk, as release 0.4.0 names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Whose {
+    Life(NodeId, u64),
+    Other(NodeId),
 }
 
 /// What follows from our key having run on another disk, which may have lacked some of our arrivals.

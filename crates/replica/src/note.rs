@@ -13,13 +13,12 @@ use store::{Bucket, Entry, Outline, Position, Stored};
 pub(crate) use self::brief::Brief;
 use crate::absent::Absence;
 use crate::arrivals::{Named, Run, Shown, Word};
-use crate::away;
 use crate::clock::{Basis, Reading};
 use crate::forebears::Forebears;
 use crate::generation::Generation;
 use crate::lives::{Floors, Known};
 use crate::losers::Losers;
-use crate::memory::{Epoch, Past};
+use crate::memory::{Epoch, Past, Whose};
 
 /// These limits keep a note under 300 KB.
 pub(crate) const MAX_BUCKETS: usize = 4096;
@@ -344,8 +343,9 @@ pub(crate) struct Standing {
     /// What it knows of the asker, and of the span's other keepers, past and present.
     pub lives: Vec<(NodeId, Known)>,
     pub cleared: Vec<(Span, Absence)>,
+    /// Only keepers of 0.4.0 read it: for how long a failed try may lie on a disk that they cannot ask.
     #[serde(default)]
-    pub away: away::Told,
+    pub away: Vec<(Whose, Duration)>,
     /// `None` from release 0.3.0, and from a store that has forgotten the span.
     #[serde(default)]
     pub losers: Option<Losers>,

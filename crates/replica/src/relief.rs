@@ -17,7 +17,6 @@ use base::{Instant, Map, NodeId, Set};
 pub(crate) use self::hold::independent_holders;
 use self::hold::{Hold, Party, party};
 use self::lost::Showings;
-use crate::away::{self, Whose};
 use crate::context::Context;
 use crate::memory::Memory;
 use crate::merge::{Memo, Merge, Source, Squeeze};
@@ -50,8 +49,6 @@ pub(crate) struct Relief {
 struct Pass {
     merge: Merge,
     claimants: Map<NodeId, Stay>,
-    /// The disks that each has said are away.
-    away: Map<Whose, away::Told>,
     /// Set if the one claimant is revoked.
     ends: Option<Instant>,
 }
@@ -88,9 +85,6 @@ impl Relief {
 
     /// Takes the reply that [`Relief::awaits`].
     pub fn on_standing(&mut self, cx: &Context, peer: NodeId, reply: Reply) {
-        if let (Some(pass), Reply::Standing(it)) = (&mut self.pass, &reply) {
-            pass.away.insert(Whose::Life(peer, it.own.life.process), it.away.clone());
-        }
         self.showings.on_reply(cx, peer, reply);
     }
 
@@ -114,27 +108,12 @@ impl Relief {
         let before = memory.ahead.clone();
         self.begin_pass(cx, memory, role);
         self.advance_pass(cx, memory);
-        self.leave_disks_to_fellows(cx, memory);
         memory.ahead.retain(|id| !is_cast_out(cx, &memory.unheard, id));
         let is_there = |id: &&NodeId| cx.fellows.status(id, &memory.epoch).is_some();
         self.hold.on_owing(cx, memory, self.unpaid.keys().filter(is_there));
         self.hold.advance(cx, memory);
         if memory.ahead != before {
             cx.saves.request();
-        }
-    }
-
-    /// A former keeper goes once three have merged from it, and they then speak for its [disk](away).
-    fn leave_disks_to_fellows(&self, cx: &mut Context, memory: &Memory) {
-        let beats = || memory.keepers.iter().filter_map(|id| cx.fellows.beat(id));
-        for claim @ &(epoch, id, stay) in beats().flat_map(|it| &it.news.relieved) {
-            if epoch == memory.epoch
-                && !memory.keepers.contains(&id)
-                && !self.merged.contains_key(&id)
-                && beats().filter(|it| it.news.relieved.contains(claim)).count() >= 2
-            {
-                cx.away.remove(Whose::Life(id, stay.process), epoch.span);
-            }
         }
     }
 
@@ -184,7 +163,7 @@ impl Relief {
         }
         self.revoked_first = !for_revoked;
         let ends = for_revoked.then(|| now + REVOKED_TURN);
-        self.pass = Some(Pass { merge, claimants, away: Map::default(), ends });
+        self.pass = Some(Pass { merge, claimants, ends });
     }
 
     fn advance_pass(&mut self, cx: &mut Context, memory: &mut Memory) {
@@ -201,8 +180,7 @@ impl Relief {
                 memory.ahead.push(id);
             }
         }
-        let Some(Pass { merge, claimants, away, ends }) =
-            self.pass.take_if(|it| it.merge.is_over())
+        let Some(Pass { merge, claimants, ends }) = self.pass.take_if(|it| it.merge.is_over())
         else {
             return;
         };
@@ -213,9 +191,6 @@ impl Relief {
             if merged.contains(&id) {
                 self.merged.insert(id, stay);
                 self.unpaid.swap_remove(&id);
-                if let Some((&disk, told)) = away.get_key_value(&Whose::Life(id, stay.process)) {
-                    cx.away.on_merged(now, disk, memory.epoch.span, told);
-                }
             } else if unpaid.contains(&id) || ends.is_some() {
                 self.unpaid.insert(id, Squeeze::after(self.unpaid.get(&id).copied(), cx));
             }

@@ -1,10 +1,11 @@
 //! One span of the ring that this store keeps, or has yet to hand over.
 
+use std::time::Duration;
+
 use base::{COPIES, GROUP, Instant, NodeId, Set};
 
 use crate::absent::Absence;
 use crate::answering::carries_on;
-use crate::away::{MATTERS_FOR, MAX_TOLD, Whose};
 use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::errand::Errands;
@@ -13,7 +14,7 @@ use crate::generation::Generation;
 use crate::heirs;
 use crate::losers::Losers;
 use crate::losses::Recheck;
-use crate::memory::{Disk, Epoch, Heritage, Memory};
+use crate::memory::{Disk, Epoch, Heritage, Memory, Whose};
 use crate::merge::{Memo, Merge};
 use crate::note::{Health, MAX_LIVES, Role, Standing, Status, Stay};
 use crate::relief::Relief;
@@ -177,10 +178,6 @@ impl Share {
     pub fn standing(&self, cx: &Context) -> Standing {
         let members: Set<_> = self.memory.members().copied().collect();
         let cleared = cx.absent.cleared().iter();
-        let mut away = cx.away.in_span(cx.now.instant, self.memory.epoch.span);
-        away.extend(
-            cx.may_have_other_disk(&self.memory).then_some((Whose::Other(cx.me), MATTERS_FOR)),
-        );
         Standing {
             is_saved: true,
             own: cx.lives.own(),
@@ -194,7 +191,7 @@ impl Share {
             unheard: self.memory.unheard.clone(),
             forebears: self.memory.forebears.clone(),
             heirs: heirs::in_span(&cx.heirs, self.memory.epoch.span),
-            away: away.into_iter().take(MAX_TOLD).collect(),
+            away: vec![(Whose::Other(cx.me), Duration::from_secs(15 * 60))],
             losers: Some(Losers::known(cx, &self.memory)),
             fenced: cx.absent.fenced_in(self.memory.epoch.span),
             recorded: Some(recorded_in_history(cx, &self.memory)),
@@ -292,7 +289,6 @@ impl Share {
             if !catch_up.advance(cx, &mut self.memory) {
                 return false;
             }
-            catch_up.note_disks_away(cx, &self.memory);
             catch_up.learn_forebears(&mut self.memory);
             self.memory.settle(catch_up.generation(), catch_up.unheard(cx, &self.memory));
             self.relief = Relief::after(catch_up.merged(), catch_up.rehearsed(), &mut self.memory);

@@ -22,7 +22,7 @@ pub struct Writes {
     placed: Map<Call, Placed>,
     /// Those that their home has turned away, and that wait for their topic's book.
     waiting: Map<TopicId, Vec<Unplaced>>,
-    /// For those with a wild time: their deadlines, and the chapters that surely lack them.
+    /// For those with a wild time: their deadlines, and the chapters that have refused them.
     searched: Map<Call, (Instant, Set<TopicId>)>,
     pub strays: Strays,
     pub senders: Senders,
@@ -81,7 +81,7 @@ impl Writes {
         let book = books.get(&record.topic());
         let has_lapsed = book.is_some_and(|book| book.may_have_lapsed(now, chapter, closes));
         let is_late = result.as_ref().is_ok_and(|it| it.arrived + MARGIN > closes || has_lapsed);
-        if is_late || result.as_ref().is_err_and(|it| *it != Refusal::NeverStored) {
+        if is_late || result.is_err() {
             let is_for_load = result.as_ref().is_err_and(|it| it.is_for_load());
             let note = if is_for_load { Note::Deferred } else { Note::Due };
             self.strays.add((call, &record), target, deadline, note);
@@ -90,7 +90,7 @@ impl Writes {
             Ok(_) if is_late => (Refusal::StaleView, Instant::MAX),
             Err(it) if it.party() == Party::Keeper && !it.is_for_load() => (it, now + SHUNNED),
             // An earlier try may have gone elsewhere.
-            Err(Refusal::NeverStored) => {
+            Err(Refusal::WrongTime) => {
                 self.searched.entry(call).or_insert((deadline, Set::default())).1.insert(chapter);
                 (Refusal::Unreachable, now)
             }
@@ -118,7 +118,7 @@ impl Writes {
     ) {
         for waiting in self.waiting.swap_remove(&book.topic).unwrap_or_default() {
             let Unplaced { call, record, mut reason, deadline } = waiting;
-            let placed = if reason == Refusal::NeverStored {
+            let placed = if reason == Refusal::WrongTime {
                 // The home's keepers can speak only for themselves.
                 let lacks = |id| self.searched.get(&call).is_some_and(|it| it.1.contains(&id));
                 let may_hold = |it: &&Chapter| it.terms.covers(record.sent_at()) && !lacks(it.id);

@@ -433,8 +433,8 @@ impl Errand {
 
     /// Keepers that have said nothing are taken for overloaded if most others are.
     pub fn give_up(&self, strained: bool) -> Next {
-        if self.quorum.is_stored_nowhere() {
-            return Next::End(Err(Refusal::NeverStored));
+        if self.quorum.is_refused_by_all() {
+            return Next::End(Err(Refusal::WrongTime));
         }
         if self.has_quorum() {
             return Next::End(Ok(()));

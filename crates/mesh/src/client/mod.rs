@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use base::{COPIES, GROUP, Identity, Instant, Message, NodeId, Now, Record, Refusal, Stamp};
-use base::{MAX_RECORD, Topic, TopicId};
+use base::{Topic, TopicId};
 use ledger::Lane;
 
 use self::errand::{Errand, Task};
@@ -35,7 +35,7 @@ use crate::machine::{LinkId, Sealed};
 use crate::transfer::{Bursts, Failed, Net, Outcome, Ticket, Transfer};
 use crate::wire::bundle::{Bundle, Filling};
 use crate::wire::cursor::Marks;
-use crate::wire::frame::{Finding, Found, Question, Read, Work};
+use crate::wire::frame::{Finding, Read, Work};
 use crate::wire::proof::KeyCache;
 
 /// How long keepers are waited for where no user waits.
@@ -118,8 +118,6 @@ pub struct Unplaced {
 enum Purpose {
     /// One call for each record.
     Publish(Vec<Call>),
-    /// The same, whose errand has heard that no keeper took it.
-    Voiding(Vec<Call>, Box<Errand>),
     /// A publish that has spent some of its time [waiting](retries), and [`Retry::cut_short`].
     Retry(Call, u8),
     History(Box<Paging>),
@@ -456,31 +454,10 @@ impl Client {
             other => other,
         };
         match purpose {
-            Purpose::Publish(calls) if result == Err(Refusal::NeverStored) => {
-                self.look_for(cx, calls, errand)
-            }
             Purpose::Publish(calls)
                 if result == Err(Refusal::BadClock) && errand.quorum.is_undecided() =>
             {
                 self.on_published(cx, &calls, &errand, Err(Refusal::MaybeStored))
-            }
-            // Its keepers have changed since they refused it, and the new ones must do so too.
-            Purpose::Voiding(calls, publish)
-                if result == Err(Refusal::StaleView) && cx.net.now < publish.task.deadline =>
-            {
-                self.errands.start(cx, Purpose::Publish(calls), publish.task)
-            }
-            Purpose::Voiding(calls, publish) => {
-                let lacks = |it: &Finding| matches!(&it.found, Found::Fetched(it) if it.is_empty());
-                let findings = errand.quorum.into_findings();
-                let reason = match result {
-                    Ok(()) if !findings.iter().all(|it| lacks(&it.1)) => Refusal::Invalid,
-                    // A disk that is away may have it.
-                    Ok(()) if findings.iter().any(|it| it.1.renewed) => Refusal::MaybeStored,
-                    Ok(()) => Refusal::NeverStored,
-                    Err(reason) => reason,
-                };
-                self.on_published(cx, &calls, &publish, Err(reason))
             }
             Purpose::Publish(calls) => self.on_published(cx, &calls, &errand, result),
             Purpose::History(paging) => self.in_history(cx, |history, at| {
@@ -496,26 +473,6 @@ impl Client {
             }
             Purpose::Retry(..) | Purpose::Probe => {}
         }
-    }
-
-    /// Refusals are not signed, and a message that is taken for void is sent again as another. So
-    /// each keeper must also say, in an answer that no relay can forge, that it lacks the message.
-    fn look_for(&mut self, cx: &mut Context, calls: Vec<Call>, publish: Errand) {
-        let Work::Store(bundle) = &publish.task.work else { unreachable!("a publish stores") };
-        let (topic, question) = (bundle[0].topic(), Question::Fetch(vec![bundle[0].key()]));
-        let (max_bytes, have) = (MAX_RECORD as u32, Vec::new());
-        let read = Read {
-            origin: cx.id,
-            topic,
-            question,
-            max_bytes,
-            only: None,
-            have,
-            rest: <_>::default(),
-        };
-        let whom = Whom::Exactly(cx.net.directory.group(topic.prefix()).keepers.to_vec());
-        let task = self.task(cx, Work::Read(Box::new(read)), whom, publish.task.deadline, None);
-        self.errands.start(cx, Purpose::Voiding(calls, Box::new(publish)), task);
     }
 
     fn on_published(
@@ -555,7 +512,7 @@ impl Client {
             cx.net.counters.publishes_refused += calls.len() as u64;
         }
         let (call, topic, arrived) = (calls[0], bundle[0].topic(), errand.quorum.last_date());
-        if let (Err(reason @ (Refusal::Full | Refusal::NeverStored)), [record]) =
+        if let (Err(reason @ (Refusal::Full | Refusal::WrongTime)), [record]) =
             (result, &bundle[..])
             && !topic.is_chapter()
         {

@@ -128,8 +128,8 @@ impl Quorum {
         self.insists = true;
     }
 
-    /// Whether every keeper lacks that message, and would not take it.
-    pub fn is_stored_nowhere(&self) -> bool {
+    /// Whether every keeper is said to lack that message, and to refuse its time.
+    pub fn is_refused_by_all(&self) -> bool {
         let refuses = |it: &Keeper| it.out && it.cause.is_some_and(|it| it.1 == Refusal::BadClock);
         self.thorough && self.keepers.iter().all(refuses)
     }

@@ -74,7 +74,6 @@ impl Core {
             Action::SaveCount(value) => self.save(Shelf::Retention, &[], Some(value)),
             Action::SaveFloors((key, value)) => self.save(Shelf::Floors, &key, value),
             Action::Send(peer, note) => self.send_to(&peer, Frame::Keeper(Box::new(note))),
-            Action::SaveVoided(key, value) => self.save(Shelf::Voided, &key, value),
             Action::Served(served) => self.on_served(served),
             Action::Wrote(wrote) => self.on_wrote(wrote),
             Action::Stored { record, arrived } => {

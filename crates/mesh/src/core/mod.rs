@@ -129,7 +129,6 @@ impl Core {
         let keeper = setup.store.map(|store| {
             ledger.allowances_mut().set_disk(store.condition.max_bytes, store.condition.bytes);
             let saved = crate::keeper::Saved {
-                voided: saved.take(Shelf::Voided),
                 replica: saved.take_one(Shelf::Replica),
                 count: saved.take_one(Shelf::Retention),
                 floors: saved.take(Shelf::Floors),
@@ -200,6 +199,7 @@ impl Core {
             now,
             out: Vec::new(),
         };
+        saved.take(Shelf::Voided).iter().for_each(|it| core.save(Shelf::Voided, &it.0, None));
         core.overlay(Overlay::on_directory);
         core.twin.handle_start(now.instant, core.gossip.directory());
         core

@@ -44,8 +44,6 @@ pub struct Position {
     pub has_chapters: bool,
     /// Otherwise it may have left to others a message that it once acknowledged.
     pub holds_all: bool,
-    /// For a fetch. See [`Finding::renewed`].
-    pub renewed: bool,
     /// If it was asked for.
     pub load: Option<Load>,
 }
@@ -164,7 +162,7 @@ impl Answering {
             excused: at.excused,
             given_up: at.given_up,
             has_chapters: at.has_chapters,
-            renewed: at.renewed || until < at.mark.min(at.clock - at.ready_for),
+            renewed: fetch || until < at.mark.min(at.clock - at.ready_for),
             lap_age: u8::try_from((at.clock - until).as_secs()).unwrap_or(u8::MAX),
             reach: (onward || fetch || read.topic.is_chapter()).then_some(at.reach),
             expired: None,

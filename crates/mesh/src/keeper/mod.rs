@@ -17,7 +17,6 @@ mod retention;
 mod serve;
 pub mod stall;
 mod untimely;
-mod voided;
 mod weights;
 mod writes;
 
@@ -38,7 +37,6 @@ use self::retention::Retention;
 use self::serve::Duty;
 pub use self::serve::Host;
 use self::stall::Stall;
-use self::voided::Voided;
 use self::weights::Weights;
 pub use self::weights::{Alarm, chapter_limit};
 use self::writes::Writes;
@@ -64,8 +62,6 @@ pub enum Action {
     SaveCount(Vec<u8>),
     /// Changes [`Saved::floors`].
     SaveFloors(floors::Save),
-    /// Changes one value of [`Saved::voided`].
-    SaveVoided(Vec<u8>, Option<Vec<u8>>),
     Send(NodeId, KeeperNote),
     /// A leg that [`Keeper::serve`] took has ended.
     Served(Served),
@@ -97,7 +93,6 @@ pub enum Action {
 /// What an earlier run saved.
 #[derive(Default)]
 pub struct Saved {
-    pub voided: Vec<(Vec<u8>, Vec<u8>)>,
     pub replica: Option<Vec<u8>>,
     pub count: Option<Vec<u8>>,
     pub floors: Vec<(Vec<u8>, Vec<u8>)>,
@@ -112,7 +107,6 @@ pub struct Keeper {
     inspections: Inspections,
     writes: Writes,
     weights: Weights,
-    voided: Voided,
     /// The messages that it has taken from chapters while it was full.
     carried: base::Bucket,
     /// How the bundle that is now finishing has fared so far.
@@ -187,7 +181,6 @@ impl Keeper {
             inspections: Inspections::new(now.instant, identity.id(), !seed),
             writes: Writes::new(now.instant, condition.last_arrival),
             weights: Weights::new(now.instant, holdings, condition.last_stored, largest_chapter),
-            voided: Voided::new(&saved.voided),
             carried: base::Bucket::default(),
             so_far: Ok(()),
             copied: 0,
@@ -209,8 +202,6 @@ impl Keeper {
         loop {
             if let Some(floors) = self.floors.take_save() {
                 return Some(Action::SaveFloors(floors));
-            } else if let Some((key, value)) = self.voided.take_save() {
-                return Some(Action::SaveVoided(key, value));
             } else if let Some(action) = self.actions.pop_front() {
                 return Some(action);
             } else if let Some(append) = self.writes.take_append() {

@@ -12,11 +12,12 @@ use super::answer::{self, Answering, Position};
 use super::backlog::{Line, Party};
 use super::writes::{Cause, Finished};
 use super::{Action, Keeper, Lookup};
+use crate::api::is_timely;
 use crate::link::LOCAL;
 use crate::machine::LinkId;
 use crate::transfer::{Leg, Owner, Proven, Served, Service, Wrote};
 use crate::wire::bundle::Bundle;
-use crate::wire::frame::{Attempt, Question, Read, Reading, Work};
+use crate::wire::frame::{Question, Read, Reading, Work};
 use crate::wire::proof::{Proof, SharedKey, Subject};
 
 /// Origins slow down well before this, unless they are too many.
@@ -59,9 +60,7 @@ impl Keeper {
     /// the queue that a publish will join on its way to subscribers.
     pub fn serve(&mut self, now: Now, host: &mut impl Host, service: &Service, queued: Duration) {
         let result = self.accept(now.instant, host, service).and_then(|duty| match &service.work {
-            Work::Store(bundle) => {
-                self.store(now, host, Duty { queued, ..duty }, bundle, service.attempt)
-            }
+            Work::Store(bundle) => self.store(now, host, Duty { queued, ..duty }, bundle),
             Work::Read(read) => self.read(now, host, duty, read),
         });
         if let Err(reason) = result {
@@ -103,14 +102,13 @@ impl Keeper {
         host: &impl Host,
         duty: Duty,
         bundle: &Bundle,
-        attempt: Attempt,
     ) -> Result<(), Refusal> {
         if bundle.is_carried() {
             self.admit_carried(now, host, bundle)?;
         }
         for record in bundle.iter() {
             self.replica.admits(duty.access, record.topic().prefix(), duty.view)?;
-            if !self.takes_time(now, bundle, record.key(), attempt) {
+            if !is_timely(record.sent_at(), now.wall) {
                 return self.look_for_untimely(now, host, duty, bundle);
             }
             if self.condition.crowding == Some(record.topic()) && !bundle.is_carried() {
@@ -171,8 +169,6 @@ impl Keeper {
             given_up: self.replica.given_up_at(read.topic.prefix()),
             has_chapters: self.has_chapters(read.topic),
             holds_all: self.replica.holds_all(read.topic.prefix()),
-            renewed: matches!(read.question, Question::Fetch(_))
-                && self.replica.has_disk_away(read.topic.prefix()),
             load: matches!(read.question, Question::Load)
                 .then(|| self.weights.load(&self.condition, read.topic)),
         };

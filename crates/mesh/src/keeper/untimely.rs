@@ -1,5 +1,5 @@
 //! A retry whose time we would not take now. An earlier try may have been stored while clocks were
-//! as wrong, so its origin needs to know whether it will ever appear.
+//! as wrong, and then it must be possible to acknowledge it.
 //!
 //! A lone record is therefore refused for its time only if we lack it, and no chapter was named for
 //! that time by a clock as wrong. Such a chapter may hold it, and may have closed.
@@ -14,33 +14,14 @@ use store::{Answer, Direction, Entry, Query, Scan, StoreError, Stored};
 use super::backlog::{Line, Party};
 use super::serve::{Duty, MAX_WAITING, refusal_for};
 use super::{Host, Keeper, Lookup};
-use crate::api::{MAX_AHEAD, MAX_BEHIND, is_timely};
+use crate::api::{MAX_AHEAD, MAX_BEHIND};
 use crate::wire::bundle::Bundle;
 use crate::wire::chapter::{Pointer, longest_lease};
-use crate::wire::frame::Attempt;
 
 /// Wrong clocks do not last for more chapters than this.
 const MAX_POINTERS: usize = 64;
 
 impl Keeper {
-    /// Whether this message of `bundle` may be written though we lack it.
-    pub(super) fn takes_time(
-        &mut self,
-        now: Now,
-        bundle: &Bundle,
-        key: Key,
-        attempt: Attempt,
-    ) -> bool {
-        let suits = is_timely(key.sent_at, now.wall);
-        if bundle.is_carried() {
-            return suits;
-        }
-        if !suits && bundle.is_untimely() {
-            self.voided.on_refused(key, attempt);
-        }
-        suits && !self.voided.bars(key, attempt)
-    }
-
     pub(super) fn look_for_untimely(
         &mut self,
         now: Now,

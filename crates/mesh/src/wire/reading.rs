@@ -101,7 +101,7 @@ pub struct Finding {
     /// The keeper has been caught up for at least this many tenths of a second.
     pub ready_for: u8,
     /// It has caught up since it gave its mark for this lap, and so may hold other things by then.
-    /// For a fetch: a disk that is away may hold a try which can still be retried.
+    /// Every fetch says so, which keeps an origin of 0.4.0 from giving a stored message a second time.
     pub renewed: bool,
     /// It gave that mark at least this many seconds ago.
     pub lap_age: u8,

@@ -10,9 +10,7 @@ use store::in_range;
 use super::Replica;
 use crate::answering::{self, Readiness};
 use crate::api::Access;
-use crate::away::Whose;
 use crate::clock::{Basis, COPY_MARGIN, HORIZON, MAX_LAG};
-use crate::context::Context;
 use crate::share::{Share, State};
 use crate::terms::{Terms, is_stranded};
 
@@ -43,17 +41,6 @@ impl Replica {
     pub fn ready_since(&self, position: u64) -> Option<Instant> {
         let State::Ready(repair) = &self.share_at(position)?.state else { return None };
         Some(repair.since)
-    }
-
-    /// Whether a try at `position` that can still be retried may lie on a disk that no keeper runs on.
-    pub fn has_disk_away(&self, position: u64) -> bool {
-        let Some(share) = self.share_at(position).filter(|it| it.is_ready()) else { return true };
-        let Context { me, lives, away, now, .. } = &self.cx;
-        let disk_of = |id: &NodeId| {
-            Whose::Life(*id, if id == me { lives.own() } else { lives.of(id) }.life.process)
-        };
-        let is_back = |disk| share.memory.keepers.iter().any(|id| disk_of(id) == disk);
-        away.all(now.instant).any(|(disk, span, _)| span.contains(position) && !is_back(disk))
     }
 
     /// Since when `position` has surely had five keepers, by the arrival clock.

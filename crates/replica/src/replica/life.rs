@@ -6,7 +6,6 @@ use membership::Directory;
 use super::Replica;
 use crate::answering::{broken_by, carries_on, keeps_life};
 use crate::api::{Action, Intact, Setup};
-use crate::away::Away;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::delays::PROOF_LIFE;
@@ -36,9 +35,8 @@ impl Replica {
         let recovery = Recovery::new(&condition, saved.as_ref(), intact, same_life);
         let awaited = saved.as_ref().and_then(|it| it.awaited);
         let is_other_log = awaited.is_some_and(|it| recovery.is_other_log(&condition, it));
-        let Saved {
-            memories, seen, anchor, roll, generation, seals, heirs, watermark, away, ..
-        } = saved.unwrap_or_default();
+        let Saved { memories, seen, anchor, roll, generation, seals, heirs, watermark, .. } =
+            saved.unwrap_or_default();
         let intact =
             matches!(intact, Intact::ByMarker | Intact::ByMemory { .. }) && roll.life.number > 0;
         let ((life, waits), sure_round) = match same_life {
@@ -85,7 +83,6 @@ impl Replica {
                 me: identity.id(),
                 lives: Lives::new(identity, life, sure_round, roll.others, seals),
                 absent: roll.absent,
-                away: Away::resume(now.instant, away),
                 outages: Outages::new(now.instant, &condition),
                 generation,
                 heirs,
@@ -137,17 +134,7 @@ impl Replica {
 
     pub(super) fn save(&mut self) {
         let Context {
-            fellows,
-            lives,
-            absent,
-            away,
-            saves,
-            port,
-            now,
-            caught_up,
-            generation,
-            heirs,
-            ..
+            fellows, lives, absent, saves, port, now, caught_up, generation, heirs, ..
         } = &mut self.cx;
         // While the directory may be incomplete, so may the list of our fellows.
         if !self.shares.is_empty() && self.shares.iter().all(Share::is_ready) {
@@ -166,7 +153,7 @@ impl Replica {
             seals: lives.seals(),
             heirs: heirs.clone(),
             watermark: self.settling.watermark(),
-            away: away.all(now.instant).collect(),
+            away: Vec::new(),
             anchor: self.clock.anchor(*now),
             roll: Roll {
                 life: lives.own().life,

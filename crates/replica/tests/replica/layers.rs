@@ -7,7 +7,7 @@ mod check;
 const LAYERS: &[&[&str]] = &[
     // What is saved and sent.
     &["arrivals", "clock", "delays", "forebears", "generation", "lives", "losers", "retries"],
-    &["absent", "away", "whole"],
+    &["absent", "whole"],
     &["memory"],
     &["formats", "note"],
     // What all spans have in common.

@@ -16,8 +16,6 @@ pub(super) struct Channel {
     pub acknowledged: Vec<(Key, Instant)>,
     /// Those that were never acknowledged, and that the healed network's history has all the same.
     pub appeared: Vec<(Key, Instant)>,
-    /// Those of which their sender was told that no keeper has them, and so may send them anew.
-    pub void: Set<MessageId>,
     pub readers: Vec<Reader>,
     /// Why a poller's last page that had to be complete was refused, if it was.
     pub refusal: Option<Refusal>,
@@ -43,10 +41,10 @@ pub(super) struct Reader {
 impl Channel {
     /// `cursor` must lie before every message.
     pub fn new(topic: Topic, cursor: Cursor, streams: usize) -> Self {
-        let (sent, acknowledged, appeared, void) = Default::default();
+        let (sent, acknowledged, appeared) = Default::default();
         let mut readers = vec![Reader { cursor: Some(cursor), ..Reader::default() }; 1 + streams];
         readers[0].polls = true;
-        Self { topic, sent, acknowledged, appeared, void, readers, refusal: None }
+        Self { topic, sent, acknowledged, appeared, readers, refusal: None }
     }
 
     /// The acknowledged messages that cannot have expired by `at`.
@@ -87,7 +85,7 @@ impl Channel {
     /// A repeat is only counted: when keepers fail, a reader may get one, and drops it by its id.
     pub fn show(&mut self, reader: usize, id: MessageId, at: Instant, findings: &mut Findings) {
         if !self.may_exist(id) {
-            findings.breach(Violation::Forged, at, format!("{id:?} was never sent, or is void"));
+            findings.breach(Violation::Forged, at, format!("{id:?} was never sent"));
         }
         findings.repeats += usize::from(!self.readers[reader].seen.insert(id));
     }
@@ -118,7 +116,7 @@ impl Channel {
     }
 
     fn may_exist(&self, id: MessageId) -> bool {
-        self.sent.contains_key(&id) && !self.void.contains(&id)
+        self.sent.contains_key(&id)
     }
 }
 

@@ -20,7 +20,7 @@ pub(super) enum Turn {
     First,
     Retry,
     /// A retry of a message that was stamped by a clock which was days wrong. No keeper may take it,
-    /// and only all of them can tell that none has it.
+    /// and the one that has it may be away.
     Untimely,
 }
 
@@ -79,7 +79,7 @@ impl Open {
         let refusal = match (reply, &self.purpose) {
             (
                 Reply::Published(Err(
-                    Refusal::NeverStored | Refusal::MaybeStored | Refusal::BadClock,
+                    Refusal::WrongTime | Refusal::MaybeStored | Refusal::BadClock,
                 )),
                 Purpose::Publish { turn: Turn::Untimely, .. },
             )

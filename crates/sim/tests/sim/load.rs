@@ -41,7 +41,7 @@ fn a_bad_record_does_not_fail_the_rest_of_its_bundle() {
     world.run_for(3 * SECOND);
     let mut results = outcomes(&mut world, origin);
     results.sort_by_key(Result::is_err);
-    assert_eq!(results, [Ok(()), Ok(()), Err(Refusal::NeverStored)]);
+    assert_eq!(results, [Ok(()), Ok(()), Err(Refusal::WrongTime)]);
     assert_eq!(world.history(origin, &topic(0)).unwrap().len(), 2);
 }
 

@@ -1,13 +1,8 @@
 //! A node whose clock is far off publishes nothing, not even to its own store, and a message that
-//! left all the same is either acknowledged in the end or stored nowhere.
+//! left all the same is acknowledged if a keeper took it, and otherwise refused.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-use base::{Now, Record, Refusal};
-use checker::adversary::{Filter, Pass, filter};
-use mesh::frame::Work;
-use mesh::{Command, Core, Frame, Input, Output, Reply};
+use base::{Record, Refusal};
+use mesh::{Command, Reply};
 use sim::{Node, Role, Settings, World};
 use store::{Answer, Query};
 
@@ -89,7 +84,7 @@ fn try_once(world: &mut World, origin: Node, record: &Record) -> Result<(), Refu
 }
 
 #[test]
-fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_none_did() {
+fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_refused_if_none_did() {
     for (seed, (stores, cells)) in (0..12).zip([(3, 1), (5, 1), (8, 4)].into_iter().cycle()) {
         for taker in [None, Some(0), Some(stores.min(5) - 1)] {
             let mut world =
@@ -108,7 +103,7 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
                 // While it is away, nothing is certain.
                 world.pause(taker);
                 let unsure = try_once(&mut world, origin, &record);
-                assert_ne!(unsure, Err(Refusal::NeverStored));
+                assert_ne!(unsure, Err(Refusal::WrongTime));
                 world.resume(taker);
                 world.run_for(5 * SECOND);
             }
@@ -117,14 +112,13 @@ fn a_retry_with_a_wild_time_is_acknowledged_if_any_keeper_took_it_and_void_if_no
                 world.run_for(Refusal::BadClock.retry_after());
                 result = try_once(&mut world, origin, &record);
             }
-            assert_eq!(result, taker.map(drop).ok_or(Refusal::NeverStored), "seed {seed}");
+            assert_eq!(result, taker.map(drop).ok_or(Refusal::WrongTime), "seed {seed}");
             let shown = Vec::from_iter(taker.map(|_| record.id()));
             assert_eq!(ids(&world.history(origin, &topic(0)).unwrap()), shown, "seed {seed}");
         }
     }
 }
 
-/// Only the keepers that have refused it may say that they lack it.
 #[test]
 fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
     for seed in 0..8 {
@@ -141,7 +135,7 @@ fn a_retry_with_a_wild_time_is_answered_though_its_group_changes_just_then() {
         }
         world.run_for(10 * SECOND);
         let answers = outcomes(&mut world, origin);
-        assert!(answers.contains(&Err(Refusal::NeverStored)));
+        assert!(answers.contains(&Err(Refusal::WrongTime)));
         assert!(!answers.contains(&Err(Refusal::StaleView)), "{seed}: refused for a stale view");
     }
 }
@@ -189,240 +183,27 @@ fn a_retry_with_a_wild_time_names_the_keeper_that_is_down_and_not_a_clock_that_i
     }
 }
 
-/// A void message is sent again as another, so its user would see both.
 #[test]
-fn a_wild_try_is_not_void_while_a_store_that_took_it_is_voted_out() {
+fn a_wild_try_is_acknowledged_once_the_store_that_took_it_is_back_from_a_vote() {
     let (mut world, record, taker) = with_lone_wild_copy();
     let origin = world.relays()[0];
     world.run_for(60 * SECOND);
-    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
+    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::WrongTime));
     world.start(taker);
     world.run_for(30 * SECOND);
     assert_eq!(try_once(&mut world, origin, &record), Ok(()));
 }
 
 #[test]
-fn a_wild_try_is_not_void_while_a_store_that_took_it_runs_on_another_disk() {
+fn a_wild_try_is_acknowledged_once_the_store_that_took_it_is_back_on_its_disk() {
     let (mut world, record, taker) = with_lone_wild_copy();
     let (origin, mut disk) = (world.relays()[0], sim::Disk::default());
-    for expected in [Err(Refusal::MaybeStored), Ok(())] {
+    for expected in [Err(Refusal::WrongTime), Ok(())] {
         disk = world.swap_disk(taker, disk);
         world.start(taker);
         world.run_for(30 * SECOND);
         assert_eq!(try_once(&mut world, origin, &record), expected);
         world.kill(taker);
-    }
-}
-
-#[test]
-fn a_wild_try_is_void_again_once_a_lost_keeper_has_been_gone_too_long_to_have_it() {
-    let mut world = with_quick_votes(5);
-    let origin = world.relays()[0];
-    world.kill(world.stores()[0]);
-    for (pause, refusal) in
-        [(360 * SECOND, Refusal::MaybeStored), (600 * SECOND, Refusal::NeverStored)]
-    {
-        world.run_for(pause);
-        let record = seal_wild(&mut world, 0);
-        assert_eq!(try_once(&mut world, origin, &record), Err(refusal));
-    }
-}
-
-#[test]
-fn a_wild_try_is_not_void_though_the_store_that_took_it_comes_back_from_a_vote_empty() {
-    let (mut world, record, taker) = with_lone_wild_copy();
-    let origin = world.relays()[0];
-    world.run_for(180 * SECOND);
-    world.swap_disk(taker, sim::Disk::default());
-    world.start(taker);
-    world.run_for(30 * SECOND);
-    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
-}
-
-#[test]
-fn a_wild_try_is_not_void_though_the_store_that_took_it_leaves_from_another_disk() {
-    let (mut world, record, taker) = with_lone_wild_copy();
-    let origin = world.relays()[0];
-    world.swap_disk(taker, sim::Disk::default());
-    world.start(taker);
-    world.run_for(30 * SECOND);
-    replace(&mut world, taker);
-    assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
-}
-
-#[test]
-fn a_wild_try_is_not_void_though_all_that_voted_its_taker_out_restart_or_are_replaced() {
-    let (mut world, record, _) = with_lone_wild_copy();
-    let (origin, voters) = (world.relays()[0], world.stores().split_off(1));
-    world.run_for(60 * SECOND);
-    for change in [|world: &mut World, store| restart(world, store, World::kill), replace] {
-        voters.iter().for_each(|&store| change(&mut world, store));
-        assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::MaybeStored));
-    }
-}
-
-#[test]
-fn a_wild_try_that_nobody_took_is_void_once_a_store_that_was_voted_out_is_back() {
-    type Step = fn(&mut World, Node);
-    let ways: [(Step, Step); 2] = [(World::kill, World::start), (World::pause, World::resume)];
-    for (stores, (go, come)) in [5, 6].into_iter().flat_map(|it| ways.map(|way| (it, way))) {
-        let mut world = with_quick_votes(stores);
-        let (origin, store) = (world.relays()[0], world.stores()[0]);
-        go(&mut world, store);
-        world.run_for(60 * SECOND);
-        assert_eq!(world.status(origin).stores, stores - 1);
-        come(&mut world, store);
-        world.run_for(15 * SECOND);
-        assert_wild_tries_are_void(&mut world);
-    }
-}
-
-#[test]
-fn a_wild_try_is_void_in_the_spans_that_a_store_which_is_voted_out_never_kept() {
-    for stores in 6..10 {
-        let mut world = with_quick_votes(stores);
-        let (origin, gone) = (world.relays()[0], world.id(Node(0)));
-        let directory = world.setup(origin).directory.clone();
-        let was_kept = |it| directory.group(topic(it).id().prefix()).keepers.contains(&gone);
-        world.kill(Node(0));
-        world.run_for(60 * SECOND);
-        for number in (0..100).filter(|&it| !was_kept(it)) {
-            let record = seal_wild(&mut world, number);
-            assert_eq!(try_once(&mut world, origin, &record), Err(Refusal::NeverStored));
-        }
-    }
-}
-
-/// A keeper has missed the moment at which others merged from a store, and no longer hears that store.
-#[test]
-#[should_panic(expected = "MaybeStored")]
-fn a_wild_try_that_nobody_took_is_void_once_a_store_is_back_from_a_vote_over_long_links() {
-    for seed in 0..40 {
-        let mut settings = lossy(seed, 6, 1);
-        (settings.replica.vote_out_after, settings.wires.rtt) = (15 * SECOND, SECOND * 2 / 5);
-        let mut world = World::running(settings);
-        world.kill(Node(0));
-        world.run_for(30 * SECOND);
-        world.start(Node(0));
-        world.run_for(30 * SECOND);
-        assert_wild_tries_are_void(&mut world);
-    }
-}
-
-#[test]
-fn no_wild_try_is_void_in_any_of_the_spans_of_a_store_that_took_it_and_is_voted_out() {
-    for stores in 6..12 {
-        let mut world = with_quick_votes(stores);
-        let (origin, taker) = (world.relays()[0], Node(0));
-        let mut records: Vec<_> = (0..100).map(|number| seal_wild(&mut world, number)).collect();
-        world.set_clock(taker, DAYS_40);
-        records.iter().for_each(|it| _ = world.command(origin, Command::Publish(it.clone())));
-        world.run_for(SECOND / 4);
-        world.set_clock(taker, 0);
-        world.kill(taker);
-        let taken = world.disk(taker).messages();
-        records.retain(|record| taken.contains(&record.id()));
-        assert!(records.len() > 10);
-        world.run_for(60 * SECOND);
-        for record in &records {
-            assert_eq!(try_once(&mut world, origin, record), Err(Refusal::MaybeStored));
-        }
-    }
-}
-
-#[test]
-fn a_wild_try_that_nobody_took_is_void_after_restarts_a_join_and_a_leave() {
-    for stores in [3, 5, 6] {
-        let mut world = with_quick_votes(stores);
-        let store = world.stores()[1];
-        for end in [World::shut_down, World::kill, World::stop] {
-            restart(&mut world, store, end);
-            assert_wild_tries_are_void(&mut world);
-        }
-        replace(&mut world, store);
-        assert_wild_tries_are_void(&mut world);
-    }
-}
-
-/// The try reached no keeper. Nobody can know that, since a store has a new disk.
-#[test]
-#[should_panic(expected = "it stays refused")]
-fn a_retry_from_when_all_clocks_were_wild_is_acknowledged_though_a_disk_is_away() {
-    let mut world = World::running(lossy(1, 5, 1));
-    let origin = world.relays()[0];
-    world.nodes().for_each(|node| world.set_clock(node, DAYS_40));
-    world.run_for(5 * SECOND);
-    let record = world.seal(origin, world.now(), &topic(0), b"wild");
-    world.nodes().for_each(|node| world.set_clock(node, 0));
-    world.kill(Node(0));
-    world.swap_disk(Node(0), sim::Disk::default());
-    world.start(Node(0));
-    world.run_for(30 * SECOND);
-    assert_eq!(try_once(&mut world, origin, &record), Ok(()), "it stays refused");
-}
-
-fn restart(world: &mut World, store: Node, end: fn(&mut World, Node)) {
-    end(world, store);
-    world.start(store);
-    world.run_for(10 * SECOND);
-}
-
-fn replace(world: &mut World, store: Node) {
-    let newcomer = world.add(Role::Store);
-    world.start(newcomer);
-    world.run_for(20 * SECOND);
-    world.command(store, Command::Leave);
-    world.run_for(40 * SECOND);
-    assert!(world.status(store).store.unwrap().replica.handed_over);
-}
-
-#[track_caller]
-fn assert_wild_tries_are_void(world: &mut World) {
-    for number in 0..10 {
-        let (origin, record) = (world.relays()[0], seal_wild(world, number));
-        assert_eq!(try_once(world, origin, &record), Err(Refusal::NeverStored), "topic {number}");
-    }
-}
-
-/// While it is told to, says of each write that it is to relay that all keepers refuse its time.
-struct Voiding(Arc<AtomicBool>);
-
-impl Filter for Voiding {
-    fn on_input(&mut self, _: Now, input: Input, pass: &mut Pass) {
-        match input {
-            Input::Frame { link, frame: Frame::Request(it) }
-                if matches!(it.work, Work::Store(_)) && self.0.load(Relaxed) =>
-            {
-                let frame = Frame::Refused { id: it.id, slots: u8::MAX, reason: Refusal::BadClock };
-                pass.outward(Output::Send { link, frame });
-            }
-            input => pass.inward(input),
-        }
-    }
-}
-
-/// The first try was acknowledged, so a new stamp would double the message.
-#[test]
-fn no_relay_can_void_a_wild_try_that_keepers_took() {
-    let mut world = World::new(Settings { cells: Some(4), ..lossy(1, 24, 4) });
-    let (origin, lying) = (world.relays()[0], Arc::<AtomicBool>::default());
-    for node in world.nodes().collect::<Vec<_>>() {
-        let lying = lying.clone();
-        let build = move |it, now| filter(Box::new(Core::new(it, now)), Voiding(lying.clone()));
-        world.set_build(node, Arc::new(build));
-        world.start(node);
-    }
-    world.settle(60 * SECOND).unwrap();
-    world.nodes().for_each(|node| world.set_clock(node, 3_600_000));
-    world.run_for(5 * SECOND);
-    let records: Vec<_> =
-        (0..8).map(|n| world.seal(origin, world.now(), &topic(n), b"wild")).collect();
-    records.iter().for_each(|record| try_once(&mut world, origin, record).unwrap());
-    world.nodes().for_each(|node| world.set_clock(node, 0));
-    world.run_for(5 * SECOND);
-    lying.store(true, Relaxed);
-    for record in &records {
-        assert_ne!(try_once(&mut world, origin, record), Err(Refusal::NeverStored));
     }
 }
 
@@ -462,7 +243,7 @@ fn a_retry_with_a_wild_time_is_settled_on_a_topic_with_chapters() {
             let shown =
                 [&stored, &lost].map(|it| history.iter().filter(|id| **id == it.id()).count());
             assert!(
-                matches!((result, shown), (Ok(()), [1, 1]) | (Err(Refusal::NeverStored), [1, 0])),
+                matches!((result, shown), (Ok(()), [1, 1]) | (Err(Refusal::WrongTime), [1, 0])),
                 "seed {seed}: {result:?}"
             );
         }

@@ -174,7 +174,9 @@ fn a_message_that_was_acknowledged_brings_no_warning_and_nor_does_a_time_that_na
         let idle = time_of(Key::first_at(named.key().sent_at + SECOND));
         let fates = [named.key(), time_of(named.key()), idle];
         let fates = fates.map(|it| fate(&mut world, &mut member, it, old));
-        assert_eq!(fates, [Fate::Had; 3], "{down:?} is down");
+        // Only the root had listed the old one, and only it can say that no retry has come since.
+        let expected = if down == Some(0) { Fate::Given } else { Fate::Had };
+        assert_eq!(fates, [expected; 3], "{down:?} is down");
     }
 }
 

@@ -27,8 +27,8 @@ impl Filter for Queue {
     }
 }
 
-/// A void message is sent again with a new stamp, so its user would see both.
-fn assert_that_a_void_try_stays_so(fault: Option<fn(&mut World, Node)>) {
+/// Its key keeps its time after the refusal, so the late try and every retry are one message.
+fn assert_that_a_delayed_try_is_its_retry(fault: Option<fn(&mut World, Node)>) {
     const AHEAD_MS: i64 = 3_600_000;
     let mut world = World::new(Settings::default());
     let (origin, home, held) = (world.relays()[0], keepers(&world)[0], Arc::default());
@@ -45,7 +45,7 @@ fn assert_that_a_void_try_stays_so(fault: Option<fn(&mut World, Node)>) {
         let call = world.command(origin, Command::Publish(record.clone()));
         world.wait(call)
     });
-    assert!(matches!(retry, Reply::Published(Err(Refusal::NeverStored))), "{retry:?}");
+    assert!(matches!(retry, Reply::Published(Err(Refusal::WrongTime))), "{retry:?}");
 
     let restarts = fault.is_some();
     if let Some(fault) = fault {
@@ -64,24 +64,25 @@ fn assert_that_a_void_try_stays_so(fault: Option<fn(&mut World, Node)>) {
     world.run_for(SECOND);
     world.set_clock(home, 0);
     world.run_for(60 * SECOND);
+    let retry = world.command(origin, Command::Retry(record.clone()));
+    assert!(matches!(world.wait(retry), Reply::Published(Ok(_))));
     let history = ids(&world.history(origin, &topic(0)).unwrap());
-    assert_eq!(history.len(), usize::from(restarts), "the void try is in history");
+    assert_eq!(history[usize::from(restarts)..], [record.id()]);
 }
 
 #[test]
-fn a_try_that_was_called_void_stays_so_though_it_later_meets_a_clock_as_wrong() {
-    assert_that_a_void_try_stays_so(None);
+fn a_refused_try_is_one_message_with_its_retry_though_it_later_meets_a_clock_as_wrong() {
+    assert_that_a_delayed_try_is_its_retry(None);
 }
 
 #[test]
-fn a_try_that_was_called_void_stays_so_though_its_keeper_restarts() {
-    assert_that_a_void_try_stays_so(Some(|world, home| {
+fn a_refused_try_is_one_message_with_its_retry_though_its_keeper_restarts() {
+    assert_that_a_delayed_try_is_its_retry(Some(|world, home| {
         world.kill(home);
         world.start(home);
     }));
 }
 
-/// Its user has not heard that it was void.
 #[test]
 fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
     let mut world = World::running(Settings::default());
@@ -89,7 +90,7 @@ fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
     world.set_clock(origin, 16 * 60_000);
     let record = world.seal(origin, world.now(), &topic(0), b"early");
     world.set_clock(origin, 0);
-    for expected in [Err(Refusal::NeverStored), Ok(())] {
+    for expected in [Err(Refusal::WrongTime), Ok(())] {
         let call = world.command(origin, Command::Publish(record.clone()));
         let Reply::Published(result) = world.wait(call) else { panic!("not a publish's answer") };
         assert_eq!(result.map(drop), expected);
@@ -98,9 +99,8 @@ fn a_retry_that_was_refused_for_its_time_is_taken_once_that_time_has_come() {
 }
 
 #[test]
-#[should_panic(expected = "the void try is in history")]
-fn a_try_that_was_called_void_stays_so_though_its_keeper_loses_its_disk() {
-    assert_that_a_void_try_stays_so(Some(|world, home| {
+fn a_refused_try_is_one_message_with_its_retry_though_its_keeper_loses_its_disk() {
+    assert_that_a_delayed_try_is_its_retry(Some(|world, home| {
         world.power_cut(home);
         world.swap_disk(home, <_>::default());
         world.start(home);
