@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use base::{Draft, Key, Stamp, Topic, TopicId};
+use base::Refusal::{BadClock, MaybeStored, WrongTime};
+use base::{Draft, Key, Record, Stamp, Topic, TopicId};
 use client::Refusal;
 use mesh::{Command, Cursor, Notice, Reply, Start};
 use rooms::{Extent, Network, RoomId, Ticket};
@@ -44,7 +45,8 @@ pub struct Uplink {
 }
 
 enum Work {
-    Publish(Charge, Stamp),
+    /// With the time that it gets, and what to send if the keepers refuse that.
+    Publish(Charge, Stamp, Option<Box<Record>>),
     /// With the cursor that it is to reach.
     Read(Option<Box<Cursor>>),
     Follow,
@@ -134,17 +136,23 @@ impl Uplink {
         let Service { id, stamper, topics, hub, .. } = &*self.service;
         let own = stamper.next(now);
         let sent_at = ticket.room().map_or(own, |room| hub.shown.stamp(own, as_topic(room)));
-        // A copy with an earlier time would date the message back. While the keepers' clocks are
-        // right, they take a time that they have taken before, or that is only a little ahead.
+        let seal = |sent_at| {
+            let salt = topics.salt(sent_at);
+            topics.seal_alone(
+                topic.clone(),
+                Draft { origin: *id, sent_at, salt, sender: "", payload },
+            )
+        };
+        // A copy with an earlier time would date the message back. Keepers take a time that they have
+        // taken before, or that is only a little ahead. Of any other, only they can say which clock was wrong.
         let most = mesh::MAX_AHEAD + if is_stored { mesh::MAX_BEHIND } else { Default::default() };
-        let taken = first_try.filter(|it| *it <= own + most);
-        let sent_at = sent_at.max(taken.unwrap_or_default());
-        let draft = Draft { origin: *id, sent_at, salt: topics.salt(sent_at), sender: "", payload };
-        let record = topics.seal_alone(topic, draft)?;
+        let fallback = (first_try > Some(own + most)).then(|| seal(sent_at).map(Box::new));
+        let fallback = fallback.transpose()?;
+        let record = seal(sent_at.max(first_try.unwrap_or_default()))?;
         let charge = Charge::new(payer, place, payload)?;
         self.publishes.push((ticket.number, Command::Publish(record)));
-        let sent_at = first_try.map_or(sent_at, |it| it.min(sent_at));
-        let work = Work::Publish(charge, sent_at);
+        let sent_at = first_try.unwrap_or(sent_at);
+        let work = Work::Publish(charge, sent_at, fallback);
         self.calls.insert(ticket.number, (ticket, place, work));
         Ok(sent_at)
     }
@@ -245,10 +253,18 @@ impl Uplink {
         }
         let Some(&mut (ticket, place, ref mut work)) = self.calls.get_mut(&number) else { return };
         match (reply, work) {
-            (Reply::Tried { may_be_kept }, Work::Publish(charge, _)) => {
+            (Reply::Tried { may_be_kept }, Work::Publish(charge, ..)) => {
                 return charge.on_try(may_be_kept);
             }
-            (Reply::Published(result), Work::Publish(charge, sent_at)) => {
+            (
+                Reply::Published(Err(WrongTime | MaybeStored | BadClock)),
+                Work::Publish(_, sent_at, fallback @ Some(_)),
+            ) => {
+                let record = *fallback.take().expect("it has just matched");
+                *sent_at = record.sent_at();
+                return self.submit(number, Command::Publish(record));
+            }
+            (Reply::Published(result), Work::Publish(charge, sent_at, _)) => {
                 let result = result.map(|_| *sent_at).map_err(|it| charge.on_refusal(it));
                 driver.on_published(ticket, result);
             }

@@ -220,7 +220,7 @@ pub struct Post {
 }
 
 /// All of a [`Post`] that decides whether it stands, and what its retry must repeat.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Byline {
     pub id: RecordId,
     pub author: AccountId,

@@ -15,7 +15,7 @@ use super::draft::{Draft, FirstRound, Publish, Stored, Unverified};
 use super::feed::Need;
 use super::plan::{Listed, Next, Outcome};
 use super::space::{LINGER, Space};
-use super::{Accounts, Cx, FRESH};
+use super::{Accounts, Cx, FRESH, Slot};
 use crate::crypto::Secret;
 use crate::packet::{self, A_LIST, Item};
 use crate::record::{About, Byline, Ids, Role};
@@ -409,7 +409,13 @@ impl<E: Clone> Space<E> {
                     let next = draft.plan(&job.task, listed)?;
                     job.first_round = draft.first_round.take();
                     let (tried, publishes) = (draft.tried.take(), draft.finish()?);
-                    tried.into_iter().for_each(|post| self.room.note_try(post));
+                    if let Some(post) = tried {
+                        let room = self.room.id;
+                        cx.save(Slot::Tried(room, post.id), Some(base::codec::encode(&post)));
+                        for forgotten in self.room.note_try(post) {
+                            cx.save(Slot::Tried(room, forgotten), None);
+                        }
+                    }
                     Stage::Publishing(None, publishes.into_iter().rev().collect(), next)
                 }
                 Stage::Publishing(awaited @ None, rest, next) => match rest.last().cloned() {

@@ -93,6 +93,8 @@ enum Slot {
     /// What was blocked when the kept messages were last reviewed.
     Blocked,
     Entrance(RoomId),
+    /// A message with a key, from before its first try until it has been read back.
+    Tried(RoomId, RecordId),
 }
 
 impl<E> Cx<E> {
@@ -199,7 +201,10 @@ impl<E: Clone> Driver<E> {
 
     /// Whether the row with this key still holds if kept messages are lost. Without the others, rooms are read again.
     pub fn outlasts_messages(key: &[u8]) -> bool {
-        matches!(codec::decode(key), Ok(Slot::Room(..) | Slot::Marks(_) | Slot::Entrance(_)))
+        matches!(
+            codec::decode(key),
+            Ok(Slot::Room(..) | Slot::Marks(_) | Slot::Entrance(_) | Slot::Tried(..))
+        )
     }
 
     fn load_or_spare(&mut self, slot: Slot, value: Vec<u8>) {
@@ -237,6 +242,10 @@ impl<E: Clone> Driver<E> {
                 }
             }
             Slot::Blocked => self.blocked = crate::record::decode(&value)?,
+            Slot::Tried(id, _) => {
+                let post = crate::record::decode(&value)?;
+                self.spaces.entry(id).and_modify(|it| it.room.load_try(post));
+            }
             Slot::Entrance(id) => {
                 let entrance = crate::record::decode(&value)?;
                 self.spaces.entry(id).and_modify(|it| it.entrance = Some(entrance));

@@ -217,6 +217,7 @@ impl<E: Clone> Space<E> {
         self.log.reset(cx);
         self.topics.values_mut().for_each(|topic| topic.feed.reset(cx));
         cx.push(Output::Forget(self.room.id));
+        self.room.tries().for_each(|id| cx.save(Slot::Tried(self.room.id, id), None));
         self.room.parts().for_each(|part| cx.save(Slot::Room(self.room.id, part), None));
     }
 

@@ -56,7 +56,7 @@ pub struct Room {
     tombstones: BTreeMap<RecordId, deletions::Tombstone>,
     earlier: BTreeMap<AccountId, retries::EarlierPosts>,
     /// The last keyed messages that this node has published, and that may lack an acknowledgement.
-    tried: VecDeque<Byline>,
+    tried: Vec<Byline>,
     /// How long the log's keepers hold a message, once they have said.
     pub(crate) retention: Option<Duration>,
 
@@ -108,7 +108,7 @@ impl Room {
             expired: Stamp(0),
             tombstones: BTreeMap::new(),
             earlier: BTreeMap::new(),
-            tried: VecDeque::new(),
+            tried: Vec::new(),
             retention: None,
             roster: Roster::of(&address, [].into_iter()),
             keyring: Keyring::default(),

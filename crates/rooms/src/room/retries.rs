@@ -46,11 +46,23 @@ impl Room {
         }
     }
 
-    /// This node publishes that post. If that fails, it may still be stored at any later time.
-    pub(crate) fn note_try(&mut self, post: Byline) {
-        self.tried.retain(|it| it.id != post.id && !self.stored.contains_key(&it.id));
-        self.tried.truncate(MAX_TRIED - 1);
-        self.tried.push_front(post);
+    /// This node publishes that post. If that fails, it may still be stored at any later time, after a
+    /// restart too. Returns the tries that it forgets.
+    pub(crate) fn note_try(&mut self, post: Byline) -> Vec<RecordId> {
+        self.tried.retain(|it| it.id != post.id);
+        let is_stored = |it: &mut Byline| self.stored.contains_key(&it.id);
+        let mut forgotten: Vec<_> = self.tried.extract_if(.., is_stored).map(|it| it.id).collect();
+        forgotten.extend((self.tried.len() >= MAX_TRIED).then(|| self.tried.remove(0).id));
+        self.tried.push(post);
+        forgotten
+    }
+
+    pub(crate) fn load_try(&mut self, post: Byline) {
+        self.tried.push(post);
+    }
+
+    pub(crate) fn tries(&self) -> impl Iterator<Item = RecordId> {
+        self.tried.iter().map(|it| it.id)
     }
 
     /// The earlier message with this `salt` that `sign` makes when it is given the heading of that time.
@@ -70,7 +82,7 @@ impl Room {
         kept.or_else(|| {
             let is_like =
                 |it: &&Byline| it.salt == salt && it.after == self.roster.person(account).purges();
-            self.tried.iter().filter(is_like).find_map(|tried| {
+            self.tried.iter().rev().filter(is_like).find_map(|tried| {
                 Some(sign((tried.name.clone(), tried.after.clone()))).filter(|it| it.id == tried.id)
             })
         })

@@ -309,7 +309,6 @@ fn a_retry_is_the_same_message_though_its_author_was_renamed() {
 
 /// Tries that are not known to be stored are remembered only in memory.
 #[test]
-#[should_panic(expected = "it is there twice")]
 fn a_renamed_retry_is_the_same_message_as_a_late_first_try_from_before_a_restart() {
     let (mut world, all @ [ada, bob]) = World::of(["Ada", "Bob"]);
     let room = world.room(Kind::Public, &all);
