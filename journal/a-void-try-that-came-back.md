@@ -32,7 +32,7 @@ A store in its first life, in a span that nobody else has kept, has no such disk
 On real nodes, 13 of 13 keys stayed refused after a keeper was voted out and came back, and the refusal blamed a clock that was right.
 The rule was also too weak. Fellows forget the lives of a store that has departed, so one that came back empty passed for a store in its first life.
 
-A keeper now [lists the disks that are away](../crates/replica/src/away.rs), and doubts a try only while one is. It saves that list, and a former keeper hands its own over. The refusal has a cause of its own.
+A keeper now lists the disks that are away, and doubts a try only while one is. It saves that list, and a former keeper hands its own over. The refusal has a cause of its own.
 
 | step | what was still refused, or wrong |
 |---|---|

@@ -4,6 +4,7 @@ import asyncio
 import json
 
 import aiohttp
+
 from net import Node
 
 
