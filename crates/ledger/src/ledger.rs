@@ -222,10 +222,13 @@ impl Ledger {
         if evidence == Evidence::AuditFailed {
             self.convicts.insert(self.accounts[account].peer);
         }
-        let is_excused = self.may_be_excused(account);
+        let (is_excused, peer) = (self.may_be_excused(account), self.accounts[account].peer);
         let check = &mut self.accounts[account].state.check;
         let evidence =
             if evidence == Evidence::Delayed && !is_excused { Evidence::Dropped } else { evidence };
+        if evidence != Evidence::Served {
+            tracing::debug!(%peer, ?evidence, "evidence of a neighbour");
+        }
         let before = (check.served, check.round_ends());
         check.observe(now, evidence);
         let (after, on_trial) = ((check.served, check.round_ends()), check.is_on_trial());

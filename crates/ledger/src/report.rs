@@ -1,6 +1,7 @@
 //! An account as its operator sees it: the figures, why they stand so, and what would change them.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use base::{Instant, NetworkId, NodeId, OperatorId, Refusal, Signature};
@@ -10,7 +11,7 @@ use crate::account::{Account, State};
 use crate::book::{Book, balance};
 use crate::exchange::Signer;
 use crate::terms::Hold;
-use crate::{Checkpoint, Limited, Price, Standing, Tally, signed_bytes};
+use crate::{Checkpoint, Limited, Price, Standing, Tally, Use, signed_bytes};
 
 pub(crate) const DAMAGED: &str = "The saved account is damaged, or is of a later release; the peer's checkpoint will restore it.";
 
@@ -175,9 +176,30 @@ pub(crate) struct Incident {
     cause: String,
 }
 
+/// What a refused request ran into.
+pub(crate) enum Refused {
+    /// The account's limits, at this price.
+    Units(u64),
+    /// A standing queue, which its standing does not bear.
+    Queue(Duration),
+    /// Its operator's allowance of something.
+    Allowance(&'static str, Use),
+}
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Units(units) => write!(f, "{units} units"),
+            Self::Queue(delay) => write!(f, "behind a queue of {delay:.0?}"),
+            Self::Allowance(of, Use { used, limit }) => {
+                write!(f, "its operator has used {used} of its {limit} bytes of {of} here")
+            }
+        }
+    }
+}
+
 impl Account {
-    /// Notes that a request for `units` was refused.
-    pub(crate) fn on_refused(&mut self, now: Instant, refusal: Refusal, units: u64) {
+    pub(crate) fn on_refused(&mut self, now: Instant, refusal: Refusal, what: Refused) {
         if let Some(incident) = &mut self.incident
             && now - incident.latest < LULL
             && refusal.is_for_debt() <= incident.refusal.is_for_debt()
@@ -187,7 +209,7 @@ impl Account {
         }
         let State { book, limits, .. } = &self.state;
         let cause = format!(
-            "{refusal:?}: {units} units, with a debt of {}, {} in flight, {} unsigned, {} stale and \
+            "{refusal:?}: {what}, with a debt of {}, {} in flight, {} unsigned, {} stale and \
              {} wasted, a soft limit of {}, and the link {:.1?} old. {}",
             book.debt(),
             book.reserved,
@@ -198,6 +220,10 @@ impl Account {
             now - self.since,
             conduct(now, self).0
         );
+        // Strangers come in floods, and every new member is held for a moment.
+        if refusal.is_for_debt() && !self.is_stranger() {
+            tracing::info!(peer = %self.peer, "refusing a neighbour: {cause}");
+        }
         self.incident = Some(Box::new(Incident { refusal, latest: now, cause }));
     }
 }

@@ -323,10 +323,9 @@ pub struct StoreStatus {
 }
 
 /// Totals since the node started.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Counters {
     pub publishes_acknowledged: u64,
-    pub publishes_refused: u64,
     /// Links between this node and the keeper, summed over the last copy of each publish.
     pub publish_hops: u64,
     /// Acknowledged publishes by the links that they crossed, and their milliseconds in all.
@@ -337,7 +336,6 @@ pub struct Counters {
     pub publish_ms_in_2_hops: u64,
     pub publish_ms_in_3_hops: u64,
     pub pages_answered: u64,
-    pub pages_refused: u64,
     /// Spare keepers that were asked because another was slow.
     pub hedges: u64,
     /// Further attempts at this node's own work.
@@ -345,8 +343,10 @@ pub struct Counters {
     pub requests_relayed: u64,
     pub copies_stored: u64,
     pub deliveries_sent: u64,
-    /// Requests of neighbours that this node turned down.
-    pub refusals_sent: u64,
+    #[serde(flatten)]
+    pub refusals: crate::Refusals,
+    /// Requests that the ledger found past a hard limit. Each is owed a refusal that says so.
+    pub requests_over_quota: u64,
     /// Pointers to new chapters that this keeper has written.
     pub chapters_named: u64,
     pub probes: u64,

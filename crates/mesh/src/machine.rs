@@ -143,6 +143,8 @@ pub enum Output {
     Dial {
         address: SocketAddr,
         peer: Option<NodeId>,
+        /// Checkpoints may differ, or a group waits. A node answers this however busy it is.
+        is_pressing: bool,
     },
     /// Asks with one tiny packet whether `peer` is at `address`. Nothing follows if it is not.
     Knock {

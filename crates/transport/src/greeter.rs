@@ -64,6 +64,7 @@ struct Dial {
     cookie: Option<Token>,
     /// It tries the loopback's size too.
     local: bool,
+    is_pressing: bool,
     /// When each attempt was made.
     attempts: Vec<Instant>,
 }
@@ -122,6 +123,7 @@ impl Greeter {
         address: SocketAddr,
         expected: Option<NodeId>,
         local: bool,
+        is_pressing: bool,
     ) {
         let route = Route { address, number: random(), dialed: true };
         let local = local && self.dials.len() < LARGE_CALLS;
@@ -129,7 +131,15 @@ impl Greeter {
         let message = handshake.write(None).expect("the first message uses no key of the peer");
         self.dials.insert(
             route,
-            Dial { handshake, message, expected, cookie: None, local, attempts: vec![now] },
+            Dial {
+                handshake,
+                message,
+                expected,
+                cookie: None,
+                local,
+                is_pressing,
+                attempts: vec![now],
+            },
         );
         self.call(route);
     }
@@ -137,9 +147,10 @@ impl Greeter {
     /// All attempts but the last try large packets, since the first may have found nobody there,
     /// and every second one tries the safe size. The largest goes first, and the first answer decides.
     fn call(&mut self, route: Route) {
-        let Dial { message, cookie, local, attempts, .. } = &self.dials[&route];
+        let Dial { message, cookie, local, is_pressing, attempts, .. } = &self.dials[&route];
         let attempt = attempts.len() as u8 - 1;
-        let call = Call { network: self.network, attempt, cookie: *cookie, noise: message };
+        let marked = if *is_pressing { attempt | packet::PRESSING } else { attempt };
+        let call = Call { network: self.network, attempt: marked, cookie: *cookie, noise: message };
         let (large, safe) = (attempts.len() < ATTEMPTS.len(), attempt % 2 == 1);
         let sizes = [(LOOPBACK_SIZE, large && *local), (ETHERNET_SIZE, large), (SAFE_SIZE, safe)];
         let sizes = sizes.into_iter().filter_map(|(size, is_tried)| is_tried.then_some(size));
@@ -259,7 +270,7 @@ impl Greeter {
         size: usize,
     ) -> Option<Greeted> {
         let dial = self.dials.get_mut(&route)?;
-        let trip = now - *dial.attempts.get(usize::from(attempt))?;
+        let trip = now - *dial.attempts.get(usize::from(attempt & !packet::PRESSING))?;
         let peer = Introduction { trip, carried: size, ..dial.handshake.read(noise)? };
         let is_expected = dial.expected.is_none_or(|key| key == peer.id);
         let own = is_expected.then(|| self.noise.introduce(route, trip, peer.carried));

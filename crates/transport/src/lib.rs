@@ -41,6 +41,7 @@ use std::time::Duration;
 
 use base::{Instant, NodeId, Now, OperatorId, codec};
 use bytes::Bytes;
+use mesh::meeting::Note;
 use mesh::{Lane, LinkId, Output, Urgency};
 
 pub use self::api::{Event, Options};
@@ -79,8 +80,8 @@ const MAX_LINKS: usize = 1 << 15;
 /// From behind NAT. Nobody can dial such a node, so it must also find a dead link by itself.
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// A node that is this far behind answers no callers. Their handshakes would finish too late, while
-/// starving the links that it has. It answers those that it is dialing, or two such nodes would
-/// never meet.
+/// starving the links that it has. It answers a pressing call, and those that it is dialing, or two
+/// such nodes would never meet.
 const TOO_BEHIND_TO_GREET: Duration = Duration::from_millis(400);
 /// Twice the partners that a core misses at once.
 const MAX_KNOCKED: usize = 8192;
@@ -192,11 +193,15 @@ impl Transport {
 
     /// Answered by one [`Event::Up`] or [`Event::DialFailed`] within three seconds.
     pub fn dial(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>) {
+        self.call(now, address, peer, false);
+    }
+
+    fn call(&mut self, now: Instant, address: SocketAddr, peer: Option<NodeId>, is_pressing: bool) {
         let to = socket::canonical(address);
         self.pace.on_dial(now);
         self.review_pace(now);
         match self.links.len() + self.greeter.dials() < MAX_LINKS {
-            true => self.greeter.dial(now, to, peer, self.widest(to) > ETHERNET_SIZE),
+            true => self.greeter.dial(now, to, peer, self.widest(to) > ETHERNET_SIZE, is_pressing),
             false => self.events.push_back(Event::DialFailed { address }),
         }
     }
@@ -332,8 +337,9 @@ impl Transport {
             Some(Packet::Call(number, call)) => {
                 let route = route(number, false);
                 let size = size.min(self.widest(from));
-                let behind =
-                    self.socket_wait > TOO_BEHIND_TO_GREET && !self.greeter.is_dialing(from);
+                let behind = self.socket_wait > TOO_BEHIND_TO_GREET
+                    && call.attempt & packet::PRESSING == 0
+                    && !self.greeter.is_dialing(from);
                 if !behind
                     && self.links.on(route).is_none()
                     && let Some(reply) =
@@ -529,7 +535,9 @@ impl Transport {
     /// Carries out what the core asks, if that is for the transport. Returns any other output.
     pub fn perform(&mut self, Now { instant: now, wall }: Now, output: Output) -> Option<Output> {
         match output {
-            Output::Dial { address, peer } => self.dial(now, address, peer),
+            Output::Dial { address, peer, is_pressing } => {
+                self.call(now, address, peer, is_pressing)
+            }
             Output::Knock { address, peer } => self.knock(now, address, peer),
             Output::CallBack { address, token } => self.call_back(now, address, token),
             Output::AwaitCalls(tokens) => self.awaited = tokens.into_iter().collect(),
@@ -547,6 +555,11 @@ impl Transport {
                 let is_upload = matches!(&frame, mesh::Frame::Request(it)
                     if !it.work.is_read() && it.work.origin() == self.id && it.credential.is_none());
                 self.send(now, link, Handling { is_upload, ..Handling::of(&frame, usual) }, encode);
+                if matches!(&frame, mesh::Frame::Overlay(it) if matches!(**it, Note::Ping)) {
+                    // What fills the window may be sent again only after many seconds.
+                    let held = self.links.get(link).filter(|it| !it.channel.can_cut(now));
+                    held.into_iter().for_each(|it| it.channel.ping());
+                }
             }
             Output::Fare { link, urgency, fare } => {
                 self.links.touch(link).into_iter().for_each(|it| it.channel.add_fare(urgency, fare))

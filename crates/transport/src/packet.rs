@@ -18,6 +18,8 @@ pub const ETHERNET_SIZE: usize = 1452;
 pub const LOOPBACK_SIZE: usize = 32_000;
 /// The length of a [`Head`] with [`Body::Sealed`].
 pub const SEALED_HEAD: usize = 12;
+/// In a call: it cannot wait until the callee has time to spare.
+pub const PRESSING: u8 = 0x80;
 const LONG_HEADER: u8 = 0xc0;
 
 /// Shows that its bearer was once told it by a node that holds some secret.
@@ -84,6 +86,7 @@ impl From<WireStamp> for Instant {
 pub struct Call<'a> {
     /// The start of the network's id.
     pub network: [u8; 8],
+    /// The answer repeats it. It may have the bit [`PRESSING`], which 0.4.0 only repeats.
     pub attempt: u8,
     pub cookie: Option<Token>,
     pub noise: &'a [u8],

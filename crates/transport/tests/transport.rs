@@ -484,6 +484,21 @@ fn two_nodes_that_are_far_behind_meet_if_each_dials_the_other() {
 }
 
 #[test]
+fn a_node_that_is_far_behind_answers_only_a_pressing_call() {
+    for is_pressing in [false, true] {
+        let (mut a, mut b) = (End::plain(1), End::plain(2));
+        let dial = mesh::Output::Dial { address: b.net.address(), peer: None, is_pressing };
+        a.net.perform(CLOCK.read(), dial);
+        while a.up.len() + a.failed_dials == 0 {
+            a.turn();
+            std::thread::sleep(Duration::from_millis(420));
+            b.turn();
+        }
+        assert_eq!(a.up.len(), usize::from(is_pressing));
+    }
+}
+
+#[test]
 fn a_crowd_of_callers_is_validated_and_each_gets_one_answer() {
     let (mut a, mut b) = (End::plain(1), End::plain(2));
     (0..600).for_each(|_| a.dial(b.net.address(), None));

@@ -1,8 +1,8 @@
 """Honest peers are not taken for freeloaders (P14). As `honest_relay_fails_the_ratio_check`, with a short queue.
 
 A relay has a line of 40 kB/s whose router drops what would wait over 50 ms. For 100 s four users send it messages of
-60 kB, each one at a time, and wait a second after a refusal. No store may distrust it. But only a long queue excuses
-probes that fail, and here they are lost instead. --control sends 1 kB twice a second."""
+60 kB, each one at a time, and wait a second after a refusal. No store may distrust it, so its answers to probes
+must pass the lost packets of those messages. --control sends 1 kB twice a second."""
 
 import sys
 import time

@@ -254,6 +254,15 @@ impl Allowances {
         usage.parts().try_for_each(|(kind, bytes)| self.check_one(now, payer, kind, bytes))
     }
 
+    /// The allowance that `usage` has run into: the one for which `payer` is on notice.
+    pub(crate) fn tightest(&self, now: Instant, payer: Payer, usage: Usage) -> (&'static str, Use) {
+        let kinds = usage.parts().map(|(kind, _)| kind);
+        let kind = kinds.min_by_key(|&it| !self.notices.contains_key(&(payer.holder(), it)));
+        let kind = kind.expect("nothing is refused for no use");
+        let limit = self.limit(now, payer, kind, &self.room(now, kind));
+        (kind.name(), Use { used: self.used(now, payer.holder(), kind), limit })
+    }
+
     pub fn charge(&mut self, now: Instant, payer: Payer, usage: Usage) {
         for (kind, bytes) in usage.parts() {
             let room = self.room(now, kind);

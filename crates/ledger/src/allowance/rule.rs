@@ -30,6 +30,14 @@ pub(super) enum Kind {
 impl Kind {
     pub const ALL: [Self; 3] = [Self::Disk, Self::Answers, Self::Links];
 
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Disk => "disk",
+            Self::Answers => "history",
+            Self::Links => "relaying",
+        }
+    }
+
     /// The part of the budget that may be given away. A disk's is under a quarter by what repair
     /// may add, since repair refuses nothing.
     fn pool(self) -> f64 {

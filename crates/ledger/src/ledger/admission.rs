@@ -11,6 +11,7 @@ use crate::limits::Limits;
 use crate::newcomers::Server;
 use crate::overload::{TOKEN_SERVICE, patience};
 use crate::own::SERVED_AGAIN;
+use crate::report::Refused;
 use crate::terms::Hold;
 use crate::{AccountId, Lane, Price, Standing};
 
@@ -102,12 +103,26 @@ impl Ledger {
         lane: Lane,
         delay: Duration,
     ) -> Result<(), Refusal> {
+        match self.tolerates(now, asker, lane, delay) {
+            true => Ok(()),
+            false => Err(asker.map_or(Refusal::Overloaded, |id| self.shed(now, id, delay))),
+        }
+    }
+
+    /// The same for a queue on the way onward, of which the asker hears only that we are busy.
+    pub fn tolerates(
+        &mut self,
+        now: Instant,
+        asker: Option<AccountId>,
+        lane: Lane,
+        delay: Duration,
+    ) -> bool {
         if delay.is_zero() {
-            return Ok(());
+            return true;
         }
         let standing = asker.map_or(Standing::Contributor, |id| self.accounts[id].standing());
         if delay <= patience(self.config.overload_wait, standing, lane) {
-            return Ok(());
+            return true;
         }
         if let Some(account) = asker.map(|id| &mut self.accounts[id])
             && account.trusted()
@@ -115,15 +130,15 @@ impl Ledger {
             && now >= account.next_token
         {
             account.next_token = now + TOKEN_SERVICE;
-            return Ok(());
+            return true;
         }
         self.counters.shed += 1;
-        Err(asker.map_or(Refusal::Overloaded, |id| self.shed(now, id)))
+        false
     }
 
     /// Why a peer is refused under overload. If it is at its limit it hears of that instead, since
     /// waiting would not help.
-    fn shed(&mut self, now: Instant, id: AccountId) -> Refusal {
+    fn shed(&mut self, now: Instant, id: AccountId, delay: Duration) -> Refusal {
         let account = &self.accounts[id];
         let refusal = match account.standing() {
             Standing::CutOff => Refusal::OverQuota,
@@ -134,7 +149,7 @@ impl Ledger {
             }
             _ => return Refusal::Overloaded,
         };
-        self.count_refusal(id, refusal);
+        self.count_refusal(now, id, refusal, Refused::Queue(delay));
         refusal
     }
 
@@ -148,8 +163,7 @@ impl Ledger {
         let was_cut_off = self.accounts[id].state.limits.cut_off;
         let outcome = self.reserve(now, id, price, hold);
         if let Err(refusal) = outcome {
-            self.accounts[id].on_refused(now, refusal, price.total());
-            self.count_refusal(id, refusal);
+            self.count_refusal(now, id, refusal, Refused::Units(price.total()));
         }
         if self.accounts[id].state.limits.cut_off && !was_cut_off {
             self.save_standing(id);
@@ -218,7 +232,14 @@ impl Ledger {
         refusal
     }
 
-    pub(super) fn count_refusal(&mut self, id: AccountId, refusal: Refusal) {
+    /// The only way into an account's totals of refusals, so that none lacks its cause.
+    pub(super) fn count_refusal(
+        &mut self,
+        now: Instant,
+        id: AccountId,
+        refusal: Refusal,
+        what: Refused,
+    ) {
         let state = &mut self.accounts[id].state;
         match refusal {
             Refusal::Throttled | Refusal::NearAllowance => {
@@ -234,8 +255,9 @@ impl Ledger {
                 state.check.on_taken(0);
                 self.counters.deferred += 1;
             }
-            _ => self.counters.shed += 1,
+            _ => return self.counters.shed += 1,
         }
+        self.accounts[id].on_refused(now, refusal, what);
     }
 
     /// Asks again for an overdue signature, unless our own disk is what holds it up.

@@ -8,6 +8,7 @@ use super::Ledger;
 use crate::account::Account;
 use crate::allowance::Asker;
 use crate::config::is_name;
+use crate::report::Refused;
 use crate::{
     AccountId, Action, Allowance, Allowances, Evidence, Introduction, Leftover, Limited, Note,
     OperatorReport, Operators, OwnStanding, Payer, Service, Unpaid, Usage,
@@ -132,8 +133,9 @@ impl Ledger {
         usage: Usage,
     ) -> Result<(), Refusal> {
         self.allowances.check(now, payer, usage).inspect_err(|&refusal| {
-            if payer == Payer::Operator(self.lineage(id)) {
-                self.count_refusal(id, refusal);
+            if payer == Payer::Operator(self.lineage(id)) && refusal.is_for_allowance() {
+                let (of, tightest) = self.allowances.tightest(now, payer, usage);
+                self.count_refusal(now, id, refusal, Refused::Allowance(of, tightest));
             }
         })
     }

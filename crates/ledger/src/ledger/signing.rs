@@ -17,7 +17,7 @@ const SIGNING_UNITS: u64 = 128;
 /// link wait for less than a minute, nor for more than `checkpoint_interval`.
 const QUIET_GAP: Duration = Duration::from_secs(10);
 const LEAST_WAIT: Duration = Duration::from_secs(60);
-/// The longest that a link with a note under way can be dead before it is closed.
+/// The longest that a sound link with a note under way can be dead before it is closed.
 const UNNOTICED: Duration = Duration::from_secs(10);
 
 impl Ledger {
@@ -44,8 +44,13 @@ impl Ledger {
     /// countersignature may not have reached it, or because we [may be behind](Self::may_be_behind).
     pub fn doubt(&self, peer: &NodeId) -> u8 {
         let Some(account) = self.accounts.find(peer).map(|id| &self.accounts[id]) else { return 0 };
-        let lately = account.signed_at.is_some_and(|at| account.since - at < UNNOTICED);
-        if self.may_be_behind(peer) { 2 } else { u8::from(lately && self.signer.id > *peer) }
+        if self.may_be_behind(peer) { 2 } else { self.may_be_ahead(peer, account.since).into() }
+    }
+
+    /// Whether our countersignature may not have reached `peer`, if their link `ended` then.
+    pub fn may_be_ahead(&self, peer: &NodeId, ended: Instant) -> bool {
+        let signed_at = self.accounts.find(peer).and_then(|id| self.accounts[id].signed_at);
+        self.signer.id > *peer && signed_at.is_some_and(|at| ended - at < UNNOTICED)
     }
 
     /// Picks up from the valid checkpoint that a peer showed on connecting.

@@ -1,5 +1,6 @@
 //! Promise 5: who is refused as a queue grows.
 
+use base::Refusal;
 use ledger::{Config, Evidence, Lane, Price};
 
 use crate::net::{Net, ms};
@@ -41,4 +42,18 @@ fn a_node_that_sheds_everything_it_may_is_not_convicted() {
         net.run(ms(10));
     }
     assert_eq!(served, 80);
+}
+
+#[test]
+fn a_peer_that_is_refused_for_its_standing_under_overload_shows_why() {
+    let mut net = Net::star(1, 1, Config::default());
+    let (forger, now) = (net.account(0, 1), net.now);
+    let ledger = &mut net.nodes[0].ledger;
+    ledger.observe(now, forger, Evidence::Forged);
+    assert!(!ledger.tolerates(now, Some(forger), Lane::Ordinary, ms(90)));
+    assert_eq!(ledger.bears(now, Some(forger), Lane::Ordinary, ms(90)), Err(Refusal::OverQuota));
+    let report = net.report(0, 1);
+    let cause = report.last_refusal.unwrap();
+    assert_eq!(report.refused_total, 1, "only what it was told counts");
+    assert!(cause.contains("queue of 90ms") && cause.contains("forged"), "{cause}");
 }

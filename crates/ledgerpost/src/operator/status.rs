@@ -111,7 +111,10 @@ pub async fn run(args: Args) -> Result<()> {
     let store = Store::of(&status)?;
     let count = |name: &str| status.counters.get(name).copied().unwrap_or_default();
     let counts = |labels: &[(&str, &str)]| {
-        let parts = labels.iter().map(|(name, label)| format!("{} {label}", count(name)));
+        let part = |(name, label): &(&str, &str)| {
+            format!("{} {label}{}", count(name), causes(&status, name))
+        };
+        let parts = labels.iter().map(part);
         parts.collect::<Vec<_>>().join(", ")
     };
     let role = match (&store, status.member) {
@@ -169,6 +172,21 @@ pub async fn run(args: Args) -> Result<()> {
     print::fields(node.chain(store.iter().flat_map(Store::rows)).chain(totals))?;
     ensure!(status.not_ready.is_none(), "the node is not ready");
     Ok(())
+}
+
+/// What a count of refusals is made of, the commonest cause first.
+fn causes(status: &Status, total: &str) -> String {
+    let prefix = format!("{total}_as_");
+    let of_total =
+        status.counters.iter().filter_map(|(name, n)| Some((n, name.strip_prefix(&prefix)?)));
+    let mut causes = Vec::from_iter(of_total);
+    causes.sort_by(|a, b| b.0.cmp(a.0));
+    let words = causes.iter().map(|(count, cause)| format!("{count} {}", cause.replace('_', " ")));
+    if causes.is_empty() {
+        String::new()
+    } else {
+        format!(" ({})", Vec::from_iter(words).join(", "))
+    }
 }
 
 fn address(status: &Status) -> String {

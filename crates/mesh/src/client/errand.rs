@@ -296,8 +296,7 @@ impl Errand {
             self.avoid.retain(|link| Some(*link) == *probes);
         }
         let through = probes.filter(|_| first);
-        let relays = if through.is_some() { 2 } else { MAX_RELAYS };
-        let avoid = self.avoid.clone();
+        let (relays, avoid) = (MAX_RELAYS, self.avoid.clone());
         let ways = Ways { lane: *lane, yields: false, relays, avoid, detour: !first, through };
         Order { attempt, work: work.clone(), need: need.min(legs.len()) as u8, legs, ways }
     }

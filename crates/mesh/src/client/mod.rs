@@ -211,7 +211,6 @@ impl Client {
     ) -> Option<Record> {
         self.sessions.on_request(cx.net.now, call.user());
         if let Err(reason) = self.admit(cx, record.topic()) {
-            cx.net.counters.publishes_refused += 1;
             self.reply(call, Reply::Published(Err(reason)));
             return None;
         }
@@ -412,7 +411,6 @@ impl Client {
     fn start_retry(&mut self, cx: &mut Context, retry: Retry) {
         let Retry { call, deadline, cut_short, .. } = retry;
         if retry.is_hopeless() {
-            cx.net.counters.publishes_refused += 1;
             return self.reply(call, Reply::Published(Err(Refusal::Unreachable)));
         }
         let task = self.task(cx, Work::Store(retry.record.into()), Whom::Any, deadline, Some(call));
@@ -508,8 +506,6 @@ impl Client {
             self.bundler.on_acknowledged(cx.net.now, bundle);
             let (bundle, homes) = (bundle.clone(), errand.quorum.copies(COPIES).collect());
             self.actions.push_back(Action::Stored { bundle, homes });
-        } else {
-            cx.net.counters.publishes_refused += calls.len() as u64;
         }
         let (call, topic, arrived) = (calls[0], bundle[0].topic(), errand.quorum.last_date());
         if let (Err(reason @ (Refusal::Full | Refusal::WrongTime)), [record]) =
@@ -542,7 +538,6 @@ impl Client {
             }
             Reader::User { call, .. } => {
                 cx.net.counters.pages_answered += u64::from(page.is_ok());
-                cx.net.counters.pages_refused += u64::from(page.is_err());
                 self.reply(call, Reply::Page(page.map(|(page, _)| Box::new(page))));
             }
             Reader::Stretch { .. } => unreachable!("stretches are joined into their page"),

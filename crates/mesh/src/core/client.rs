@@ -85,7 +85,6 @@ impl Core {
     pub(super) fn may_publish(&mut self, call: Call) -> bool {
         let verdict = self.clocks.check(self.now, &self.links, self.gossip.directory());
         if let Err(reason) = verdict {
-            self.counters.publishes_refused += 1;
             self.reply(call, Reply::Published(Err(reason)));
         }
         verdict.is_ok()

@@ -26,6 +26,7 @@ impl Core {
             let paid: usize = frame.live_messages().map(|it| it.bytes().len()).sum();
             self.ledger.on_unpaid(self.now.instant, account, Unpaid::Back, (length - paid) as i64);
         }
+        self.counters.refusals.on_sent(&frame);
         self.out.push(Output::Send { link, frame });
     }
 
@@ -75,8 +76,8 @@ impl Core {
             _ => return true,
         };
         if !granted {
-            self.counters.refusals_sent += 1;
-            // It is not counted, or asking in vain would put the end of the wait off.
+            self.counters.refusals.on_sent(&refusal);
+            // Its bytes are not counted, or asking in vain would put the end of the wait off.
             self.out.push(Output::Send { link, frame: refusal });
         }
         granted

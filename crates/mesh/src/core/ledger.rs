@@ -49,6 +49,7 @@ impl Core {
             _ => return,
         };
         self.ledger.on_own_outcome(self.now.instant, service, refusal);
+        self.counters.refusals.on_reply(reply);
     }
 
     pub(super) fn operators(&self) -> ledger::Operators {

@@ -4,7 +4,7 @@ use base::{Refusal, Set};
 use replica::Access;
 
 use super::Core;
-use crate::api::{Status, Versions};
+use crate::api::{Counters, Status, Versions};
 use crate::health::Health;
 use crate::wire::frame::{Frame, Halt};
 use crate::wire::meeting::Software;
@@ -101,7 +101,10 @@ impl Core {
             allowance: self.allowance(),
             straits: self.gossip.directory().straits(),
             budgets: self.ledger.allowances().budgets(self.now.instant),
-            counters: self.counters,
+            counters: Counters {
+                requests_over_quota: self.ledger.counters().refused,
+                ..self.counters.clone()
+            },
         }
     }
 }

@@ -32,7 +32,6 @@ impl Core {
         match action {
             Action::Send(link, frame) => {
                 self.counters.deliveries_sent += frame.live_messages().count() as u64;
-                self.counters.refusals_sent += u64::from(matches!(frame, Frame::Ended { .. }));
                 self.send(link, frame)
             }
             Action::Reply(call, reply) => self.reply(call, reply),

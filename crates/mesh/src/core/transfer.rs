@@ -48,8 +48,9 @@ impl Core {
     }
 
     pub(super) fn transfer_tick(&mut self) {
+        let wall = self.now.wall;
         let (transfer, mut net) = self.transfer();
-        transfer.tick(&mut net);
+        transfer.tick(&mut net, wall);
         if self.transfer.is_save_due(self.now.instant) {
             self.save_served();
         }

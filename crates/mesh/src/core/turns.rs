@@ -24,7 +24,6 @@ impl Core {
 
     pub(super) fn turns_tick(&mut self) {
         for call in self.turns.take_overdue(self.now.instant) {
-            self.counters.publishes_refused += 1;
             self.reply(call, Reply::Published(Err(base::Refusal::Unreachable)));
         }
     }

@@ -16,6 +16,8 @@ use crate::wire::meeting::{Contacts, Hello, Note, Place, Seeks, Software, Welcom
 
 /// Two links to one peer that start this close together, in opposite directions, are a race.
 const RACE: Duration = Duration::from_secs(2);
+/// The longest that a slow link with a frame under way outlasts the last word of its peer.
+const SLOW_DEATH: Duration = Duration::from_secs(35);
 
 impl Overlay {
     pub fn on_link_up(
@@ -302,7 +304,8 @@ impl Overlay {
         self.depositor.on_link_down(&peer);
         self.custody_on_closed(cx, &peer);
         let Some(contact) = link.contact().filter(|_| link.member) else { return };
-        let pressing = cx.ledger.doubt(&peer) > 0;
+        let died = if now - link.last_heard < SLOW_DEATH { link.last_heard } else { now };
+        let pressing = cx.ledger.doubt(&peer) > 0 || cx.ledger.may_be_ahead(&peer, died);
         // A link that ends before the peer's word may have been a neighbour's.
         let hopeful = link.is_neighbour() && link.welcomed != Some(false);
         if pressing || hopeful {

@@ -594,7 +594,7 @@ impl Overlay {
             peer.inspect(|peer| self.absent.on_dialed(peer));
             self.actions.push_back(Action::Output(match peer.filter(|_| dial.knock) {
                 Some(peer) => Output::Knock { address, peer },
-                None => Output::Dial { address, peer },
+                None => Output::Dial { address, peer, is_pressing: dial.pressing },
             }));
             for address in Further::of(&dial, cx.gossip.directory(), &self.whereabouts) {
                 self.actions

@@ -116,7 +116,8 @@ impl Overlay {
             let how =
                 if Tunnel::at(address).is_some() { "through another" } else { "directly again" };
             tracing::info!(store = %id, "linking to a fellow {how}");
-            self.actions.push_back(Action::Output(Output::Dial { address, peer: Some(id) }));
+            let dial = Output::Dial { address, peer: Some(id), is_pressing: false };
+            self.actions.push_back(Action::Output(dial));
         }
     }
 

@@ -128,7 +128,7 @@ impl Twin {
         let met = self.has_met_rival();
         outputs.retain_mut(|output| {
             match output {
-                Output::Dial { address, peer } if *peer != Some(self.id) => {
+                Output::Dial { address, peer, .. } if *peer != Some(self.id) => {
                     self.actions.push_back(Action::DialFailed(*address));
                     return false;
                 }
@@ -222,7 +222,7 @@ impl Twin {
     fn suspect(&mut self, now: Instant, address: SocketAddr) {
         if self.called.is_none_or(|(last, again)| last != address || again <= now) {
             self.called = Some((address, now + CALL_TIME));
-            self.output(Output::Dial { address, peer: Some(self.id) });
+            self.output(Output::Dial { address, peer: Some(self.id), is_pressing: false });
         }
     }
 

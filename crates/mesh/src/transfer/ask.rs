@@ -74,8 +74,9 @@ impl Transfer {
         let asker = net.links.get(from).map(|link| link.account);
         let is_token = self.jobs[&job].bill().is_some_and(|it| it.is_token);
         let queue = if is_token { Duration::ZERO } else { self.delay(id, kind.lane) };
-        let borne = net.ledger.bears(net.now, asker, Lane::Ordinary, queue);
-        borne.map_err(|reason| if from == LOCAL { reason.shed_as(busy) } else { busy })?;
+        if !net.ledger.tolerates(net.now, asker, Lane::Ordinary, queue) {
+            return Err(busy);
+        }
         self.blocks(id, kind).map_or(Ok(()), Err)?;
         let (number, peer) = (self.next_number(), self.peers.entry(id).or_default());
         // A probe that goes back the way it came is work for the neighbour, and not for us.

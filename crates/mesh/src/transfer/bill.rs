@@ -10,7 +10,7 @@ use super::credit::grant;
 use super::job::{Asker, Job};
 use super::limits::is_within_limits;
 use super::origins::Serial;
-use super::tab::{Tab, Write};
+use super::tab::{Tab, Write, is_catching_up};
 use super::tariff::Tariff;
 use super::{Action, Leg, Legs, Net, Order, Proven, Transfer, Ways, Wrote, slots_of};
 use crate::link::Link;
@@ -104,7 +104,11 @@ impl Transfer {
         let others = legs.iter().filter(|leg| leg.keeper != me).count();
         let payer = origin.map_or(Payer::Through(neighbour), Payer::Operator);
         let kept = others < legs.len();
-        let tab = Tab::new((payer, neighbour), first_hand, &work, (kept, others.min(need.into())));
+        // Work that names no member gets only the smaller allowance.
+        let is_members = origin.is_some_and(|it| it != Payer::STRANGERS);
+        let charged = (&work, is_members && is_catching_up(&work, self.wall));
+        let tab =
+            Tab::new((payer, neighbour), first_hand, charged, (kept, others.min(need.into())));
         let serial = origin.filter(|_| kept && !first_hand);
         let serial = serial.map(|_| Serial::new(&work.origin(), attempt));
         let (proofs, refusals) = Default::default();
@@ -125,7 +129,6 @@ impl Transfer {
         };
         let mut order = Order { attempt, work, legs, need, ways };
         if let Err(reason) = self.admit(net, link, &mut bill, &order) {
-            net.counters.refusals_sent += 1;
             self.peer(from).arrears.on_turned_down(reason);
             return self.send(from, Frame::Refused { id, slots: slots_of(&order.legs), reason });
         }

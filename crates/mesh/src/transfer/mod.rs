@@ -28,7 +28,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Budget, Fading, Instant, Map, NodeId, Refusal, TopicId};
+use base::{Budget, Fading, Instant, Map, NodeId, Refusal, Stamp, TopicId};
 use ledger::{Lane, Ledger, Price};
 use membership::{Charter, Credential, Directory};
 
@@ -95,6 +95,8 @@ enum Timer {
 pub struct Transfer {
     id: NodeId,
     member: bool,
+    /// As of the last tick.
+    wall: Stamp,
     rng: fastrand::Rng,
     /// The links that have carried work or shown a queue.
     peers: Map<LinkId, Peer>,
@@ -125,6 +127,7 @@ impl Transfer {
         Self {
             id,
             member,
+            wall: Stamp(0),
             rng,
             peers: Map::default(),
             jobs: Map::default(),
@@ -184,7 +187,8 @@ impl Transfer {
     }
 
     /// Call twice a second.
-    pub fn tick(&mut self, net: &mut Net) {
+    pub fn tick(&mut self, net: &mut Net, wall: Stamp) {
+        self.wall = wall;
         self.peers.values_mut().for_each(|peer| peer.tick(net.now));
         self.origins.tick(net.now);
         self.doubted.retain(|_, (until, _)| *until > net.now);

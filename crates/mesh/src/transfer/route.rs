@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use base::{Instant, Refusal};
+use base::{Instant, NodeId, Refusal};
 use ledger::Ledger;
 
 use super::credit::Kind;
@@ -102,8 +102,11 @@ impl Transfer {
     ) -> Option<(LinkId, u8)> {
         let work = &self.jobs[&number].order.work;
         let position = work.topic().prefix();
-        if ways.relays == 0 || self.is_beside_keepers(net, number) && !ways.detour {
+        if ways.relays == 0 {
             return None;
+        }
+        if self.is_beside_keepers(net, number) && !ways.detour {
+            return self.detour(net, number, ways);
         }
         // A keeper that relays saves a copy and a proof, if it is as good as the rest.
         let sender = if let Work::Read(read) = work { read.only } else { None };
@@ -114,6 +117,21 @@ impl Transfer {
         fellow
             .map(|(id, _)| (id, 1))
             .or_else(|| self.next_hop(net, position, ways.relays, &ways.avoid))
+    }
+
+    /// Another way for a neighbour's job, if we reach none of its group, which others may. Refusing
+    /// all such work would be taking without giving. The last resort is back through its asker.
+    fn detour(&mut self, net: &Net, number: u64, ways: &Ways) -> Option<(LinkId, u8)> {
+        let job = &self.jobs[&number];
+        let (position, is_read) = (job.order.work.topic().prefix(), job.order.work.is_read());
+        let is_in_reach = |id: &NodeId| *id == self.id || net.links.ready_to(id).is_some();
+        if job.bill().is_none() || net.directory.group(position).keepers.iter().any(is_in_reach) {
+            return None;
+        }
+        // No hop could pay for a read that has gone through its own origin.
+        let may_return = !is_read;
+        self.next_hop(net, position, ways.relays, &ways.avoid)
+            .or_else(|| may_return.then(|| self.next_hop(net, position, ways.relays, &[]))?)
     }
 
     /// Whether we ought to have links to a job's keepers, so that one without is down.

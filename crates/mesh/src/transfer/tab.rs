@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use base::{COPIES, Instant, Lineage, Map, Refusal, Stamp, TopicId, codec};
 use ledger::{AccountId, Ledger, Payer, Unpaid, Usage};
-use store::Added;
+use store::{Added, Direction};
 
 use super::Wrote;
-use crate::wire::frame::Work;
+use crate::wire::frame::{Question, Work};
 
 /// About what a record takes on disk beside itself, and a frame on the wire beside its records.
 const RECORD_OVERHEAD: u64 = 64;
@@ -24,6 +24,18 @@ const PRICED_READ: u64 = 1024;
 /// How long a record's payer is remembered, and for how many. Keepers know within 15 s who else took it.
 const RECENT: Duration = Duration::from_secs(60);
 const MAX_RECENT: usize = 1 << 14;
+/// Reading on from so recent a place stands in for live messages that were missed.
+const LATELY: Duration = Duration::from_secs(3600);
+
+/// Whether `work` reads on from where a stream or a cursor lately stood. An operator's allowance of
+/// history is spread over all stores, so at one of thousands it is less than a busy topic's gap.
+pub fn is_catching_up(work: &Work, wall: Stamp) -> bool {
+    let Work::Read(read) = work else { return false };
+    let Question::Scan { direction: Direction::Newer, from, late, .. } = &read.question else {
+        return false;
+    };
+    wall - late.as_ref().map_or(from.sent_at, |it| it.marks.newest()) < LATELY
+}
 
 /// About what one request for `work` takes on the wire.
 pub fn wire_bytes(work: &Work) -> u64 {
@@ -36,6 +48,8 @@ pub struct Tab {
     pub payer: Payer,
     neighbour: Lineage,
     first_hand: bool,
+    /// Our store's answer is charged as live messages are.
+    is_catching_up: bool,
     /// What is passed on is charged at the end. The disk is charged by its [`Write`].
     expected: Usage,
     /// The bytes that have been passed on, to spares too, and those of them that a proof pays for.
@@ -48,7 +62,7 @@ impl Tab {
     pub fn new(
         (payer, neighbour): (Payer, Lineage),
         first_hand: bool,
-        work: &Work,
+        (work, is_catching_up): (&Work, bool),
         (kept, others): (bool, usize),
     ) -> Self {
         let (disk, answers) = match work {
@@ -61,7 +75,7 @@ impl Tab {
             Work::Read(_) => (0, FRAME_OVERHEAD),
         };
         let expected = Usage { disk, answers, links: others as u64 * wire_bytes(work) };
-        Self { payer, neighbour, first_hand, expected, passed: 0, priced: 0 }
+        Self { payer, neighbour, first_hand, is_catching_up, expected, passed: 0, priced: 0 }
     }
 
     /// Whether all who may have to pay can.
@@ -76,7 +90,12 @@ impl Tab {
             self.check_unpaid(now, ledger, account)?;
         }
         let disk = writes.with_those_under_way(self.payer, self.expected.disk);
-        ledger.allows(now, account, self.payer, Usage { disk, ..self.expected })?;
+        ledger.allows(
+            now,
+            account,
+            self.payer,
+            self.as_charged(Usage { disk, ..self.expected }),
+        )?;
         let links = Usage { links: self.expected.links, ..Usage::default() };
         match self.first_hand {
             true => Ok(()),
@@ -132,7 +151,14 @@ impl Tab {
             true => (self.payer, Usage { answers: self.expected.answers + body, ..none }),
             false => (self.payer_of_links(), Usage { links: body, ..none }),
         };
-        ledger.allowances_mut().charge(now, payer, usage);
+        ledger.allowances_mut().charge(now, payer, self.as_charged(usage));
+    }
+
+    fn as_charged(&self, usage: Usage) -> Usage {
+        match self.is_catching_up {
+            true => Usage { answers: 0, links: usage.links + usage.answers, ..usage },
+            false => usage,
+        }
     }
 
     pub fn on_passed(

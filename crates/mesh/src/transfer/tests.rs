@@ -221,13 +221,13 @@ fn whatever_happens_every_reservation_is_earned_or_released() {
             0 => relay.request(),
             1 => relay.refuse(rng.u8(..5), Refusal::CatchingUp),
             2 => relay.wait(TRIP * rng.u32(..3)),
-            3 => relay.run(Transfer::tick),
+            3 => relay.run(|transfer, net| transfer.tick(net, Stamp(0))),
             _ => relay.prove(rng.u8(..5)),
         };
         assert_eq!(relay.account().0, relay.transfer.peers[&ORIGIN].reserved);
     }
     relay.wait(Duration::from_secs(16));
-    relay.run(Transfer::tick);
+    relay.run(|transfer, net| transfer.tick(net, Stamp(0)));
     assert!(
         relay.account().0 == 0 && relay.transfer.jobs.is_empty() && relay.transfer.asks.is_empty()
     );

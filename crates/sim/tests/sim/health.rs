@@ -45,7 +45,7 @@ fn spares_take_the_load_of_a_store_whose_disk_is_broken() {
     offer(&mut world, &[relay], 50, 20 * SECOND);
     world.run_for(SECOND);
     assert_eq!(outcomes(&mut world, relay), [Ok(()); 1000]);
-    let asked = world.status(Node(0)).counters.refusals_sent;
+    let asked = world.status(Node(0)).counters.refusals.sent.total();
     assert!(asked < 100, "{asked}");
 }
 

@@ -72,9 +72,7 @@ fn a_relay_that_reaches_only_one_store_passes_its_ratio_check() {
     }
 }
 
-/// Only a store can give it a probe that it can finish alone.
 #[test]
-#[should_panic(expected = "fails the check at")]
 fn a_relay_that_reaches_no_store_passes_its_fellow_relays_ratio_check() {
     for seed in 0..3 {
         let settings = Settings { seed, stores: 3, relays: 5, ..Settings::default() };
@@ -91,6 +89,27 @@ fn a_relay_that_reaches_no_store_passes_its_fellow_relays_ratio_check() {
         for _ in 0..120 {
             crate::offer(&mut world, &relays, 5, SECOND);
             assert_eq!(distrusting(&mut world), 0, "it fails the check at so many");
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_reaches_no_store_serves_by_a_detour_even_through_its_only_neighbour() {
+    for (stores, relays, cells) in [(3, 2, 2), (24, 12, 4), (40, 24, 4)] {
+        for seed in 0..4 {
+            let settings = Settings { seed, stores, relays, ..Settings::default() };
+            let mut world = World::running(Settings { cells: Some(cells), ..settings });
+            let (stores, relays) = (world.stores(), world.relays());
+            let id = world.id(relays[0]);
+            crate::offer(&mut world, &relays, 5, 10 * SECOND);
+            let _cut = world.sever(&relays[..1], &stores);
+            for _ in 0..60 {
+                crate::offer(&mut world, &relays, 5, SECOND);
+                world.replies();
+                let mut accounts = world.ledgers(&relays).into_iter().flatten();
+                let doubting = accounts.find(|it| it.id == id && !it.trusted);
+                assert!(doubting.is_none(), "{} stores, seed {seed}: {doubting:?}", stores.len());
+            }
         }
     }
 }

@@ -401,3 +401,47 @@ fn a_taker_whose_store_has_failed_its_audits_gets_under_five_percent_of_any_disk
     let used = fullest(&mut world) - before;
     assert!(used < DISK / 20, "a store that keeps nothing has earned a share: {used}");
 }
+
+#[test]
+fn each_refusal_for_an_allowance_is_counted_by_cause_and_explained_by_the_account() {
+    let mut world = network(3, None, &[10]);
+    let taker = world.relays()[0];
+    let refused = flood(&mut world, &[taker], 20, publish).iter().filter(|it| it.is_err()).count();
+    let own = serde_json::json!(world.status(taker).counters);
+    let of = |cause| own[format!("publishes_refused_as_{cause}")].as_u64().unwrap_or(0);
+    assert!(of("over_allowance") > 0 && own["publishes_refused"] == refused, "{own}");
+    assert_eq!(of("near_allowance") + of("over_allowance"), refused as u64);
+
+    let (account, counters) =
+        (crate::account(&mut world, Node(0), taker), world.status(Node(0)).counters);
+    let sent =
+        [Refusal::NearAllowance, Refusal::OverAllowance].map(|it| counters.refusals.sent.of(it));
+    assert_eq!(sent, [account.throttled_total, account.refused_total]);
+    let cause = account.last_refusal.unwrap();
+    assert!(cause.contains("its operator has used") && cause.contains("bytes of disk"), "{cause}");
+}
+
+/// Among so many stores, an operator with none may read 1 MB from each, and receive 12 MB live.
+#[test]
+fn a_relay_that_catches_up_after_a_cut_is_not_throttled_for_what_it_could_have_had_live() {
+    let mut settings = lossy(1, 300, 1);
+    settings.ledger.monthly_traffic = Size(6_000_000_000);
+    let mut world = World::running(settings);
+    let (relay, author, stores) = (world.relays()[0], Node(0), world.stores());
+    world.command(relay, Command::Subscribe { topic: topic(0), after: None });
+    world.run_for(5 * SECOND);
+    let cut = world.partition(&[relay], sim::Blocks::Both);
+    for _ in 0..600 {
+        world.send(author, &topic(0), PAYLOAD);
+        world.run_for(SECOND / 40);
+    }
+    world.heal(cut);
+    world.run_for(30 * SECOND);
+    let refusals = |it: &mesh::Status| {
+        [Refusal::NearAllowance, Refusal::OverAllowance]
+            .map(|cause| it.counters.refusals.sent.of(cause))
+    };
+    assert_eq!(world.statuses(&stores).iter().flat_map(refusals).sum::<u64>(), 0, "refusals");
+    let events = world.replies().into_iter().filter(|it| matches!(it.reply, Reply::Event(_)));
+    assert_eq!(events.count(), 600);
+}

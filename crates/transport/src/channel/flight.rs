@@ -1,6 +1,7 @@
 //! The segments that the peer has not acknowledged: which are lost, and when to try again.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use base::Instant;
@@ -11,15 +12,21 @@ use super::patience::Patience;
 use super::trip::Timeouts;
 use super::{Broken, MAX_SPAN};
 
+/// A countersignature or a hello is sent again at least this often, however slow its link has been.
+/// Two ledgers must agree within ten seconds of a heal, which nothing but a packet can show.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Flight {
     /// From segment `first` on. `None` once acknowledged.
     segments: VecDeque<Option<Sent>>,
     first: u64,
     bytes: usize,
+    /// The part of those that holds only this node's own publishes.
+    upload_bytes: usize,
     /// How many of the last have yet to be sent, and those that are to be sent again.
     fresh: u64,
-    due: VecDeque<u64>,
+    due: BinaryHeap<Reverse<(Precedence, u64)>>,
     /// Whatever is unacknowledged, below this number and stamped before this time, was overtaken.
     overtaken: (u64, Instant),
     /// Until when the peer had waited for a newer packet, less the way there.
@@ -34,6 +41,14 @@ pub struct Flight {
     pub patience: Patience,
 }
 
+/// The order in which lost segments are sent again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Precedence {
+    First,
+    Ordinary,
+    Upload,
+}
+
 pub struct Sent {
     chunks: Vec<Chunk>,
     pub needs: Needs,
@@ -42,6 +57,28 @@ pub struct Sent {
     stamp: Option<Instant>,
     /// `None` until it is first sent.
     timing: Option<Timing>,
+}
+
+impl Sent {
+    /// When it is sent again at the latest.
+    fn last_call(&self) -> Option<Instant> {
+        self.stamp.filter(|_| self.needs.is_first).map(|stamp| stamp + FIRST_TIMEOUT)
+    }
+
+    /// Returns its place among those that are to be sent again.
+    fn make_due(&mut self, number: u64) -> Reverse<(Precedence, u64)> {
+        self.stamp = None;
+        let precedence = match self.needs {
+            Needs { is_first: true, .. } => Precedence::First,
+            Needs { is_upload: true, .. } => Precedence::Upload,
+            _ => Precedence::Ordinary,
+        };
+        Reverse((precedence, number))
+    }
+
+    fn upload_bytes(&self) -> usize {
+        if self.needs.is_upload { self.bytes } else { 0 }
+    }
 }
 
 /// What a timer found.
@@ -57,7 +94,9 @@ impl Flight {
         self.fresh += 1;
         self.bytes += bytes;
         self.segments.reserve_exact(usize::from(self.segments.capacity() == 0));
-        self.segments.push_back(Some(Sent { chunks, needs, bytes, stamp: None, timing: None }));
+        let sent = Sent { chunks, needs, bytes, stamp: None, timing: None };
+        self.upload_bytes += sent.upload_bytes();
+        self.segments.push_back(Some(sent));
     }
 
     /// How many segments there have been.
@@ -67,6 +106,10 @@ impl Flight {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn upload_bytes(&self) -> usize {
+        self.upload_bytes
     }
 
     pub fn is_empty(&self) -> bool {
@@ -90,24 +133,31 @@ impl Flight {
         !self.due.is_empty()
     }
 
+    /// Whether a lost segment can leave now, on a link that may be waiting for its pace.
+    pub fn may_resend(&self, is_paced: bool) -> bool {
+        self.due.peek().is_some_and(|Reverse((it, _))| !is_paced || *it == Precedence::First)
+    }
+
     pub fn timer(&self) -> Option<Instant> {
         self.timer
     }
 
-    /// The next segment to send, in a packet with this `stamp`. A new one gets the `timing` chosen,
-    /// and a lost one goes only if it `may_resend`.
+    /// The next segment to send, in a packet with this `stamp`. A new one gets the `timing` chosen.
     pub fn send(
         &mut self,
         stamp: Instant,
         timeouts: Timeouts,
-        may_resend: bool,
+        is_paced: bool,
         timing: impl FnOnce(&mut Needs) -> Timing,
     ) -> Option<(Segment, Needs)> {
-        let number = self.due.pop_front_if(|_| may_resend).or_else(|| {
+        let lost = if self.may_resend(is_paced) { self.due.pop() } else { None };
+        let number = lost.map(|Reverse((_, number))| number).or_else(|| {
             self.fresh = self.fresh.checked_sub(1)?;
             Some(self.end() - self.fresh - 1)
         })?;
-        super::release_spare(&mut self.due);
+        if self.due.is_empty() {
+            self.due.shrink_to(32);
+        }
         let sent = self.segments[(number - self.first) as usize].as_mut().expect("it is due");
         let timing = if sent.timing.is_some() { Timing::Overdue } else { timing(&mut sent.needs) };
         (sent.stamp, sent.timing) = (Some(stamp), Some(timing));
@@ -115,7 +165,7 @@ impl Flight {
             self.quiet = stamp + delay.into();
         }
         let deadline = timing.delay().map(|it| (stamp + timeouts.ack + it).max(self.not_before));
-        self.timer = self.timer.into_iter().chain(deadline).min();
+        self.timer = self.timer.into_iter().chain(deadline).chain(sent.last_call()).min();
         Some((Segment { number, timing, chunks: sent.chunks.clone() }, sent.needs))
     }
 
@@ -132,11 +182,11 @@ impl Flight {
                 ..range.end.saturating_sub(first) as usize;
             for sent in self.segments.range_mut(places).filter_map(Option::take) {
                 self.bytes -= sent.bytes;
+                self.upload_bytes -= sent.upload_bytes();
                 arrived(&sent);
             }
         }
-        let is_open = |number: &u64| self.segments[(number - first) as usize].is_some();
-        self.due.retain(is_open);
+        self.due.retain(|Reverse((_, number))| self.segments[(number - first) as usize].is_some());
         while self.segments.pop_front_if(|it| it.is_none()).is_some() {
             (self.first, self.patience) = (self.first + 1, Patience::default());
         }
@@ -160,7 +210,9 @@ impl Flight {
             let Some(sent) = sent.as_mut().filter(|it| it.timing == Some(Timing::Never)) else {
                 continue;
             };
-            self.due.extend(sent.stamp.take_if(|stamp| *stamp < before).map(|_| number));
+            if sent.stamp.is_some_and(|stamp| stamp < before) {
+                self.due.push(sent.make_due(number));
+            }
         }
     }
 
@@ -172,6 +224,7 @@ impl Flight {
         timeouts: Timeouts,
     ) -> Result<Losses, Broken> {
         let (mut losses, mut expired, mut timer) = (Losses::default(), None, None::<Instant>);
+        let (mut expired_first, mut last_call) = (None, Instant::MAX);
         for (number, sent) in (self.first..).zip(&mut self.segments) {
             let Some(sent @ &mut Sent { stamp: Some(stamp), .. }) = sent.as_mut() else { continue };
             let is_missed = matches!(sent.timing, Some(Timing::WhenQuiet(_)))
@@ -187,31 +240,32 @@ impl Flight {
                 Some(delay) => (stamp + timeouts.ack + delay).max(self.not_before),
                 None => continue,
             };
+            let deadline = sent.last_call().map_or(deadline, |at| deadline.min(at));
             if deadline > now {
                 timer = Some(timer.map_or(deadline, |timer| timer.min(deadline)));
+                last_call = last_call.min(sent.last_call().unwrap_or(Instant::MAX));
             } else if overtaken {
                 losses.bytes += sent.bytes;
-                sent.stamp = None;
-                self.due.push_back(number);
+                self.due.push(sent.make_due(number));
                 if number == self.first {
                     self.patience.strike(now, timeouts, Duration::ZERO)?;
                 }
             } else {
                 expired = Some(number);
+                expired_first = expired.filter(|_| sent.needs.is_first).or(expired_first);
             }
         }
-        // The answer to the last one shows the fate of all before it.
-        if let Some(number) = expired {
+        // The answer to one shows the fate of all that left before it.
+        if let Some(number) = expired_first.or(expired) {
             let sent = self.segments[(number - self.first) as usize].as_mut().expect("it expired");
             self.timeouts = self.timeouts.saturating_add(1);
             losses.bytes += sent.bytes;
             losses.alarming = sent.needs.copy || self.timeouts > 1;
-            sent.stamp = None;
-            self.due.push_back(number);
+            self.due.push(sent.make_due(number));
             let delay =
                 if sent.needs.is_patient() { sent.needs.ack_within } else { Delay::default() };
             self.not_before = now + self.patience.strike(now, timeouts, delay.into())?;
-            timer = Some(self.not_before);
+            timer = Some(self.not_before.min(last_call));
         }
         self.timer = timer;
         Ok(losses)

@@ -158,6 +158,7 @@ impl Channel {
             copy: handling.purpose == Purpose::Publish,
             purpose: handling.purpose,
             is_upload: handling.is_upload,
+            is_first: handling.urgency == mesh::Urgency::First,
         };
         let small = self.is_lossy() && self.outbox.bytes() < most;
         let most = if small { LOSSY_BATCH } else { most.max(LOSSY_BATCH) };
@@ -191,9 +192,20 @@ impl Channel {
         (self.release.is_none() || self.arrivals.is_ack_due(now) || self.flight.has_lost())
             && self.paced.is_none()
             && self.deference.timer().is_none()
-            && self.flight.bytes() < self.congestion.size()
             && !self.flight.is_full()
             && self.outbox.can_cut()
+            && (!self.is_window_full() || self.may_pass_uploads())
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.flight.bytes() >= self.congestion.size()
+    }
+
+    /// A narrow line takes many seconds over a lost flight of this node's own publishes. A neighbour
+    /// whose proofs waited for that would take the node for a freeloader.
+    fn may_pass_uploads(&self) -> bool {
+        self.flight.bytes() - self.flight.upload_bytes() < self.congestion.size()
+            && self.outbox.passes_uploads()
     }
 
     /// Whether the peer has room for more than the path takes at once.
@@ -212,14 +224,27 @@ impl Channel {
                 true => self.deference.room(now, self.last_cut, self.flight.bytes()),
                 false => Some(self.room),
             }
-            && let Some((chunks, needs)) = self.outbox.cut(room.min(self.room) - SEGMENT_OVERHEAD)
+            && let Some(bytes) = self.cut_segment(now, room.min(self.room))
         {
-            let bytes = chunks.iter().map(|it| it.bytes.len()).sum::<usize>() + SEGMENT_OVERHEAD;
-            self.flight.push(chunks, needs, bytes);
-            self.pace(now, bytes);
-            (self.release, self.last_cut, total) = (None, now, total + bytes);
+            total += bytes;
         }
         total
+    }
+
+    /// Makes segments of the frames that go first, which are few and short, however full the path is.
+    fn cut_first(&mut self, now: Instant) {
+        while self.outbox.is_first_next() && !self.flight.is_full() {
+            self.cut_segment(now, self.room);
+        }
+    }
+
+    fn cut_segment(&mut self, now: Instant, room: usize) -> Option<usize> {
+        let (chunks, needs) = self.outbox.cut(room - SEGMENT_OVERHEAD, self.is_window_full())?;
+        let bytes = chunks.iter().map(|it| it.bytes.len()).sum::<usize>() + SEGMENT_OVERHEAD;
+        self.flight.push(chunks, needs, bytes);
+        self.pace(now, bytes);
+        (self.release, self.last_cut) = (None, now);
+        Some(bytes)
     }
 
     fn pace(&mut self, now: Instant, bytes: usize) {
@@ -229,7 +254,7 @@ impl Channel {
 
     /// Whether [`Channel::poll`] has a segment.
     fn has_segment(&self) -> bool {
-        self.flight.has_fresh() || self.flight.has_lost() && self.paced.is_none()
+        self.flight.has_fresh() || self.flight.may_resend(self.paced.is_some())
     }
 
     /// Sends what waits, and asks the peer to acknowledge all that it has.
@@ -241,6 +266,7 @@ impl Channel {
             copy: false,
             purpose: Purpose::Overlay,
             is_upload: false,
+            is_first: false,
         };
         self.release = None;
         if !self.flight.is_full() {
@@ -250,6 +276,7 @@ impl Channel {
 
     /// The next packet. Call it until there is none: the last one carries the acknowledgement.
     pub fn poll(&mut self, now: Instant, node: &mut Lateness, may_copy: bool) -> Option<Packet> {
+        self.cut_first(now);
         let stamp = now.max(self.stamp + Duration::from_micros(1));
         let (segment, needs) = self.next_segment(stamp, node, may_copy).unzip();
         if segment.is_none() && !std::mem::take(&mut self.tail) && !self.arrivals.is_ack_due(now) {
@@ -309,7 +336,7 @@ impl Channel {
         let slowness = node.slowness().max(timeouts.slowness);
         let pressed = 2 * bytes >= self.congestion.size();
         let followed = self.flight.has_more();
-        self.flight.send(stamp, timeouts, self.paced.is_none(), |needs| {
+        self.flight.send(stamp, timeouts, self.paced.is_some(), |needs| {
             // The loss of any other packet of a page is shown by the next.
             let ends_read = needs.purpose == Purpose::History && (needs.request || !followed);
             let wants_copy = needs.copy || ends_read && may_add && node.has_cores;
@@ -328,6 +355,7 @@ impl Channel {
                 true => {
                     Timing::WithAnswer((slowness + wait + Duration::from(needs.ack_within)).into())
                 }
+                false if needs.is_first => Timing::Within(needs.ack_within),
                 false if unasked => Timing::Never,
                 false if needs.is_patient() => {
                     self.thrift.timing(stamp, (needs.ack_within, followed), longer, timeouts)

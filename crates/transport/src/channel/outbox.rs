@@ -38,6 +38,8 @@ pub struct Needs {
     pub purpose: Purpose,
     /// All are this node's own publishes.
     pub is_upload: bool,
+    /// One of them [goes first](Urgency::First), so no window, pace or slowness holds it up.
+    pub is_first: bool,
 }
 
 impl Needs {
@@ -53,6 +55,7 @@ impl Needs {
             copy: self.copy || other.copy,
             purpose: std::cmp::min_by_key(self.purpose, other.purpose, |&it| it as u8),
             is_upload: self.is_upload && other.is_upload,
+            is_first: self.is_first || other.is_first,
         }
     }
 }
@@ -175,11 +178,11 @@ impl Outbox {
         (0..URGENCIES.len()).find(may_leave)
     }
 
-    /// Takes the most urgent chunks that fit in `room` bytes.
-    pub fn cut(&mut self, mut room: usize) -> Option<(Vec<Chunk>, Needs)> {
+    /// Takes the most urgent chunks that fit in `room` bytes, or only those that [pass uploads](Self::passes_uploads).
+    pub fn cut(&mut self, mut room: usize, only_passing: bool) -> Option<(Vec<Chunk>, Needs)> {
         let (mut chunks, mut joint) = (Vec::with_capacity(1), None::<Needs>);
         while room > CHUNK_OVERHEAD
-            && let Some(class) = self.next()
+            && let Some(class) = self.next().filter(|&it| !only_passing || it < UPLOADS)
         {
             let (chunk, needs) = self.cut_chunk(class, room - CHUNK_OVERHEAD);
             room -= chunk.bytes.len() + CHUNK_OVERHEAD;
@@ -232,6 +235,15 @@ impl Outbox {
 
     pub fn is_hot_next(&self) -> bool {
         self.next().is_some_and(|class| URGENCIES[class].0 == Urgency::Hot)
+    }
+
+    pub fn is_first_next(&self) -> bool {
+        self.queued > 0 && self.next().is_some_and(|class| URGENCIES[class].0 == Urgency::First)
+    }
+
+    /// Whether the next batch goes before this node's own publishes.
+    pub fn passes_uploads(&self) -> bool {
+        self.next().is_some_and(|class| class < UPLOADS)
     }
 
     pub fn can_cut(&self) -> bool {

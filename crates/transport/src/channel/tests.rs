@@ -604,6 +604,7 @@ fn a_node_that_waits_for_its_own_cpu_keeps_a_silent_link_for_eight_seconds() {
 fn a_fare_is_due_once_its_frame_begins_to_leave() {
     let (mut outbox, fare) = (Outbox::default(), |send| mesh::Price { send, ..<_>::default() });
     let needs = Needs {
+        is_first: false,
         is_upload: false,
         ack_within: <_>::default(),
         request: false,
@@ -615,7 +616,44 @@ fn a_fare_is_due_once_its_frame_begins_to_leave() {
         outbox.add_fare(urgency, fare(units));
     }
     assert_eq!(outbox.take_fare(), None);
-    let due: Vec<_> = std::iter::from_fn(|| outbox.cut(300).map(|_| outbox.take_fare())).collect();
+    let due: Vec<_> =
+        std::iter::from_fn(|| outbox.cut(300, false).map(|_| outbox.take_fare())).collect();
     let due: Vec<_> = (0..).zip(due).filter_map(|(packet, it)| Some((packet, it?))).collect();
     assert_eq!(due, [(0, fare(2)), (3, fare(4)), (6, fare(1))]);
+}
+
+#[test]
+fn what_goes_first_comes_a_second_after_a_heal_however_slow_and_full_its_link_was() {
+    for (backlog, ahead, cut_ms) in [(3000, 0, 500), (3000, 0, 14_000), (700, 300_000, 9000)] {
+        let mut pair = Pair { loses: Box::new(|_| true), ..Pair::with_backlog(backlog * MS) };
+        pair.send(0, plain(Wait::No), 1, ahead);
+        pair.run(MS);
+        pair.send(0, Handling { urgency: Urgency::First, ..plain(Wait::No) }, 2, 70);
+        pair.run(cut_ms * MS);
+        pair.loses = Box::new(|_| false);
+        pair.run(1050 * MS);
+        assert!(pair.ends[1].frames.iter().any(|it| it.0 == 2), "{backlog} ms, {ahead} B");
+    }
+}
+
+#[test]
+fn a_dead_link_ends_though_what_goes_first_is_tried_every_second() {
+    let mut pair = Pair { loses: Box::new(|_| true), ..Pair::with_backlog(10_000 * MS) };
+    pair.send(0, Handling { urgency: Urgency::First, ..plain(Wait::No) }, 2, 70);
+    pair.run(34_000 * MS);
+    assert!(pair.ends[0].broken.is_some() && pair.packets <= 34, "{}", pair.packets);
+}
+
+#[test]
+fn a_proof_passes_a_lost_flight_of_uploads_on_a_line_with_a_short_queue() {
+    let mut pair = Pair::new(|_| false);
+    pair.line = Some((base::Bucket::default(), base::Rate::new(8000.0, 2000.0)));
+    let proof = Handling::from(Urgency::Urgent);
+    (0..4).for_each(|_| pair.send(0, Handling { is_upload: true, ..proof }, 0, 60_000));
+    pair.run(300 * MS);
+    for number in 1..=4 {
+        pair.send(0, proof, number, 60);
+        pair.run(1000 * MS);
+        assert_eq!(pair.ends[1].frames.last().map(|it| it.0), Some(number));
+    }
 }

@@ -21,7 +21,7 @@ impl Machine for Mute {
     fn handle(&mut self, now: Now, _: Input, out: &mut Vec<Output>) {
         if self.next <= now.instant {
             self.next = now.instant + SECOND / self.per_second;
-            out.push(Output::Dial { address: self.address, peer: None });
+            out.push(Output::Dial { address: self.address, peer: None, is_pressing: false });
         }
     }
 

@@ -232,7 +232,7 @@ struct Blind(NodeId);
 impl Filter for Blind {
     fn on_output(&mut self, _: Now, output: Output, pass: &mut Pass) {
         match output {
-            Output::Dial { address, peer } if peer == Some(self.0) => {
+            Output::Dial { address, peer, .. } if peer == Some(self.0) => {
                 pass.inward(Input::DialFailed { address })
             }
             other => pass.outward(other),
