@@ -77,6 +77,9 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A peer is judged by seconds, and not by requests](ratio-check.md)
 - [A suspect is held early and blamed late](holding-and-blaming.md)
 - [A relay is not blamed for keepers that it cannot reach](blaming-a-severed-relay.md)
+- [An honest relay can always serve](an-honest-relay-can-always-serve.md)
+- [Agreement waits for no window, no slowness and no busy callee](agreement-waits-for-nothing.md)
+- [Every refusal has a cause, and a gap costs what its live messages would](every-refusal-has-a-cause.md)
 - [Opening credit cannot be collected by touring the network](opening-allowances.md)
 - [Probes let a peer without credit earn some](earning-standing.md)
 - [A new member gets such a probe from the start](a-new-member-on-a-long-link.md)
@@ -377,6 +380,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [It can run the real transport on slow machines](slow-machines-in-the-simulator.md)
 - [The bench checks every answer without slowing the load](checking-a-run.md)
 - [The bench has slow machines and full pages](an-honest-bench.md)
+- [The lab says what it saw, and what it could not see](a-lab-that-says-what-it-saw.md)
 - [How a local cluster gets its ports and its order](starting-a-cluster.md)
 - [The fuzzer changes the frames of live cores](fuzzing-the-core.md)
 - [A second checker shares no code with the nodes](checking-from-outside.md)

@@ -4,7 +4,7 @@
     LEDGERPOST=target/release/ledgerpost scripts/slow_machines.py 0-7 workloads/harborline.toml [--burst|--faults]
 
 Exits 1 if a gate is missed, and 2 if the run could not be made. Needs Linux, cc and taskset.
-The nodes' data goes to $TMPDIR. Use a tmpfs if others share the disk.
+The nodes' data goes to $TMPDIR, and is kept if a message is lost. Use a tmpfs if others share the disk.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -22,7 +23,7 @@ import time
 from collections import Counter
 from itertools import accumulate
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 Child = subprocess.Popen[bytes]
@@ -32,10 +33,22 @@ LEAST_ACKNOWLEDGED, PUBLISH_P99_MS, DELIVERY_P99_MS = 0.999, 200, 600
 # What a datagram costs on each machine. Real ones differ in all their work, so these differ more.
 SPEEDS = [1.0, 0.6, 1.45, 0.7, 1.2, 0.5, 2.0, 0.8]
 BURST_AT_S, BURST_S, BURST_FACTOR = 16, 10, 3
-# Which machine loses power and which is cut off, each from when to when.
+# Which machine loses power and which is cut off, each from when to when. Of only four, the last loses power.
 DARK, DARK_S, CUT, CUT_S = 4, (5, 20), 2, (35, 45)
+MOST_FAILED_WITH_QUORUM, MOST_PACKETS_OF_CALM, CALM_WITHIN_S = 0.001, 1.2, 5
+# Why some targets of --faults are not met yet.
+COSTLY_HEAL = "silence ends links, and making them again fills the machines"
 STEP_S = 2
 START_LIMIT_S = 150
+# A driver that lacks deliveries listens on for a minute and a half.
+END_LIMIT_S = 240
+
+
+class Gate(NamedTuple):
+    name: str
+    is_met: bool
+    # Set while the network is known to miss it.
+    known_cause: str = ""
 
 
 def arguments() -> argparse.Namespace:
@@ -44,7 +57,7 @@ def arguments() -> argparse.Namespace:
     add("cores", help="one machine for each, as in 0-5,29,30")
     add("workload", type=Path)
     add("--burst", action="store_true", help="triples publishes and reads for 10 s, and times the recovery")
-    add("--faults", action="store_true", help="one machine loses power for 15 s, and then one is cut off for 10 s")
+    add("--faults", action="store_true", help="after a calm run, one machine loses power, and then one is cut off")
     add("--start-only", action="store_true", help="times a cold start, and makes no traffic")
     add("--cost-us", type=float, help="of a datagram on a usual machine: 115, or 70 with --burst")
     add("--nodes-a-core", type=int, default=40)
@@ -59,7 +72,12 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     spans = [[int(end) for end in span.split("-")] for span in args.cores.split(",")]
     args.cores = [core for span in spans for core in range(span[0], span[-1] + 1)]
+    if args.faults and len(args.cores) < 4:
+        parser.error("--faults needs four cores or more")
+    args.dark = min(DARK, len(args.cores) - 1)
     args.duration_s = args.duration_s or (60 if args.burst or args.faults else 40)
+    if args.faults and args.duration_s < CUT_S[1] + 12:
+        parser.error(f"--faults needs {CUT_S[1] + 12} s or more")
     if args.cost_us is None:
         args.cost_us = 70 if args.burst else 115
     args.nodes = args.nodes_a_core * len(args.cores)
@@ -182,9 +200,9 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
 
     async def strike(at: int, drivers: list[Child]) -> None:
         await asyncio.sleep(at + DARK_S[0] - time.time())
-        stop([ups[DARK], drivers[DARK]])
+        stop([ups[args.dark], drivers[args.dark]])
         await asyncio.sleep(at + DARK_S[1] - time.time())
-        launch(DARK, "up", *network)
+        launch(args.dark, "up", *network)
         side = [Path(it["config"]).with_name("blocked") for it in listed[CUT][CUT :: len(machines)]]
         others = "".join(f"{it['address']}\n" for n, it in enumerate(listed[CUT]) if n % len(machines) != CUT)
         for second, blocked in zip(CUT_S, (others, "")):
@@ -192,38 +210,47 @@ def run(args: argparse.Namespace, folder: Path, children: list[Child]) -> Json:
             for path in side:
                 path.write_text(blocked)
 
-    async def observe() -> tuple[list[Child], Json]:
+    async def observe(has_faults: bool) -> tuple[list[Child], Json]:
         statuses = await asyncio.gather(*(get(node, "/v1/status") for node in nodes))
         start: Counter[str] = sum((Counter(json.loads(it)["counters"]) for it in statuses if it), Counter())
         if args.start_only:
             return [], {"start_counters": start, "ready_after_s": ready_after_s}
         at = int(time.time()) + args.subscribe_s
-        heal = ["--heal-at", at + CUT_S[1]] if args.faults else []
+        heal = ["--heal-at", at + CUT_S[1]] if has_faults else []
         drivers = [launch(it, "drive", "--duration-s", args.duration_s, "--at", at, *heal) for it in machines]
         first_s = STEP_S * (2 - args.subscribe_s // STEP_S)
         steps = asyncio.create_task(watch(nodes, args.cores, at, first_s, args.duration_s))
         await asyncio.sleep(at - time.time())
-        if args.during:
+        if args.during and has_faults == args.faults:
             children.append(await asyncio.to_thread(subprocess.Popen[bytes], args.during, shell=True, process_group=0))
-        if args.faults:
+        if has_faults:
             await strike(at, drivers)
         reads = await read_more(nodes, workload, at) if args.burst else None
         return drivers, {"start_counters": start, "timeline": await steps, "burst_reads": reads}
 
-    drivers, seen = asyncio.run(observe())
-    if args.start_only:
-        return seen
-    spared = [it for it in machines if not (args.faults and it in (DARK, CUT))]
-    if any(drivers[it].wait(timeout=180) for it in spared):
-        raise RuntimeError("a driver failed\n" + "".join(text[-300:] for text in said("errors")))
-    merge = [program, "fleet", "merge", file, "--nodes", args.nodes, "--duration-s", args.duration_s, "--json"]
-    merge += [folder / f"drive-{it}" for it in spared]
-    merged = subprocess.run(list(map(str, merge)), capture_output=True, text=True, check=False)
-    if not merged.stdout:
-        raise RuntimeError(merged.stderr)
-    if args.faults:
-        seen["back_after_s"] = next(map(float, re.findall(r"ready after ([\d.]+)", said("up")[DARK])), float("inf"))
-    return {**json.loads(merged.stdout), **seen}
+    def measure(has_faults: bool) -> Json:
+        drivers, seen = asyncio.run(observe(has_faults))
+        if args.start_only:
+            return seen
+        lit = [it for it in machines if not (has_faults and it == args.dark)]
+        if any(drivers[it].wait(timeout=END_LIMIT_S) for it in lit):
+            raise RuntimeError("a driver failed\n" + "".join(text[-300:] for text in said("errors")))
+        # The calm run leaves out the same machines' users, so that the two can be compared.
+        outages = {args.dark: DARK_S, CUT: CUT_S} if args.faults else {}
+        if has_faults:
+            back = re.findall(r"ready after ([\d.]+)", said("up")[args.dark])
+            seen["back_after_s"] = next(map(float, back), float("inf"))
+            outages[args.dark] = (DARK_S[0], DARK_S[1] + round(min(seen["back_after_s"], args.duration_s)))
+        merge = [program, "fleet", "merge", file, "--nodes", args.nodes, "--duration-s", args.duration_s, "--json"]
+        merge += [f"--outage={machine}:{first}-{last}" for machine, (first, last) in outages.items()]
+        merge += [folder / f"drive-{it}" for it in lit]
+        merged = subprocess.run(list(map(str, merge)), capture_output=True, text=True, check=False)
+        if not merged.stdout:
+            raise RuntimeError(merged.stderr)
+        return {**json.loads(merged.stdout), **seen}
+
+    first = measure(False)
+    return {**measure(True), "calm": first} if args.faults and not args.start_only else first
 
 
 def kinds(counters: dict[str, float], each: float) -> str:
@@ -236,17 +263,84 @@ def publish_ms(counters: Counter[str]) -> float:
     return total / counters["publishes_acknowledged"] if counters["publishes_acknowledged"] else float("inf")
 
 
+def has_refusals(step: Json) -> bool:
+    return any(step["counters"][it] for it in ("publishes_refused", "pages_refused", "api_requests_shed"))
+
+
 def recovery_s(steps: list[Json]) -> int | None:
     """From the burst's end to 10 s without a refusal, in which publishes take 150 ms at most on average."""
     after = [step for step in steps if step["end_s"] > BURST_AT_S + BURST_S]
-    refusals = ("publishes_refused", "pages_refused", "api_requests_shed")
-    calm = [publish_ms(it["counters"]) <= 150 and not any(it["counters"][n] for n in refusals) for it in after]
+    calm = [publish_ms(it["counters"]) <= 150 and not has_refusals(it) for it in after]
     needed = 10 // STEP_S
     return next((at * STEP_S for at in range(len(calm) - needed + 1) if all(calm[at : at + needed])), None)
 
 
-def judge(args: argparse.Namespace, report: Json) -> list[str]:
-    """Prints the figures, and returns the gates that were missed."""
+def calm_after_s(steps: list[Json], calm_steps: list[Json]) -> int | None:
+    """From the heal until nothing more is refused, and packets and publishes stay near the calm run's worst."""
+    usual = [it["counters"] for it in calm_steps if it["end_s"] > 0]
+    most_packets = MOST_PACKETS_OF_CALM * max(it["packets_sent"] for it in usual)
+    most_ms = max(150, *map(publish_ms, usual))
+    restless = [
+        it["end_s"]
+        for it in steps
+        if has_refusals(it) or it["counters"]["packets_sent"] > most_packets or publish_ms(it["counters"]) > most_ms
+    ]
+    last: int = max([CUT_S[1], *restless])
+    return None if last == steps[-1]["end_s"] else last - CUT_S[1]
+
+
+def packets_a_publish(report: Json) -> float:
+    return float(report["counters"]["packets_sent"] / max(report["publishes"]["offered"], 1))
+
+
+def judge_faults(args: argparse.Namespace, report: Json) -> list[Gate]:
+    """Prints what the faults cost the other machines."""
+    calm, offered = report["calm"], report["publishes"]["offered"] + report["history"]["offered"]
+    publishes, pages = (report[f"{it}_failed_with_quorum"] for it in ("publishes", "pages"))
+    failed = (publishes + pages) / max(offered, 1)
+    packets = packets_a_publish(report) / packets_a_publish(calm)
+    took = calm_after_s(report["timeline"], calm["timeline"])
+    compared = report["checkpoints_compared"]
+    is_broken = any("disagree" in it for it in report["violations"])
+    print(f"back          {report['back_after_s']:.0f} s after the power")
+    print(f"with a quorum {failed:.2%} of the others' requests failed: {publishes:.0f} publishes, {pages:.0f} pages")
+    print(f"against calm  {packets:.2f} times its {packets_a_publish(calm):.0f} packets a publish")
+    print(
+        "calm again    " + (f"not in {args.duration_s - CUT_S[1]}" if took is None else f"{took}") + " s after the heal"
+    )
+    print(f"promise 3     {'BROKEN' if is_broken else 'held'}, in {compared:.0f} checkpoints")
+    print("not measured  one machine in twenty slow, cheats.toml, a start among 6,000 stores, and the stress load")
+    return [
+        Gate("promise 3", compared > 0 and not is_broken),
+        Gate("publish p99", (report["publishes"]["p99_ms"] or float("inf")) <= 2 * PUBLISH_P99_MS, COSTLY_HEAL),
+        Gate("failures with a quorum", failed < MOST_FAILED_WITH_QUORUM, COSTLY_HEAL),
+        Gate("packets against calm", packets <= MOST_PACKETS_OF_CALM, COSTLY_HEAL),
+        Gate("calm after the heal", took is not None and took <= CALM_WITHIN_S, COSTLY_HEAL),
+    ]
+
+
+def judge_promises(report: Json) -> list[Gate]:
+    """These hold whatever the load and the faults."""
+    runs = [report, report["calm"]] if "calm" in report else [report]
+    for run in runs:
+        where = "" if run is report else "in the calm run: "
+        for violation in run["violations"]:
+            print(f"violation     {where}{violation[:400]}")
+        for what, count in run["unobserved"].items():
+            print(f"not observed  {where}{count} {what}")
+        for link in run["throttled_links"] if run["honest_throttles"] else []:
+            print(f"throttled     {where}{link}")
+    throttles = sum(run["honest_throttles"] for run in runs)
+    print(f"throttles     {throttles} between honest nodes")
+    return [
+        Gate("violations", not any(run["violations"] for run in runs)),
+        Gate("honest throttles", not throttles),
+        Gate("everything observed", not any(run["unobserved"] for run in runs)),
+    ]
+
+
+def judge(args: argparse.Namespace, report: Json) -> list[Gate]:
+    """Prints the figures."""
     publishes, deliveries, history = (report[it] for it in ("publishes", "deliveries", "history"))
     steps, offered = report["timeline"], max(publishes["offered"], 1)
     for step in steps if args.timeline else []:
@@ -270,26 +364,23 @@ def judge(args: argparse.Namespace, report: Json) -> list[str]:
     print(f"delivered     {deliveries['arrived']} of {deliveries['expected']}; {times(deliveries)}")
     print(f"pages         {history['answered']} of {history['offered']}; {times(history)}")
     print(f"busy          {statistics.median(load):.0f}% ({min(load):.0f}% to {max(load):.0f}%)")
-    print(
-        f"packets       {report['counters']['packets_sent'] / offered:.0f} a publish: {kinds(report['counters'], offered)}"
-    )
-    for violation in report["violations"]:
-        print(f"violation     {violation[:200]}")
-    gates = {
-        "acknowledged": share >= LEAST_ACKNOWLEDGED,
-        "publish p99": (publishes["p99_ms"] or float("inf")) <= PUBLISH_P99_MS,
-        "delivery p99": not deliveries["expected"] or (deliveries["p99_ms"] or float("inf")) <= DELIVERY_P99_MS,
-    }
-    if args.burst:
+    print(f"packets       {packets_a_publish(report):.0f} a publish: {kinds(report['counters'], offered)}")
+    if args.faults:
+        gates = judge_faults(args, report)
+    elif args.burst:
         took, left = recovery_s(steps), args.duration_s - BURST_AT_S - BURST_S
         print("extra pages   {} of {}".format(*report["burst_reads"]))
         print("recovery      " + (f"none in {left} s" if took is None else f"{took} s"))
         # The burst is more than the machines can carry, so it may be refused.
-        gates = {"recovery": took is not None}
-    if args.faults:
-        print(f"back          {report['back_after_s']:.0f} s after the power")
-        gates = {"publish p99": (publishes["p99_ms"] or float("inf")) <= 2 * PUBLISH_P99_MS}
-    return [name for name, is_met in gates.items() if not is_met]
+        gates = [Gate("recovery", took is not None)]
+    else:
+        is_prompt = not deliveries["expected"] or (deliveries["p99_ms"] or float("inf")) <= DELIVERY_P99_MS
+        gates = [
+            Gate("acknowledged", share >= LEAST_ACKNOWLEDGED),
+            Gate("publish p99", (publishes["p99_ms"] or float("inf")) <= PUBLISH_P99_MS),
+            Gate("delivery p99", is_prompt),
+        ]
+    return judge_promises(report) + gates
 
 
 def stop(children: list[Child]) -> None:
@@ -307,21 +398,28 @@ def main() -> int:
     children: list[Child] = []
     os.sched_setaffinity(0, args.cores)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with tempfile.TemporaryDirectory(prefix="slow-machines-", ignore_cleanup_errors=True) as folder:
-        try:
-            report = run(args, Path(folder), children)
-        except (OSError, RuntimeError, subprocess.SubprocessError) as error:
-            print(f"error: {error}", file=sys.stderr)
-            return 2
-        finally:
-            stop(children)
+    folder, report = Path(tempfile.mkdtemp(prefix="slow-machines-")), {}
+    try:
+        report = run(args, folder, children)
+    except (OSError, RuntimeError, subprocess.SubprocessError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2
+    finally:
+        stop(children)
+        if report.get("shows_a_loss") or report.get("calm", {}).get("shows_a_loss"):
+            print(f"kept          {folder}")
+        else:
+            shutil.rmtree(folder, ignore_errors=True)
     if args.report:
         args.report.write_text(json.dumps(report))
     if args.start_only:
         print(f"start {report['ready_after_s']:.0f} s; packets a node: {kinds(report['start_counters'], args.nodes)}")
         return 0
-    missed = judge(args, report)
-    print("MISSED        " + ", ".join(missed) if missed else "passed")
+    missed = [it for it in judge(args, report) if not it.is_met]
+    for name, _, known_cause in missed:
+        print(f"MISSED        {name}" + (f" (known: {known_cause})" if known_cause else ""))
+    if not missed:
+        print("passed")
     return int(bool(missed))
 
 

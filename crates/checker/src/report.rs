@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{AdversaryKind, Workload};
-use crate::{Outcome, Outcomes, Tally};
+use crate::{Outcome, Outcomes, Tally, Unobserved};
 
 /// What the honest nodes spent while the traffic ran.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -99,7 +99,10 @@ pub struct Report {
     pub counters: BTreeMap<String, f64>,
     /// What else explains the figures.
     pub notes: Vec<String>,
+    pub unobserved: Unobserved,
     pub violations: Vec<String>,
+    /// One of those is a missing message.
+    pub shows_a_loss: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -199,7 +202,9 @@ impl Report {
             extras: BTreeMap::new(),
             counters: BTreeMap::new(),
             notes: Vec::new(),
+            unobserved: tally.unobserved,
             violations: tally.violations.lines(),
+            shows_a_loss: tally.violations.show_a_loss(),
         }
     }
 
@@ -304,6 +309,9 @@ impl fmt::Display for Report {
         }
         let mut remarks = self.notes.iter().chain(&self.throttled_links);
         remarks.try_for_each(|remark| write!(f, "\n  {remark}"))?;
+        for (what, count) in &self.unobserved.0 {
+            write!(f, "\nNOT OBSERVED: {count} {what}")?;
+        }
         self.violations.iter().try_for_each(|violation| write!(f, "\nVIOLATION: {violation}"))
     }
 }

@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
+    let mut scratch = tempfile::Builder::new().prefix("ledgerpost-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| scratch.path().to_owned());
     let binary = args.program.map_or_else(std::env::current_exe, Ok)?;
     let options = Options { binary, dir, settings: args.settings, record: args.record };
@@ -62,6 +62,10 @@ pub fn run(args: Args) -> Result<()> {
                 workload.adversaries.clear();
             }
             let report = lab::bench::run(workload, &options)?;
+            if report.shows_a_loss && options.dir == scratch.path() {
+                scratch.disable_cleanup(true);
+                eprintln!("a message is missing, so {} is kept", options.dir.display());
+            }
             (report.render(args.json), report.violations)
         };
     println!("{text}");

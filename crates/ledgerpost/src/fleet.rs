@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use checker::workload::Workload;
 use lab::cluster::Setting;
-use lab::fleet::{self, Hosts, Part};
+use lab::fleet::{self, Hosts, Outage, Part};
 
 use crate::resize::Resize;
 
@@ -47,6 +47,9 @@ pub enum Command {
         resize: Resize,
         #[arg(required = true, value_name = "PART")]
         parts: Vec<PathBuf>,
+        /// A machine that was down or cut off, and in which seconds of the traffic, as in 4:5-20.
+        #[arg(long = "outage", value_name = "MACHINE:FROM-TO")]
+        outages: Vec<Outage>,
         /// Prints one JSON object instead of the table.
         // Off by default. It gives a report that a program can parse; no gain was measured. It is
         // off because people read tables better. Turn it on to compare runs. No journal entry.
@@ -97,14 +100,14 @@ pub fn run(command: Command) -> Result<()> {
             let part = runtime.block_on(drive)?;
             Ok(std::io::stdout().write_all(&part.encode())?)
         }
-        Command::Merge { workload, resize, parts, json } => {
+        Command::Merge { workload, resize, parts, outages, json } => {
             let read = |path: &PathBuf| Part::decode(&std::fs::read(path)?);
             // A machine that failed leaves an empty or broken part, which counts as missing.
             let usable = |path: &PathBuf| {
                 read(path).inspect_err(|error| eprintln!("{}: {error}", path.display())).ok()
             };
-            let report =
-                fleet::merge(&resize.load(&workload)?, parts.iter().filter_map(usable).collect())?;
+            let parts = parts.iter().filter_map(usable).collect();
+            let report = fleet::merge(&resize.load(&workload)?, parts, &outages)?;
             println!("{}", report.render(json));
             ensure!(report.violations.is_empty(), "the run broke a promise; see its violations");
             Ok(())

@@ -7,13 +7,21 @@ use checker::workload::{Burst, Fault, FaultKind, FaultRole, Workload};
 
 /// Runs 20 nodes on each of some machines with these costs of a packet, in microseconds.
 fn run<const N: usize>(costs: [u64; N], adjust: impl FnOnce(&mut Workload)) -> Report {
+    run_with(costs, |workload, _| adjust(workload))
+}
+
+fn run_with<const N: usize>(
+    costs: [u64; N],
+    adjust: impl FnOnce(&mut Workload, &mut ledger::Config),
+) -> Report {
     let mut workload = Workload::parse(include_str!("../../../workloads/harborline.toml")).unwrap();
     workload.scale_to(20 * N as u32);
     (workload.network.cells, workload.duration_s) = (Some(4), 30.0);
     workload.traffic.subscriber_nodes.max = 60;
-    adjust(&mut workload);
+    let mut ledger = ledger::Config::default();
+    adjust(&mut workload, &mut ledger);
     let packet_costs = costs.map(Duration::from_micros).into();
-    let settings = sim::Settings { packet_costs, ..sim::workload::settings(&workload) };
+    let settings = sim::Settings { packet_costs, ledger, ..sim::workload::settings(&workload) };
     let report = sim::workload::run(workload, settings, &|_| {}).unwrap();
     println!("{}", report.render(true));
     assert_eq!(report.violations, [""; 0]);
@@ -66,4 +74,20 @@ fn a_machine_with_twice_the_work_that_it_can_do_gets_no_publishes_of_others_refu
     let refused = (0..7).map(|it| report.counters[&format!("machine_{it}_publishes_refused")]);
     let (refused, offered) = (refused.sum::<f64>(), report.publishes.offered as f64);
     assert!(refused <= offered / 1000.0, "the other machines refused {refused} of {offered}");
+}
+
+/// Two machines have more work than they can do, and one of them is cut off. Signing is frequent, so
+/// that the cut finds many signatures on their way, as it does among thousands of nodes.
+#[test]
+fn checkpoints_agree_within_ten_seconds_of_a_heal_on_overworked_machines() {
+    let costs = [700, 400, 400, 400, 400, 400, 400, 800];
+    let report = run_with(costs, |workload, ledger| {
+        (workload.seed, workload.network.cells, workload.duration_s) = (1, Some(16), 34.0);
+        workload.traffic.subscriber_nodes.max = 160;
+        let (kind, role) = (FaultKind::Partition, FaultRole::Any);
+        workload.faults.push(Fault { kind, role, count: 20, at_s: 8.0, for_s: 14.0 });
+        ledger.checkpoint_interval = Duration::from_secs(6);
+    });
+    assert!(report.extras["agreement_after_heal_s"] > 0.0, "no signature was cut short");
+    assert_eq!(report.honest_throttles, 0);
 }

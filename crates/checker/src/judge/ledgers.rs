@@ -74,10 +74,11 @@ impl Ledgers {
         self.held.values().filter(|held| held.connected).count() as f64 / 2.0
     }
 
-    /// Holder, peer and the sum of the totals, for each checkpoint that counts any work.
-    pub fn heights(&self) -> impl Iterator<Item = (NodeId, NodeId, u64)> {
-        let heights = self.held.iter().map(|(&(a, b), held)| (a, b, held.totals.iter().sum()));
-        heights.filter(|&(.., height)| height > 0)
+    /// The peer and the sum of the totals, for each checkpoint of `holder` that counts any work.
+    pub fn heights(&self, holder: NodeId) -> impl Iterator<Item = (NodeId, u64)> {
+        let own = self.held.range((holder, NodeId([0; 32]))..=(holder, NodeId([u8::MAX; 32])));
+        let heights = own.map(|(&(_, peer), held)| (peer, held.totals.iter().sum()));
+        heights.filter(|&(_, height)| height > 0)
     }
 
     /// Of the links that `matters` picks, given their ends and whether either calls it connected.

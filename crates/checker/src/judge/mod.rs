@@ -4,6 +4,7 @@
 //! start of the traffic. It keeps about 70 bytes a publish and 4 a delivery, and no payloads.
 
 mod ledgers;
+mod quorum;
 pub mod rules;
 mod tally;
 mod violations;
@@ -18,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::payload;
 use crate::plan::{Lane, Op, Plan};
 pub use ledgers::{Ledgers, Newest};
-pub use rules::{AGREE_WITHIN, PATIENCE};
-pub use tally::{Doubt, LooseEnds};
+pub use quorum::{Failure, failed_with_quorum};
+pub use rules::{AGREE_WITHIN, DRAIN, PATIENCE};
+pub use tally::{Doubt, LooseEnds, Miss, Unobserved};
 pub use tally::{Latencies, Operation, Outcomes, Tally};
 pub use violations::{Violation, Violations};
 
@@ -43,6 +45,8 @@ pub enum Outcome {
     Overloaded,
     Unavailable,
     Invalid,
+    /// The lab did not get as far as sending it.
+    Unsent,
 }
 
 impl From<Refusal> for Outcome {
@@ -129,6 +133,8 @@ pub struct Checker {
     /// By node and publish: when the last stream that repeated it began.
     repeated_by: Map<(u32, u32), Duration>,
     repeats: u64,
+    /// A delivery that comes after this is late.
+    last_delivery: Duration,
     outages: Map<u32, Vec<Range<Duration>>>,
     pub violations: Violations,
 }
@@ -175,6 +181,7 @@ impl Checker {
             resumed: Map::default(),
             repeated_by: Map::default(),
             repeats: 0,
+            last_delivery: Duration::MAX,
             outages: Map::default(),
             violations: Violations::default(),
             plan: plan.clone(),
@@ -313,6 +320,12 @@ impl Checker {
                 format!("{} in t{topic} to n{node} at {first:.3?} and {at:.3?}", message.key.id)
             }),
         }
+    }
+
+    /// Every delivery should have come by now. Go on listening for the [`DRAIN`], which tells those
+    /// that are late from those that are lost.
+    pub fn begin_drain(&mut self, at: Duration) {
+        self.last_delivery = at;
     }
 
     /// The lane's topics that hold an acknowledged message, busiest first.

@@ -12,6 +12,21 @@ use super::{Seen, Violation};
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// The two sides of a link agree on its checkpoint within this time of a heal.
 pub const AGREE_WITHIN: Duration = Duration::from_secs(10);
+/// How much longer a missing delivery is listened for. A quiet stream may be a minute late.
+pub const DRAIN: Duration = Duration::from_secs(60);
+/// A peer hears of its hard limit within so many messages, and each costs a unit or more.
+const REFUSED_WITHIN: u64 = 500;
+
+/// A node stands to lose no more by a peer than its hard limit allows.
+pub fn hard_limit(exposure: i64, limit: u64) -> Result<(), Violation> {
+    let is_kept = exposure <= limit.saturating_add(REFUSED_WITHIN) as i64;
+    is_kept.then_some(()).ok_or(Violation::Unrefused)
+}
+
+/// A node has `sent` a refusal for the requests that its ledger has `found` over quota.
+pub fn explicit_refusals(found: u64, sent: u64) -> Result<(), Violation> {
+    (found <= sent + REFUSED_WITHIN).then_some(()).ok_or(Violation::Unrefused)
+}
 
 /// An acknowledgement names at least three stores, none twice, and only such as `may_hold` the message.
 pub fn acknowledgement(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use base::{Key, MessageId};
+use base::{Key, Map, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::{Checker, Outcome, PATIENCE, Publish, RECOVERY, Request, Violation, Violations};
@@ -95,6 +95,44 @@ impl Outcomes {
     }
 }
 
+/// How many of each thing a run could not check. They have neither passed nor failed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Unobserved(pub BTreeMap<String, u64>);
+
+impl Unobserved {
+    pub fn add(&mut self, what: &str, count: u64) {
+        if count > 0 {
+            *self.0.entry(what.to_owned()).or_default() += count;
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(what, count)| self.add(&what, count));
+    }
+}
+
+/// How a subscriber has missed a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Miss {
+    /// It came during the drain.
+    Late,
+    /// It never came, and one that was sent later did.
+    PassedOver,
+    /// Nor did any that was sent later.
+    Last,
+}
+
+impl Miss {
+    pub fn report(self, violations: &mut Violations, describe: impl FnOnce() -> String) {
+        let (kind, rest) = match self {
+            Self::Late => (Violation::DeliveredLate, ""),
+            Self::PassedOver => (Violation::NotDelivered, ", which got later ones"),
+            Self::Last => (Violation::NotDelivered, ", which got no later one"),
+        };
+        violations.add(kind, || describe() + rest);
+    }
+}
+
 /// What the checkers found. The latencies and outcomes are of honest users who were not excused.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -114,6 +152,7 @@ pub struct Tally {
     pub served_late: BTreeMap<AdversaryKind, u64>,
     pub honest_served_late: u64,
     pub violations: Violations,
+    pub unobserved: Unobserved,
     /// Only where several machines share a run.
     #[serde(skip)]
     pub loose_ends: LooseEnds,
@@ -135,6 +174,7 @@ pub struct Doubt {
     /// One of those that it missed, and how many they are.
     pub subscriber: u32,
     pub missed: u32,
+    pub miss: Miss,
 }
 
 impl Tally {
@@ -155,6 +195,7 @@ impl Tally {
         }
         self.honest_served_late += other.honest_served_late;
         self.violations.merge(other.violations);
+        self.unobserved.merge(other.unobserved);
     }
 }
 
@@ -176,6 +217,8 @@ impl Checker {
     pub fn tally(&self) -> Tally {
         let (violations, repeats) = (self.violations.clone(), self.repeats);
         let mut tally = Tally { violations, repeats, ..Tally::default() };
+        let newest =
+            if self.deliveries_due() > 0 { self.newest_delivered() } else { Map::default() };
         for (number, publish) in (0..).zip(&self.publishes) {
             let request = &publish.request;
             if !publish.elsewhere && self.count(request, 1, &mut tally) {
@@ -188,21 +231,31 @@ impl Checker {
                 tally.loose_ends.unacknowledged.push(number);
             }
             for (node, delay) in self.deliveries(publish) {
-                if delay.is_none() && publish.elsewhere {
+                let miss = match delay {
+                    Some(delay) => {
+                        (request.after(delay) > self.last_delivery).then_some(Miss::Late)
+                    }
+                    None if newest.get(&(node, request.topic)) > Some(&request.due_us) => {
+                        Some(Miss::PassedOver)
+                    }
+                    None => Some(Miss::Last),
+                };
+                if let Some(miss) = miss.filter(|_| publish.elsewhere) {
                     let doubts = &mut tally.loose_ends.doubts;
-                    match doubts.last_mut().filter(|it| it.publish == number) {
+                    match doubts.last_mut().filter(|it| (it.publish, it.miss) == (number, miss)) {
                         Some(doubt) => doubt.missed += 1,
                         None => doubts.push(Doubt {
                             publish: number,
                             origin: request.node,
                             subscriber: node,
                             missed: 1,
+                            miss,
                         }),
                     }
                     continue;
                 }
-                if delay.is_none() {
-                    tally.violations.add(Violation::NotDelivered, || {
+                if let Some(miss) = miss {
+                    miss.report(&mut tally.violations, || {
                         let (id, topic, due) = (publish.key.id, request.topic, request.due());
                         format!("{id} in t{topic}, sent at {due:.3?}, to n{node}")
                     });
@@ -212,7 +265,7 @@ impl Checker {
                     && !self.is_excused(node, request, delay)
                     && !self.is_excused(request.node, request, delay)
                 {
-                    tally.deliveries.add(delay);
+                    tally.deliveries.add(delay.filter(|_| miss.is_none()));
                 }
             }
         }
@@ -223,6 +276,18 @@ impl Checker {
             }
         }
         tally
+    }
+
+    /// By node and topic: when the newest message that has come was due.
+    fn newest_delivered(&self) -> Map<(u32, u32), u64> {
+        let mut newest = Map::default();
+        for publish @ Publish { request, .. } in &self.publishes {
+            for (node, _) in self.deliveries(publish).filter(|it| it.1.is_some()) {
+                let due_us = newest.entry((node, request.topic)).or_default();
+                *due_us = request.due_us.max(*due_us);
+            }
+        }
+        newest
     }
 
     /// Deliveries of acknowledged messages that have yet to arrive.
@@ -272,6 +337,9 @@ impl Checker {
             tally.excused += 1;
             return false;
         }
+        if outcome == Outcome::Unsent {
+            tally.unobserved.add("requests of sybils that had not started in time", 1);
+        }
         if outcome == Outcome::Unanswered {
             let describe = || format!("from n{node} on t{topic} at {:.3?}", request.due());
             tally.violations.add(Violation::Silence, describe);
@@ -301,11 +369,11 @@ impl Checker {
         })
     }
 
-    fn outages(&self, node: u32) -> impl Iterator<Item = &std::ops::Range<Duration>> {
+    pub(super) fn outages(&self, node: u32) -> impl Iterator<Item = &std::ops::Range<Duration>> {
         self.outages.get(&node).into_iter().flatten()
     }
 
-    fn is_excused(&self, node: u32, request: &Request, took: Option<u32>) -> bool {
+    pub(super) fn is_excused(&self, node: u32, request: &Request, took: Option<u32>) -> bool {
         self.outages(node).any(|outage| {
             let done = took.map_or(request.due() + PATIENCE, |micros| request.after(micros));
             done >= outage.start && request.due() < outage.end.saturating_add(RECOVERY)
@@ -314,7 +382,7 @@ impl Checker {
 }
 
 impl Request {
-    fn took(&self) -> Option<u32> {
+    pub(super) fn took(&self) -> Option<u32> {
         (self.outcome != Outcome::Unanswered).then_some(self.took_us)
     }
 

@@ -215,3 +215,31 @@ fn a_page_may_lack_none_of_the_messages_that_its_topic_started_with() {
     }
     assert_eq!(judge(&[3], true, 1), [Violation::Forged]);
 }
+
+#[test]
+fn a_miss_is_late_if_it_comes_in_the_drain_and_otherwise_lost() {
+    let mut checker = checker();
+    let node = subscriber(&mut checker);
+    let [late, _, timely, _] = [100, 200, 300, 400].map(|due| publish(&mut checker, 0, due));
+    checker.delivered(node, 0, at(350), timely.seen());
+    checker.begin_drain(at(30_000));
+    checker.delivered(node, 0, at(40_000), late.seen());
+    let Tally { violations, deliveries, .. } = checker.tally();
+    assert_eq!(violations.kinds(), [Violation::NotDelivered, Violation::DeliveredLate]);
+    assert_eq!((deliveries.count(), deliveries.successes()), (4, 1));
+    let lost = &violations.lines()[0];
+    let says = |due: &str, rest: &str| lost.contains(&format!("{due}.000ms, to n{node}, {rest}"));
+    assert!(says("200", "which got later") && says("400", "which got no later"), "{lost}");
+}
+
+#[test]
+fn only_honest_failures_whose_own_node_and_group_were_up_count_as_having_had_a_quorum() {
+    let mut checker = checker();
+    (1..4).for_each(|node| checker.excuse(node, at(1000)..at(2000)));
+    for (node, due_ms) in [(0, 100), (0, 1500), (1, 2500), (0, 2500), (FREELOADER, 100)] {
+        let sent = offer(&mut checker, node, due_ms);
+        checker.publish_refused(sent.id, at(due_ms + 10), Outcome::Overloaded);
+    }
+    publish(&mut checker, 0, 3000);
+    assert_eq!(checker.failed_with_quorum(|_| (1..6).collect()).map(|it| it.1), [2.0, 0.0]);
+}

@@ -20,6 +20,8 @@ pub enum Violation {
     DeliveredTwice,
     #[error("an acknowledged message never reached a subscriber")]
     NotDelivered,
+    #[error("an acknowledged message reached a subscriber only in the drain")]
+    DeliveredLate,
     #[error("a page is out of order or too long")]
     BadPage,
     #[error("a page lacks an acknowledged message")]
@@ -38,6 +40,8 @@ pub enum Violation {
     RolledBack,
     #[error("two sides of a link disagree on its checkpoint")]
     Disagreement,
+    #[error("a peer past its hard limit was served, or was refused in silence")]
+    Unrefused,
     #[error("a node failed by itself")]
     NodeFailed,
 
@@ -95,6 +99,12 @@ impl Violations {
 
     pub fn kinds(&self) -> Vec<Violation> {
         self.0.keys().copied().collect()
+    }
+
+    /// Whether an acknowledged message is missing somewhere, so that the nodes' folders are evidence.
+    pub fn show_a_loss(&self) -> bool {
+        use Violation::{Hole, NotDelivered, NotOnDisk};
+        [NotDelivered, Hole, NotOnDisk].iter().any(|kind| self.0.contains_key(kind))
     }
 
     /// One line for each kind.

@@ -9,12 +9,13 @@ use base::{NodeId, Set};
 use client::{Client, Endpoint};
 use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::link::{self, Link, Ticket};
 use checker::plan::{Lane, Op, OpKind, Plan, Schedule};
 use checker::workload::AdversaryKind;
-use checker::{Checker, Latencies, PATIENCE, PublishId};
+use checker::{Checker, DRAIN, Latencies, PATIENCE, PublishId};
 
 /// A driver that is behind lets its connections run after this many operations.
 const BATCH: usize = 256;
@@ -169,9 +170,10 @@ impl Driver {
         schedule: impl Iterator<Item = (Op, Option<PublishId>)>,
     ) {
         let target = &self.target;
+        let mut sybils = JoinSet::new();
         for gang in target.plan.gangs.iter().filter(|gang| gang.kind == AdversaryKind::Sybil) {
             for node in gang.nodes.clone().filter(|&node| target.drives(node)) {
-                tokio::spawn(self.clone().sybil(node, gang.turn(node)));
+                sybils.spawn(self.clone().sybil(node, gang.turn(node)));
             }
         }
         let mut schedule = schedule.peekable();
@@ -200,6 +202,7 @@ impl Driver {
             state.offered_until = schedule.peek().map_or(Duration::MAX, |(op, _)| op.due);
         }
         wait_for_none(PATIENCE, || self.state().links.iter().map(Link::unanswered).sum()).await;
+        sybils.join_all().await;
     }
 
     /// Waits for the deliveries that are still owed, while they keep coming.
@@ -207,6 +210,19 @@ impl Driver {
         let arrivals = wait_for_none(PATIENCE, || self.state().checker.deliveries_due());
         // Those that miss the deadline are violations.
         _ = timeout(LAST_DELIVERY, arrivals).await;
+    }
+
+    /// Listens on for the deliveries that have missed that, to tell late from lost.
+    pub async fn drain(self: Arc<Self>) {
+        if self.state().checker.deliveries_due() > 0 {
+            self.state().checker.begin_drain(self.target.now());
+            let arrivals = async {
+                while self.state().checker.deliveries_due() > 0 {
+                    sleep(10 * POLL).await;
+                }
+            };
+            _ = timeout(DRAIN, arrivals).await;
+        }
     }
 
     /// A sybil's identity lasts as long as the connection to it.
@@ -218,6 +234,9 @@ impl Driver {
             while self.state().offered_until < turn.end {
                 sleep(POLL).await;
             }
+            // A request's time counts from when its sybil was there to take it.
+            wait_for_none(PATIENCE, || self.state().links[node as usize].unsent()).await;
+            link::withdraw(&mut self.state(), node, self.target.now());
             wait_for_none(PATIENCE, || self.state().links[node as usize].unanswered()).await;
         };
         tokio::select! {

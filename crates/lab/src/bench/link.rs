@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::driver::{Driver, State};
 use checker::Violation;
+use checker::workload::AdversaryKind;
 use checker::{Outcome, PublishId, ReadId, Seen};
 
 /// Subscriptions that one connection waits for at a time.
@@ -93,6 +94,10 @@ impl Link {
         self.unanswered
     }
 
+    pub fn unsent(&self) -> usize {
+        self.queue.len()
+    }
+
     /// Subscriptions that are not live.
     pub fn unsubscribed(&self) -> usize {
         self.unasked.len() + self.refused.len() + self.subscribing
@@ -144,6 +149,19 @@ impl Stamper {
     }
 }
 
+/// Takes back the requests that still wait for a sybil to start, which is the lab's own failure.
+pub fn withdraw(State { checker, links, .. }: &mut State, node: u32, now: Duration) {
+    let link = &mut links[node as usize];
+    for (ticket, _) in link.queue.drain(..) {
+        match ticket {
+            Ticket::Publish(id) => checker.publish_refused(id, now, Outcome::Unsent),
+            Ticket::Read(id) => checker.read_refused(id, now, Outcome::Unsent),
+            Ticket::Subscription { .. } => continue,
+        }
+        link.unanswered -= 1;
+    }
+}
+
 /// Keeps the connection to `node` up, for ever.
 pub async fn maintain(driver: Arc<Driver>, node: u32) {
     loop {
@@ -154,6 +172,9 @@ pub async fn maintain(driver: Arc<Driver>, node: u32) {
                 .checker
                 .violations
                 .add(Violation::Garbled, || format!("n{node}: {detail}"));
+        }
+        if driver.target.plan.gang(node).is_some_and(|gang| gang.kind == AdversaryKind::Sybil) {
+            withdraw(&mut driver.state(), node, driver.target.now());
         }
         driver.state().links[node as usize].reset(&error);
         sleep(RETRY).await;

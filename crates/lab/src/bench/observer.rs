@@ -13,7 +13,7 @@ use ledger::CheckpointReport;
 use crate::cluster::Member;
 use checker::Usage;
 use checker::report::{Costs, Throttles};
-use checker::{AGREE_WITHIN, Ledgers, Newest, Violation, Violations};
+use checker::{AGREE_WITHIN, Ledgers, Newest, Tally, Unobserved, Violation, rules};
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -34,6 +34,7 @@ struct Books {
     peak_rss_mb: f64,
     /// By holder, then peer.
     links: BTreeMap<(usize, usize), Link>,
+    unobserved: Unobserved,
 }
 
 #[derive(Default)]
@@ -47,10 +48,10 @@ impl Observer {
     pub fn new(members: &[Member], ledgers: Ledgers) -> Self {
         let honest = members.iter().filter(|member| member.is_honest());
         let members = honest.map(|member| (member.id, member.clone())).collect();
-        let (readings, gains, cpu_s, peak_rss_mb, links) = Default::default();
+        let (readings, gains, cpu_s, peak_rss_mb, links, unobserved) = Default::default();
         Self {
             members,
-            books: Books { ledgers, readings, gains, cpu_s, peak_rss_mb, links }.into(),
+            books: Books { ledgers, readings, gains, cpu_s, peak_rss_mb, links, unobserved }.into(),
         }
     }
 
@@ -64,9 +65,21 @@ impl Observer {
             books.peak_rss_mb = books.peak_rss_mb.max(usage.peak_rss_mb);
         }
         let ask = async |&(node, pid): &(usize, u32)| {
-            let Ok(status) = self.members[node].endpoint().status().await else { return };
-            for (name, value) in status.counters {
-                self.books.borrow_mut().read(pid, name, value as f64);
+            let status = self.members[node].endpoint().status().await;
+            let books = &mut *self.books.borrow_mut();
+            let Ok(client::Status { counters, .. }) = status else {
+                return books.unobserved.add("readings of a node's counters", 1);
+            };
+            let count = |name: &str| counters.get(name).copied().unwrap_or(0);
+            let found = count("requests_over_quota");
+            let sent =
+                count("refusals_sent_as_over_quota") + count("refusals_sent_as_over_allowance");
+            if let Err(violation) = rules::explicit_refusals(found, sent) {
+                let describe = || format!("n{node} found {found} over quota, and refused {sent}");
+                books.ledgers.violations.add(violation, describe);
+            }
+            for (name, value) in counters {
+                books.read(pid, name, value as f64);
             }
         };
         join_all(nodes.iter().map(ask)).await;
@@ -110,9 +123,9 @@ impl Observer {
     }
 
     /// [`Ledgers::heights`], by node number.
-    pub fn heights(&self) -> Vec<(usize, usize, u64)> {
+    pub fn heights(&self, node: usize) -> Vec<(usize, u64)> {
         let ledgers = &self.books.borrow().ledgers;
-        ledgers.heights().map(|(a, b, height)| (self.number(a), self.number(b), height)).collect()
+        ledgers.heights(self.members[node].id).map(|(peer, it)| (self.number(peer), it)).collect()
     }
 
     /// Requires both ends of each link to show `newest` in time, and returns how long they took.
@@ -165,8 +178,10 @@ impl Observer {
         Throttles::worst(links.iter().map(|(&ends, link)| (ends, link.throttles.clone())))
     }
 
-    pub fn violations(&self) -> Violations {
-        self.books.borrow().ledgers.violations.clone()
+    pub fn add_findings(&self, tally: &mut Tally) {
+        let books = self.books.borrow();
+        tally.violations.merge(books.ledgers.violations.clone());
+        tally.unobserved.merge(books.unobserved.clone());
     }
 
     fn number(&self, id: NodeId) -> usize {
@@ -175,8 +190,14 @@ impl Observer {
 
     fn note(&self, node: usize, peer: client::Peer) {
         let id = NodeId(peer.id.0);
-        let Some(other) = self.members.get_index_of(&id) else { return };
         let Books { ledgers, links, .. } = &mut *self.books.borrow_mut();
+        let exposure = peer.other.get("live").and_then(|it| it["exposure"].as_i64()).unwrap_or(0);
+        if let Err(violation) = rules::hard_limit(exposure, peer.hard_limit) {
+            let limit = peer.hard_limit;
+            let describe = || format!("n{node} let {id:?} reach {exposure}, past {limit}");
+            ledgers.violations.add(violation, describe);
+        }
+        let Some(other) = self.members.get_index_of(&id) else { return };
         let link = links.entry((node, other)).or_default();
         // A reading falls if a crash lost counts that were seen before it.
         let deferred = peer.other.get("deferred_total").and_then(|it| it.as_u64()).unwrap_or(0);

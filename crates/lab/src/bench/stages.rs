@@ -102,7 +102,7 @@ impl Bench {
             tally.merge(state.checker.tally());
             lag.merge(std::mem::take(&mut state.lag));
         }
-        tally.violations.merge(self.observer.violations());
+        self.observer.add_findings(&mut tally);
         failures
             .into_iter()
             .for_each(|failure| tally.violations.add(Violation::NodeFailed, || failure));
@@ -210,6 +210,7 @@ impl Bench {
             failures.extend(ready.err().map(|error| error.to_string()));
         }
         self.each_lane(Driver::await_deliveries).await;
+        self.each_lane(Driver::drain).await;
         let read_back = self.each_lane(|driver| read_back(driver, nodes.clone(), READERS)).await;
         failures.extend(observer.audit(nodes.clone()).await);
         let newest = observer

@@ -24,7 +24,7 @@ use checker::workload::AdversaryKind;
 pub use manifest::{Manifest, Member, Role};
 pub use ports::Claim;
 pub use process::Process;
-pub(crate) use provision::{Site, network_in};
+pub(crate) use provision::{Site, founding_in, network_in};
 pub use serve::serve;
 pub use setting::Setting;
 

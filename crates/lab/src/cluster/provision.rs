@@ -46,6 +46,11 @@ pub(crate) fn network_in(dir: &Path) -> Result<NetworkId> {
     Ok(node::files::read_json::<membership::Charter>(&dir.join(CHARTER))?.network())
 }
 
+/// The charter, and the stores that started together.
+pub(crate) fn founding_in(dir: &Path) -> Result<(membership::Charter, membership::Directory)> {
+    Ok((node::files::read_json(&dir.join(CHARTER))?, node::files::read_json(&dir.join(DIRECTORY))?))
+}
+
 pub(super) fn create(
     dir: &Path,
     shape: &Shape,

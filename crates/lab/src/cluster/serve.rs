@@ -20,9 +20,11 @@ use checker::workload::AdversaryKind;
 const FORGETS_AFTER: &str = "forgets-after.json";
 /// Identities that one process runs at once. Each lasts about 4 s.
 const MAX_SYBILS: usize = 512;
-/// The kernel shares the CPU by threads, and sybils have hundreds. A real flood has its own machines,
-/// and cannot take the honest nodes' CPU, nor the load generator's.
-const SYBIL_NICENESS: i32 = 10;
+/// The kernel shares the CPU by threads, and a crowd of sybils has hundreds. A real flood has its own
+/// machines, and cannot take the honest nodes' CPU, nor the load generator's. So only this many at
+/// once have a node's priority. With less, a few on a busy machine would not get to ask.
+const EQUAL_SYBILS: usize = 16;
+const CROWD_NICENESS: i32 = 10;
 
 /// Runs the node of `config` until SIGINT or SIGTERM. It is honest unless a cluster made it
 /// otherwise, so one command restarts any of a cluster's nodes.
@@ -43,7 +45,6 @@ pub fn serve(config: Config) -> Result<()> {
 /// Answers each connection to the API's port with a new stranger, which has its own key and socket
 /// and lasts as long as the connection.
 fn host_sybils(config: Config) -> Result<()> {
-    rustix::process::nice(SYBIL_NICENESS)?;
     let front = config.api.listen;
     let (listen, any_port) =
         ((config.listen.ip(), 0).into(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
@@ -60,8 +61,9 @@ fn host_sybils(config: Config) -> Result<()> {
             let (client, _) = listener.accept().await?;
             let identity = Arc::new(Identity::from_seed(node::files::random()));
             let launch = Launch { identity, ..template.clone() };
-            tokio::spawn(async {
-                if let Err(error) = impersonate(launch, client).await {
+            let is_crowded = MAX_SYBILS - places.available_permits() > EQUAL_SYBILS;
+            tokio::spawn(async move {
+                if let Err(error) = impersonate(launch, client, is_crowded).await {
                     tracing::error!("a sybil failed: {error:#}");
                 }
                 drop(place);
@@ -70,14 +72,19 @@ fn host_sybils(config: Config) -> Result<()> {
     })
 }
 
-async fn impersonate(launch: Launch, mut client: TcpStream) -> Result<()> {
+async fn impersonate(launch: Launch, mut client: TcpStream, is_crowded: bool) -> Result<()> {
     let start = move || {
+        if is_crowded {
+            rustix::process::nice(CROWD_NICENESS)?;
+        }
         let note = users::vouch_for_new_key(&launch.config.home, &launch.identity)?;
         let node = launch.start(|core| wrap(AdversaryKind::Sybil, core));
         _ = std::fs::remove_file(note);
         node
     };
-    let node = spawn_blocking(start).await??;
+    // A thread hands its priority on to those that it starts, and cannot raise it again.
+    let starter = std::thread::spawn(start);
+    let node = spawn_blocking(|| starter.join().expect("a start does not panic")).await??;
     let mut api = TcpStream::connect(node.api_address.context("it has no API")?).await?;
     client.set_nodelay(true)?;
     api.set_nodelay(true)?;

@@ -2,13 +2,17 @@
 //! 10 s later, and the merge sets the two ends of each link against each other.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::bench::observer::Observer;
 use crate::sample::{Keyed, Sample};
 use checker::{AGREE_WITHIN, Violation, Violations};
+
+/// A busy machine's nodes list their peers within this time.
+const TIMELY: Duration = Duration::from_secs(2);
 
 /// One end of a link, and the sum of its checkpoint's totals, which only grows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,109 +33,185 @@ impl Keyed for End {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Agreement(Sample<End>);
+/// How a node answered. Only a timely answer shows what it held at the moment of asking.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Answer {
+    Timely,
+    Late,
+    None,
+}
 
-/// Holder, peer and height.
-type Heights = Vec<(usize, usize, u64)>;
+/// One look at a node: each peer, with the height of their checkpoint.
+pub(super) struct Reading {
+    answer: Answer,
+    heights: Vec<(usize, u64)>,
+}
 
-impl Agreement {
-    /// Also describes the nodes that did not answer.
-    pub async fn observe(
-        observer: &Observer,
-        nodes: impl Iterator<Item = usize> + Clone,
-        machines: usize,
-        heal: Instant,
-    ) -> (Self, Vec<String>) {
-        let mut failures = Vec::new();
-        let mut read = async |at: Instant| {
-            tokio::time::sleep_until(at.into()).await;
-            failures.extend(observer.audit(nodes.clone()).await);
-            observer.heights()
-        };
-        let (at_heal, later) = (read(heal).await, read(heal + AGREE_WITHIN).await);
-        (Self::new(at_heal, later, machines), failures)
-    }
-
-    pub fn new(at_heal: Heights, later: Heights, machines: usize) -> Self {
-        let mut ends = BTreeMap::<_, [u64; 2]>::new();
-        for (when, heights) in [at_heal, later].into_iter().enumerate() {
-            heights.into_iter().for_each(|(a, b, at)| ends.entry((a, b)).or_default()[when] = at);
-        }
-        let end = |((holder, peer), [at_heal, later]): (_, [u64; 2])| {
-            let growth = later.wrapping_sub(at_heal).cast_signed();
-            End { place: holder / machines, peer, at_heal, growth, holder }
-        };
-        Self(Vec::from_iter(ends.into_iter().map(end)).into())
-    }
-
-    pub fn fit(&mut self, bytes: usize) {
-        self.0.fit(bytes);
+impl From<Vec<(usize, u64)>> for Reading {
+    fn from(heights: Vec<(usize, u64)>) -> Self {
+        Self { answer: Answer::Timely, heights }
     }
 }
 
-/// Checks the ends whose peer's machine has a part. Returns how many it could compare, and about
-/// how many more were thinned out.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Agreement {
+    ends: Sample<End>,
+    /// Those at the heal and 10 s later, by the node's place. Empty if there was no heal.
+    answers: Vec<[Answer; 2]>,
+}
+
+/// How many ends were compared, about how many more were thinned out, and how many could not be seen.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub compared: u64,
+    pub left_out: u64,
+    pub unobserved: u64,
+}
+
+impl Agreement {
+    /// `nodes` are this machine's, in order.
+    pub async fn observe(
+        observer: &Observer,
+        nodes: impl Iterator<Item = usize>,
+        heal: Instant,
+    ) -> Self {
+        let read = async |node: usize, at: Instant| {
+            tokio::time::sleep_until(at.into()).await;
+            if !observer.audit([node]).await.is_empty() {
+                return Reading { answer: Answer::None, heights: Vec::new() };
+            }
+            let answer = if at.elapsed() <= TIMELY { Answer::Timely } else { Answer::Late };
+            Reading { answer, heights: observer.heights(node) }
+        };
+        let both =
+            async |node| (node, [read(node, heal).await, read(node, heal + AGREE_WITHIN).await]);
+        Self::new(join_all(nodes.map(both)).await)
+    }
+
+    pub(super) fn new(readings: Vec<(usize, [Reading; 2])>) -> Self {
+        let (mut ends, mut answers) = (Vec::new(), Vec::new());
+        for (place, (holder, readings)) in readings.into_iter().enumerate() {
+            answers.push(readings.each_ref().map(|it| it.answer));
+            let mut peers = BTreeMap::<_, [u64; 2]>::new();
+            for (when, Reading { heights, .. }) in readings.into_iter().enumerate() {
+                heights
+                    .into_iter()
+                    .for_each(|(peer, at)| peers.entry(peer).or_default()[when] = at);
+            }
+            ends.extend(peers.into_iter().map(|(peer, [at_heal, later])| End {
+                place,
+                peer,
+                at_heal,
+                growth: later.wrapping_sub(at_heal).cast_signed(),
+                holder,
+            }));
+        }
+        Self { ends: ends.into(), answers }
+    }
+
+    /// The nodes of which it is not known what they held at the heal.
+    pub fn unseen_nodes(&self) -> u64 {
+        self.answers.iter().filter(|it| it[0] == Answer::None).count() as u64
+    }
+
+    pub fn fit(&mut self, bytes: usize) {
+        self.ends.fit(bytes.saturating_sub(base::codec::encoded_len(&self.answers)));
+    }
+}
+
+/// Checks the ends whose peer's machine has a part.
 pub fn check(
     parts: &BTreeMap<usize, Agreement>,
     machines: usize,
     violations: &mut Violations,
-) -> (u64, u64) {
+) -> Counts {
     let mut ends = BTreeMap::new();
-    for (machine, Agreement(sample)) in parts {
-        for &end in &sample.items {
+    for (machine, part) in parts {
+        for &end in &part.ends.items {
             let holder = end.place * machines + machine;
             ends.insert((holder, end.peer), End { holder, ..end });
         }
     }
-    let (mut compared, mut skipped) = (0, 0);
+    let mut counts = Counts::default();
     for (&(a, b), end) in ends.iter().filter(|(_, end)| end.at_heal > 0) {
-        let Some(other) = parts.get(&(b % machines)) else { continue };
-        let thinness = other.0.thinness.max(parts[&(a % machines)].0.thinness);
+        let (own, Some(other)) = (&parts[&(a % machines)], parts.get(&(b % machines))) else {
+            continue;
+        };
+        let thinness = other.ends.thinness.max(own.ends.thinness);
         if !thinness.keeps(end) {
             continue;
         }
-        (compared, skipped) = (compared + 1, skipped + thinness.weight() - 1);
-        let later = ends.get(&(b, a)).map_or(0, |it| it.at_heal.wrapping_add_signed(it.growth));
-        if later < end.at_heal {
+        let (first, later) = ends
+            .get(&(b, a))
+            .map_or((0, 0), |it| (it.at_heal, it.at_heal.wrapping_add_signed(it.growth)));
+        let answer = other.answers.get(b / machines).map_or(Answer::None, |it| it[1]);
+        let agrees = match answer {
+            _ if first >= end.at_heal => Some(true),
+            Answer::None => None,
+            _ if later >= end.at_heal => (answer == Answer::Timely).then_some(true),
+            // A late answer may have shown a checkpoint from long after the heal.
+            _ => (own.answers[end.place][0] == Answer::Timely).then_some(false),
+        };
+        let Some(agrees) = agrees else {
+            counts.unobserved += thinness.weight();
+            continue;
+        };
+        counts.compared += 1;
+        counts.left_out += thinness.weight() - 1;
+        if !agrees {
             let describe = || format!("n{b} is behind n{a} 10 s after the heal");
             violations.add(Violation::Disagreement, describe);
         }
     }
-    (compared, skipped)
+    counts
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Whether node 1 is seen to reach the 5 that node 0 showed in its `first` answer.
+    fn agrees(first: Answer, later: Answer, height: Option<u64>) -> Option<bool> {
+        let mut violations = Violations::default();
+        let shown = Reading { answer: first, heights: vec![(1, 5), (2, 5)] };
+        let reached = Reading { answer: later, heights: Vec::from_iter(height.map(|it| (0, it))) };
+        let own = Agreement::new(vec![(0, [shown, vec![(1, 9)].into()])]);
+        let other = Agreement::new(vec![(1, [vec![].into(), reached])]);
+        let counts = check(&[(0, own), (1, other)].into(), 3, &mut violations);
+        assert_eq!((counts.compared + counts.unobserved, counts.left_out), (1, 0));
+        let found = violations.kinds() == [Violation::Disagreement];
+        assert!(counts.compared == 1 || !found);
+        (counts.compared == 1).then_some(!found)
+    }
+
     #[test]
     fn an_end_must_reach_what_the_other_held_at_the_heal() {
-        let check = |own: u64, other: Heights| {
-            let mut violations = Violations::default();
-            let first = Agreement::new(vec![(0, 1, 5), (0, 2, 5)], vec![(0, 1, own)], 3);
-            let parts = BTreeMap::from([(0, first), (1, Agreement::new(vec![], other, 3))]);
-            assert_eq!(check(&parts, 3, &mut violations), (1, 0));
-            violations.kinds()
-        };
-        assert_eq!(check(9, vec![(1, 0, 5)]), []);
-        assert_eq!(check(5, vec![(1, 0, 4)]), [Violation::Disagreement]);
-        assert_eq!(check(5, vec![]), [Violation::Disagreement]);
+        let verdicts =
+            [Some(5), Some(4), None].map(|it| agrees(Answer::Timely, Answer::Timely, it));
+        assert_eq!(verdicts, [Some(true), Some(false), Some(false)]);
+        assert_eq!(agrees(Answer::Timely, Answer::Late, Some(4)), Some(false));
+    }
+
+    #[test]
+    fn a_missing_or_late_answer_that_could_hide_either_verdict_gives_none() {
+        assert_eq!(agrees(Answer::Timely, Answer::None, None), None);
+        assert_eq!(agrees(Answer::Timely, Answer::Late, Some(5)), None);
+        assert_eq!(agrees(Answer::Late, Answer::Timely, Some(4)), None);
     }
 
     #[test]
     fn two_ends_that_agree_are_thinned_out_together() {
-        let part = |machine: usize, bytes| {
-            let pairs = (0..40).flat_map(|a| (0..200).map(move |b| (2 * a, 2 * b + 1)));
-            let ends = pairs.map(|(a, b)| if machine == 0 { (a, b, 7) } else { (b, a, 7) });
-            let mut part = Agreement::new(ends.clone().collect(), ends.collect(), 2);
+        let part = |machine: usize, own: usize, others: usize, bytes| {
+            let heights = || Vec::from_iter((0..others).map(|it| (2 * it + 1 - machine, 7))).into();
+            let nodes = (0..own).map(|it| (2 * it + machine, [heights(), heights()]));
+            let mut part = Agreement::new(nodes.collect());
             part.fit(bytes);
             (machine, part)
         };
         let mut violations = Violations::default();
-        let (compared, skipped) =
-            check(&[part(0, 4000), part(1, 15_000)].into(), 2, &mut violations);
-        assert!(compared > 500 && (14_000..18_000).contains(&(compared + skipped)));
+        let Counts { compared, left_out, .. } =
+            check(&[part(0, 40, 200, 4000), part(1, 200, 40, 15_000)].into(), 2, &mut violations);
+        assert!(compared > 500 && (14_000..18_000).contains(&(compared + left_out)));
         assert_eq!(violations.kinds(), []);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::sample::{Keyed, Sample};
-use checker::{Doubt, LooseEnds, Tally, Violation};
+use checker::{Doubt, LooseEnds, Tally};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deliveries {
@@ -43,7 +43,7 @@ impl Deliveries {
 pub fn settle(parts: &BTreeMap<usize, Deliveries>, machines: usize, tally: &mut Tally) -> bool {
     let mut estimated = false;
     for Deliveries { doubts, .. } in parts.values() {
-        for doubt @ &Doubt { publish, origin, subscriber, missed } in &doubts.items {
+        for doubt @ &Doubt { publish, origin, subscriber, missed, miss } in &doubts.items {
             let Some(Deliveries { unacknowledged, .. }) = parts.get(&(origin as usize % machines))
             else {
                 continue;
@@ -54,7 +54,7 @@ pub fn settle(parts: &BTreeMap<usize, Deliveries>, machines: usize, tally: &mut 
                 for _ in 0..u64::from(missed) * thinness.weight() {
                     tally.deliveries.add(None);
                     let describe = || format!("publish {publish} from n{origin}, to n{subscriber}");
-                    tally.violations.add(Violation::NotDelivered, describe);
+                    miss.report(&mut tally.violations, describe);
                 }
             }
         }
@@ -68,7 +68,8 @@ mod tests {
 
     /// Machine 1 misses 20,000 publishes of machine 0, where those that are `refused` failed.
     fn missed(bytes: usize, refused: impl Fn(&u32) -> bool) -> (u64, bool) {
-        let doubt = |publish| Doubt { publish, origin: 0, subscriber: 1, missed: 1 };
+        let miss = checker::Miss::Last;
+        let doubt = |publish| Doubt { publish, origin: 0, subscriber: 1, missed: 1, miss };
         let origin =
             LooseEnds { unacknowledged: (0..20_000).filter(refused).collect(), doubts: vec![] };
         let other = LooseEnds { unacknowledged: vec![], doubts: (0..20_000).map(doubt).collect() };

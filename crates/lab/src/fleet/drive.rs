@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use base::Map;
 use client::Endpoint;
 
 use super::agreement::Agreement;
@@ -15,7 +16,7 @@ use crate::bench::driver::{Driver, Target};
 use crate::bench::link::Link;
 use crate::bench::observer::Observer;
 use crate::bench::readback::read_back;
-use crate::cluster::{Manifest, Member, Role, network_in};
+use crate::cluster::{Manifest, Member, Role, founding_in, network_in};
 use checker::Usage;
 use checker::plan::{Lane, Plan};
 use checker::workload::{AdversaryKind, Workload};
@@ -86,20 +87,28 @@ pub async fn drive(
     };
     let agree = async {
         let Some(heal) = heal else { return Default::default() };
-        Agreement::observe(&observer, own.iter().copied(), hosts.len(), start + heal).await
+        Agreement::observe(&observer, own.iter().copied(), start + heal).await
     };
     let offer = driver.clone().offer_these(schedule.into_iter());
-    let (_, (relay_cpu_s, load), (agreement, mut failures)) = tokio::join!(offer, measure, agree);
+    let (_, (relay_cpu_s, load), agreement) = tokio::join!(offer, measure, agree);
 
     let mut peaks = peaks(own.iter().map(|&node| &members[node])).await;
     driver.clone().await_deliveries().await;
-    failures.extend(observer.audit(own.clone()).await);
+    driver.clone().drain().await;
+    let unlisted = observer.audit(own.clone()).await;
     let read_back = read_back(driver.clone(), own, READERS).await;
 
     let state = &mut *driver.state();
     let mut tally = state.checker.tally();
-    tally.violations.merge(observer.violations());
-    failures.into_iter().for_each(|why| tally.violations.add(Violation::NodeFailed, || why));
+    observer.add_findings(&mut tally);
+    let (charter, directory) = founding_in(dir)?;
+    let topics = charter.namespace();
+    let numbers: Map<_, _> = members.iter().map(|member| member.id).zip(0..).collect();
+    let failures = state.checker.failures(|topic| {
+        let topic = topics.topic(&target.topic_names[topic as usize]).expect("the name is short");
+        directory.group(topic.id().prefix()).keepers.iter().map(|id| numbers[id]).collect()
+    });
+    unlisted.into_iter().for_each(|why| tally.violations.add(Violation::NodeFailed, || why));
     peaks.insert("ready_after_s".into(), node::files::read_json(&dir.join(READY_AFTER))?);
     peaks.extend(state.lag.percentile_ms(99.0).map(|ms| ("generator_lag_p99_ms".into(), ms)));
     let sums = [
@@ -113,6 +122,7 @@ pub async fn drive(
         machines: hosts.len(),
         run,
         deliveries: std::mem::take(&mut tally.loose_ends).into(),
+        failures: failures.into(),
         tally,
         load,
         throttled_links: observer.throttled_links().into_iter().take(2).collect(),

@@ -8,6 +8,7 @@ mod deliveries;
 mod drive;
 mod hosts;
 mod machine;
+mod outages;
 mod part;
 
 use std::path::Path;
@@ -19,6 +20,7 @@ use crate::cluster::{Cluster, Setting, Shape};
 use checker::workload::{Adversary, AdversaryKind, Churn, Joining, Network, Workload};
 pub use drive::drive;
 pub use hosts::Hosts;
+pub use outages::Outage;
 pub use part::{Part, merge};
 
 /// In a machine's folder: the seconds that its nodes took to become ready.

@@ -2,21 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::codec;
 use serde::{Deserialize, Serialize};
 
 use super::agreement::{self, Agreement};
 use super::deliveries::{self, Deliveries};
 use super::machine::Load;
-use checker::Tally;
+use super::outages::{self, Outage};
+use crate::sample::Sample;
 use checker::report::{Costs, Report};
 use checker::workload::Workload;
+use checker::{Failure, Tally};
 
 /// No part is longer, so that those of a thousand machines can be collected whatever went wrong.
 const MAX_BYTES: usize = 49_000;
 /// The most of that for missed deliveries.
 const DELIVERY_BYTES: usize = 16_000;
+const FAILURE_BYTES: usize = 6000;
 const SLOWEST_SHOWN: usize = 5;
 
 type Figures = BTreeMap<String, f64>;
@@ -31,6 +34,7 @@ pub struct Part {
     pub(super) costs: Costs,
     pub(super) load: Load,
     pub(super) deliveries: Deliveries,
+    pub(super) failures: Sample<Failure>,
     pub(super) agreement: Agreement,
     pub(super) throttled_links: Vec<String>,
     pub(super) counters: Figures,
@@ -43,6 +47,7 @@ impl Part {
     /// Thins out the lists that would make it too long.
     pub fn encode(mut self) -> Vec<u8> {
         self.deliveries.fit(DELIVERY_BYTES);
+        self.failures.fit(FAILURE_BYTES);
         let mut agreement = std::mem::take(&mut self.agreement);
         agreement.fit(MAX_BYTES.saturating_sub(codec::encoded_len(&self)));
         codec::encode(&Self { agreement, ..self })
@@ -62,27 +67,47 @@ struct Standing {
 }
 
 /// The users of a machine whose part is not given are left out, as publishers and as subscribers.
-pub fn merge(workload: &Workload, parts: Vec<Part>) -> Result<Report> {
+/// Those of one that had an outage count in no figure, but are still held to the promises.
+pub fn merge(workload: &Workload, parts: Vec<Part>, outages: &[Outage]) -> Result<Report> {
     let &Part { machines, run, .. } = parts.first().context("there is no part to merge")?;
     let (mut tally, mut costs) = (Tally::default(), Costs::default());
     let (mut counters, mut extras) = (Figures::new(), Figures::new());
     let (mut agreements, mut deliveries) = (BTreeMap::new(), BTreeMap::new());
-    let (mut standings, mut throttled_links) = (Vec::new(), Vec::new());
+    let (mut standings, mut throttled_links, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+    if let Some(Outage { machine, .. }) = outages.iter().find(|it| it.machine >= machines) {
+        bail!("the run had {machines} machines, so none has the number {machine}");
+    }
     for mut part in parts {
         let Part { machine, load, .. } = part;
         ensure!(part.run == run, "the part of machine {machine} is from another run");
+        let unseen = part.agreement.unseen_nodes();
+        tally.unobserved.add("nodes that did not list their peers at the heal", unseen);
         let first = agreements.insert(machine, part.agreement).is_none();
         ensure!(first, "machine {machine} has two parts");
         deliveries.insert(machine, part.deliveries);
+        throttled_links.extend(part.throttled_links);
+        if outages.iter().any(|it| it.machine == machine) {
+            let Costs { honest_throttles, honest_deferrals, honest_links, .. } = part.costs;
+            costs.merge(Costs {
+                honest_throttles,
+                honest_deferrals,
+                honest_links,
+                ..<_>::default()
+            });
+            tally.violations.merge(part.tally.violations);
+            tally.unobserved.merge(part.tally.unobserved);
+            continue;
+        }
         let p99_ms = part.tally.publishes.percentile_ms(99.0).unwrap_or(f64::INFINITY);
         standings.push(Standing { machine, publishes: part.tally.publishes.count(), p99_ms, load });
         tally.merge(part.tally);
         costs.merge(part.costs);
-        throttled_links.extend(part.throttled_links);
+        failures.push(part.failures);
         combine(&mut counters, part.counters, |a, b| a + b);
         combine(&mut extras, part.sums, |a, b| a + b);
         combine(&mut extras, part.peaks, f64::max);
     }
+    ensure!(!standings.is_empty(), "every machine that has a part had an outage");
     let mut notes = Vec::new();
     let missing: Vec<_> = (0..machines).filter(|it| !agreements.contains_key(it)).collect();
     if !missing.is_empty() {
@@ -91,15 +116,17 @@ pub fn merge(workload: &Workload, parts: Vec<Part>) -> Result<Report> {
     if deliveries::settle(&deliveries, machines, &mut tally) {
         notes.push("so many deliveries were in doubt that a sample of them was checked".into());
     }
-    let (compared, skipped) = agreement::check(&agreements, machines, &mut tally.violations);
+    let ends = agreement::check(&agreements, machines, &mut tally.violations);
+    tally.unobserved.add("checkpoints, of which an end did not answer in time", ends.unobserved);
+    extras.extend(outages::needless(&failures, outages, machines));
     let median = |of: fn(&Load) -> f64| {
         let mut all: Vec<_> = standings.iter().map(|it| of(&it.load)).collect();
         *all.select_nth_unstable_by(standings.len() / 2, f64::total_cmp).1
     };
     let more = [
         ("parts_missing", missing.len() as f64),
-        ("checkpoints_compared", compared as f64),
-        ("checkpoints_left_out", skipped as f64),
+        ("checkpoints_compared", ends.compared as f64),
+        ("checkpoints_left_out", ends.left_out as f64),
         ("median_busy_percent", median(|load| load.busy_percent)),
         ("median_stolen_percent", median(|load| load.stolen_percent)),
         ("median_packets_per_s", median(|load| load.packets_per_s)),
@@ -132,7 +159,7 @@ fn combine(into: &mut Figures, more: Figures, by: fn(f64, f64) -> f64) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use checker::{Doubt, LooseEnds};
+    use checker::{Doubt, LooseEnds, Miss};
 
     #[test]
     fn the_part_of_a_run_in_which_everything_failed_is_small() {
@@ -142,13 +169,23 @@ mod tests {
                 times.add(Some(micros));
             }
         }
-        let doubt = |publish| Doubt { publish, origin: 39_999, subscriber: 39_998, missed: 3 };
+        let doubt = |publish| Doubt {
+            publish,
+            origin: 39_999,
+            subscriber: 39_998,
+            missed: 3,
+            miss: Miss::Last,
+        };
         let (unacknowledged, doubts) = ((0..300_000).collect(), (0..300_000).map(doubt).collect());
-        let ends = (0..40).flat_map(|a| (0..600).map(move |b| (1000 * a, 60 * b, 1 << 30)));
+        let heights = || Vec::from_iter((0..600).map(|peer| (60 * peer, 1 << 30))).into();
+        let readings = (0..40).map(|node| (1000 * node, [heights(), heights()]));
+        let failure =
+            |at| Failure { is_read: true, during_ms: at..at + 8000, keepers: vec![5999; 5] };
         let part = Part {
             tally,
             deliveries: LooseEnds { unacknowledged, doubts }.into(),
-            agreement: Agreement::new(ends.clone().collect(), ends.collect(), 1000),
+            failures: Vec::from_iter((0..60_000).map(failure)).into(),
+            agreement: Agreement::new(readings.collect()),
             ..Part::default()
         };
         let bytes = part.encode();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base::{Instant, Now, codec};
-use mesh::{Input, Machine, Output, Reply, Setup};
+use mesh::{Command, Input, Machine, Output, Reply, Setup};
 use transport::Clock;
 use transport::{Event, Options, Transport};
 
@@ -98,7 +98,12 @@ impl Shell {
 impl Machine for Shell {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Output>) {
         let is_prompt = matches!(input, Input::Stop) || !self.seat.is_slow();
-        self.inputs.extend(Some(input).filter(|it| !matches!(it, Input::Wake)));
+        match input {
+            Input::Wake => {}
+            // The checker looks at all ledgers at one moment, and costs them nothing.
+            Input::Command { command: Command::Peers, .. } => self.feed(now, input, out),
+            _ => self.inputs.push(input),
+        }
         let mut work = self.next_work(now.instant);
         if self.turn.is_none() && work <= now.instant {
             self.turn = Some(self.seat.queue(now.instant));

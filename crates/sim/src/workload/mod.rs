@@ -1,5 +1,6 @@
 //! Runs a workload file in simulated time, with the plan, checker and report of a real run.
 
+mod agreement;
 mod figures;
 mod script;
 mod users;
@@ -16,6 +17,7 @@ use checker::{PATIENCE, Violation};
 use rayon::prelude::*;
 
 use crate::{Node, Role, Settings, Traffic, Wires, World, adversary};
+use agreement::Agreement;
 use script::Script;
 use users::Users;
 
@@ -79,7 +81,9 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     }
     let before = Usage::of(&world, &honest);
     let frames: Vec<_> = honest.iter().map(|&node| world.traffic(node).frames).collect();
-    let late = drive(&mut world, &mut users, &plan, &honest, &joiners, progress);
+    let mut agreement = Agreement::new(&plan);
+    let late = drive(&mut world, (&mut users, &mut agreement), &plan, &honest, &joiners, progress);
+    extras.extend(agreement.longest.map(|it| ("agreement_after_heal_s".into(), it.as_secs_f64())));
     let after = Usage::of(&world, &honest);
     let counters = world.fleet.as_ref().map(|it| it.end(before.at..after.at)).unwrap_or_default();
     let node_seconds = honest.len() as f64 * (after.at - late.at).as_secs_f64();
@@ -108,6 +112,9 @@ pub fn run(workload: Workload, settings: Settings, progress: &dyn Fn(&str)) -> R
     let throttled_links = count_throttles(&mut world, &alive, &mut costs);
     let fan_out = most_deliveries as f64 / costs.hop_publishes.max(1) as f64;
     extras.insert("busiest_sends_per_publish".into(), fan_out);
+    if !plan.outages.is_empty() {
+        extras.extend(users.failed_with_quorum(&world));
+    }
     extras.extend(figures::newcomer(&mut world));
 
     let report = Report::new(&plan.workload, users.checker.tally(), costs);
@@ -144,7 +151,7 @@ fn add_adversaries(world: &mut World, plan: &Plan) {
 /// Returns what the `honest` nodes had spent when the last third began.
 fn drive(
     world: &mut World,
-    users: &mut Users,
+    (users, agreement): (&mut Users, &mut Agreement),
     plan: &Arc<Plan>,
     honest: &[Node],
     joiners: &[Node],
@@ -163,7 +170,8 @@ fn drive(
         while let Some(op) = ops.next_if(|op| op.due < until) {
             users.ask(world, &op);
         }
-        users.run_until(world, start + until);
+        agreement.look(world, at, &mut users.checker.violations);
+        users.run_until(world, (start + until).max(world.now()));
         if until.as_secs() > at.as_secs() {
             progress(&format!("{} of {} s", until.as_secs(), duration.as_secs()));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use base::{Instant, Key, Map, MessageId, Refusal, Set, Topic};
 use checker::plan::{Lane, Op, OpKind, Plan};
-use checker::{Checker, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
+use checker::{Checker, DRAIN, PATIENCE, PublishId, Question, ReadId, Seen, Violation};
 use mesh::{Call, Command, Cursor, Input, Page, Reply, Start};
 use rayon::prelude::*;
 
@@ -157,13 +157,31 @@ impl Users {
         }
     }
 
-    /// Waits `least` for late answers, then up to `most` for the deliveries that are still due.
+    /// Waits `least` for late answers, and up to `most` for the deliveries that are still due. Then it
+    /// listens on for those, to tell late from lost.
     pub fn drain(&mut self, world: &mut World, least: Duration, most: Duration) {
         let began = world.now();
         self.run_until(world, began + least);
-        while self.checker.deliveries_due() > 0 && world.now() - began < most {
+        self.await_deliveries(world, began + most);
+        if self.checker.deliveries_due() > 0 {
+            self.checker.begin_drain(world.now() - self.start);
+            self.await_deliveries(world, world.now() + DRAIN);
+        }
+    }
+
+    fn await_deliveries(&mut self, world: &mut World, until: Instant) {
+        while self.checker.deliveries_due() > 0 && world.now() < until {
             self.run_until(world, world.now() + 20 * STEP);
         }
+    }
+
+    /// The figures on failures that no outage explains, by the first directory.
+    pub fn failed_with_quorum(&self, world: &World) -> [(String, f64); 2] {
+        let (directory, stores) = (&world.setup(Node(0)).directory, world.by_id(&world.stores()));
+        self.checker.failed_with_quorum(|topic| {
+            let group = directory.group(self.topics[topic as usize].id().prefix());
+            group.keepers.iter().map(|id| stores[id].0).collect()
+        })
     }
 
     /// Reads the latest page of a sample of the topics, through each of `nodes` in turn.
