@@ -226,6 +226,8 @@ mod tests {
         failing: Option<u8>,
         /// A page that gives an error until it is written.
         unreadable: Option<usize>,
+        /// The one read that is to fail, counted down.
+        failing_read: Option<usize>,
     }
 
     impl StorageBackend for Cached {
@@ -234,9 +236,11 @@ mod tests {
         }
 
         fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-            let (pages, offset) = (self.0.lock().unwrap(), offset as usize);
+            let (pages, offset) = (&mut *self.0.lock().unwrap(), offset as usize);
+            let failing = pages.failing_read;
+            pages.failing_read = failing.and_then(|left| left.checked_sub(1));
             let touched = offset / PAGE..(offset + out.len()).div_ceil(PAGE);
-            if pages.unreadable.is_some_and(|page| touched.contains(&page)) {
+            if failing == Some(0) || pages.unreadable.is_some_and(|page| touched.contains(&page)) {
                 return Err(std::io::Error::from(Errno::IO).into());
             }
             out.copy_from_slice(&pages.cache[offset..][..out.len()]);
@@ -309,6 +313,33 @@ mod tests {
             }
         }
         assert!(free > 0);
+    }
+
+    /// The file was left by a crash, so opening it also reads all that a repair does.
+    #[test]
+    fn each_read_that_fails_once_is_an_error_or_harmless_and_costs_no_value() {
+        let file = Cached::default();
+        let mut state = open_cached(&file).unwrap();
+        [0..40, 40..80].into_iter().for_each(|keys| state.write(&set(keys)).unwrap());
+        let (left, mut errors) = (file.0.lock().unwrap().disk.clone(), 0);
+        for read in 0.. {
+            let (cache, disk) = (left.clone(), left.clone());
+            let pages = Pages { cache, disk, failing_read: Some(read), ..Pages::default() };
+            let file = Cached(Arc::new(pages.into()));
+            let result = open_cached(&file).and_then(|mut state| {
+                assert_eq!(state.read()?.1.len(), 80, "read {read}");
+                state.write(&set(80..81))
+            });
+            assert!(!result.as_ref().is_err_and(is_damage), "read {read}: {result:?}");
+            errors += usize::from(result.is_err());
+            let was_reached = file.0.lock().unwrap().failing_read.take().is_none();
+            let count = open_cached(&file).unwrap().read().unwrap().1.len();
+            assert!(count == 81 || count == 80 && result.is_err(), "read {read} left {count}");
+            if !was_reached {
+                break;
+            }
+        }
+        assert!(errors > 0);
     }
 
     /// A full disk lets the file have its length, but takes none of its bytes.
