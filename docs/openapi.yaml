@@ -1581,7 +1581,7 @@ components:
         budgets: { $ref: "#/components/schemas/Budgets" }
         counters: { $ref: "#/components/schemas/Counts", description: Totals since the node started. }
         revocations_owed: { type: boolean, description: "The network has yet to store the revocation of some token." }
-        users_restored: { type: boolean, description: "The users may be from a backup, with tokens that were revoked since." }
+        users_restored: { type: boolean, description: "Users are kept out until the operator confirms them, since a revocation may be missing." }
         api: { $ref: "#/components/schemas/Counts", description: What users hold now. }
 
     Peer:

@@ -11,6 +11,7 @@ the key of a retry, messages that have expired, an IRC trail, accounts with thei
 import json
 import os
 import shutil
+import signal
 import struct
 import subprocess
 import sys
@@ -83,6 +84,9 @@ class Network:
             (self.folder / f"{n}/admin.token").write_text(REPLACED_TOKEN)
             self.start(n)
             until(lambda: self.call(n, "health") and self.call(n, "users", token=REPLACED_TOKEN))
+            (self.folder / f"{n}/admin.token").write_text(TOKEN)
+            self.running[n].send_signal(signal.SIGHUP)
+            until(lambda: self.call(n, "users"))
             self.stop(n)
         (self.folder / f"{n}/admin.token").write_text(TOKEN)
         self.start(n)
@@ -259,10 +263,11 @@ def faults(net: Network, receiver: people.Receiver, power_cut: bool) -> Iterator
         if power_cut:
             (net.folder / f"{n}/data/stopped").unlink()
         net.start(n)
-    net.settle(len(KEPT))
-    for n in (0, 1, 2, ENDING):
+    until(lambda: all(net.call(n, "health") for n in KEPT))
+    for n in KEPT:
         # To the node, the sample is a restored backup.
         net.run(f"user confirm --config {n}/node.toml")
+    net.settle(len(KEPT))
     for topic, cursor in expected["old_cursors"].items():
         page = net.call(0, f"topics/{topic}/messages?after={cursor}")
         if page["messages"] or page["expired"] != (topic == "expired"):

@@ -220,10 +220,6 @@ pub enum Call {
     #[command(skip)]
     #[serde(skip_deserializing)]
     Locate { room: String, message: String },
-    /// Likewise: gives a user who has just been added again their account, and makes none.
-    #[command(skip)]
-    #[serde(skip_deserializing)]
-    HandBack {},
     /// Likewise: refuses a try at another call, if a later one has overtaken it.
     #[command(skip)]
     #[serde(skip_deserializing)]
@@ -358,7 +354,7 @@ impl Call {
         let is_allowed = match self {
             Me {} | Messages(_) | Self::Search(_) | Updates { .. } | Members { .. } => true,
             Download { .. } | Preview { .. } | Locate { .. } | Refresh { .. } => true,
-            LiveUpdates { .. } | HandBack {} | NoteAttempt(_) => true,
+            LiveUpdates { .. } | NoteAttempt(_) => true,
             AddWebhook { .. } | PushKey {} | AddPush(_) | Subscribe(_) => true,
             Subscriptions {} | RemoveSubscription { .. } => true,
             // These would lead to a token without the limits, or to the account's key.

@@ -10,7 +10,7 @@ use rooms::record::{About, Content};
 use rooms::{Account, AccountId, Action, Done, Error, Kind, Request, RoomId};
 use serde_json::{Value, json};
 use sessions::clock;
-use users::{Device, Token, User};
+use users::{Device, User};
 
 use super::engine::Engine;
 use super::reviewing::Held;
@@ -113,10 +113,6 @@ impl From<Error<Refusal>> for Failure {
         };
         Refusal::new(code, error.to_string()).into()
     }
-}
-
-pub fn no_sign_up() -> Refusal {
-    Refusal::new(Code::Forbidden, "that sign-up link is used up or has expired; ask the operator")
 }
 
 impl Engine {
@@ -319,6 +315,7 @@ impl Engine {
         call: &Call,
     ) -> Result<ControlFlow<Value, Asker>, Failure> {
         user.iter().try_for_each(|user| user.check())?;
+        self.follow_log()?;
         if let Some(value) = self.administer(user.as_deref(), call)? {
             return Ok(Break(value));
         }
@@ -328,24 +325,7 @@ impl Engine {
             let overtaken = || invalid("a later try of that call has overtaken this one").into();
             return is_latest.then(|| Break(json!({}))).ok_or_else(overtaken);
         }
-        if matches!(call, Call::HandBack {}) {
-            self.hand_back(&user)?;
-            return Ok(Break(json!({})));
-        }
-        if !self.accounts.contains_key(&user.key) && !self.unserved.contains(&user.key) {
-            self.reclaim(&user)?;
-        }
-        let account = match self.accounts.get(&user.key) {
-            Some(account) => *account,
-            None if self.unserved.contains(&user.key) => {
-                let problem = "this node's copy of your account is damaged; tell its operator";
-                return Err(Refusal::new(Code::Unavailable, problem).into());
-            }
-            None => {
-                let account = self.driver.create_account(user.name.clone())?;
-                self.adopt(account, &user).map(|()| account)?
-            }
-        };
+        let account = self.account_of(&user)?;
         if self.service.blocked.load().accounts.contains(&account)
             && !matches!(call, Call::Export {})
         {
@@ -363,49 +343,21 @@ impl Engine {
         let is_admin = user.is_some_and(|it| it.is_admin);
         let now = clock::wall_clock();
         match call {
-            Call::SignUp { name, .. } if !rooms::record::is_name(name) => {
-                return Err(Error::Name.into());
-            }
-            Call::SignUp { code, .. } => return self.next_sign_up(code).map(Some),
+            Call::SignUp { .. } => {}
             Call::SignUpLink { .. } | Call::CloseSignUps {} | Call::Recover { .. } if !is_admin => {
                 return Err(Refusal::new(Code::Forbidden, "this call needs the admin token").into());
             }
             Call::SignUpLink { uses, expires_in } => {
-                let (code, expires) = (Token::generate(), now + expires_in.unwrap_or(SIGN_UP_LIFE));
-                let series = self.service.users.open_links().series;
-                // Were the token replaced just now, that would be its successor's.
-                user.map_or(Ok(()), User::check)?;
-                self.registry.add_sign_up(&code.0, uses.unwrap_or(1), expires, &series)?;
+                let (admin, expires) =
+                    (user.expect("it is the admin"), now + expires_in.unwrap_or(SIGN_UP_LIFE));
+                let code = self.service.users.add_link(admin, uses.unwrap_or(1), expires)?;
                 return Ok(Some(json!({ "code": code, "expires_at": answer::time(expires) })));
             }
-            Call::CloseSignUps {} => {
-                let mut hashes = self.registry.open_sign_ups()?;
-                hashes.extend(self.service.users.link_closers());
-                self.service.users.revoke_secrets(&hashes)?;
-                self.registry.close_sign_ups()?
-            }
-            Call::Recover { user } => {
-                self.retire_orphans()?;
-                return Ok(Some(json!({ "accounts": self.registry.retired(user)? })));
-            }
+            Call::CloseSignUps {} => self.service.users.close_links(),
+            Call::Recover { user } => return Ok(Some(json!({ "accounts": self.recover(user)? }))),
             _ => return Ok(None),
         }
         Ok(Some(json!({})))
-    }
-
-    /// Finds a use of `code` that is not spent, and spends none.
-    fn next_sign_up(&self, code: &str) -> Result<Value, Failure> {
-        let users = &self.service.users;
-        let open = users.open_links();
-        while let Some(it) = self.registry.next_sign_up(code, clock::wall_clock(), &open)?
-            && !users.is_revoked(&it.code_hash)
-        {
-            if !users.is_revoked(&it.use_hash) {
-                return Ok(json!(it));
-            }
-            self.registry.skip_sign_up(code)?;
-        }
-        Err(no_sign_up().into())
     }
 
     fn step(&mut self, asker: &Asker, call: Call) -> Result<Step, Failure> {
@@ -557,7 +509,6 @@ impl Engine {
             | Call::SignUpLink { .. }
             | Call::CloseSignUps {}
             | Call::SignUp { .. }
-            | Call::HandBack {}
             | Call::NoteAttempt(_)
             | Call::Recover { .. } => unreachable!("it has been answered"),
         }
@@ -573,11 +524,13 @@ impl Engine {
             self.driver.merge_account(account)?;
         } else if self.account(asker).rooms.is_empty() {
             self.check_caught_up(asker)?;
+            let key = account.key.clone();
             self.driver.add_account(account)?;
+            let noted = self.service.users.import_account(&asker.user, &key);
+            noted.inspect_err(|_| self.driver.drop_account(id))?;
             self.retire(asker.account)?;
             self.registry.remove_owner(asker.account)?;
             self.adopt(id, &asker.user)?;
-            self.service.users.note_succession(&asker.user, id, self.registry.claimants(id)?);
             self.timeline.note_import(id, clock::wall_clock())?;
             self.begin_nick(id)?;
         } else {

@@ -19,7 +19,7 @@ use serde_json::Value;
 use sessions::{Service, clock};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
-use users::{Revoked, User};
+use users::User;
 
 use super::dispatch::Pending;
 use super::edits::Edits;
@@ -66,8 +66,8 @@ pub struct Engine {
     /// Those for whom what is dated before their join is still history, each with the read that its join awaits.
     pub entries: HashMap<(RoomId, AccountId), u64>,
     pub aliases: HashMap<AccountId, Aliases>,
-    /// The revocations that this run has noted in the registry.
-    pub witnessed: Option<Revoked>,
+    /// The [merges](users::Progress::merges) of the users' log that it has followed, once that is trusted.
+    pub merges: Option<u64>,
     /// The time of this start, or the latest before it if the clock has gone back.
     started: Stamp,
     /// The numbers up to which accounts' `updates` may repeat what a lost file had told.
@@ -134,7 +134,6 @@ impl Engine {
         };
         let now = clock::now();
         let registry = Registry::open(&chat.registry)?;
-        registry.claim_sign_ups(service.users.open_links().inherited)?;
         let remedy = || format!("if {} never will open, move it away", chat.timeline.display());
         let mut timeline = Timeline::open(&chat.timeline, now.wall).with_context(remedy)?;
         chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));
@@ -163,7 +162,7 @@ impl Engine {
             backlogs: BTreeSet::new(),
             entries: HashMap::new(),
             aliases: HashMap::new(),
-            witnessed: None,
+            merges: None,
             started: now.wall,
             repeats: HashMap::new(),
             tallies: HashMap::new(),
@@ -178,8 +177,7 @@ impl Engine {
             accounts_with_news: BTreeSet::new(),
         };
         engine.follow_admin()?;
-        engine.registry.claim_owners(engine.service.id)?;
-        let (users, may_be_missing) = (engine.service.users.by_key(), engine.check_witness()?);
+        let users = engine.service.users.by_key();
         for (account, owner) in engine.registry.owners()? {
             let Some(account) = account else {
                 let meant =
@@ -188,12 +186,7 @@ impl Engine {
                 continue;
             };
             if engine.driver.account(account).is_some() {
-                // A key that is a name does not show whether its user was revoked.
-                let is_gone = owner.key != owner.name && !users.contains_key(&owner.key);
-                engine.registry.set_missing(account, may_be_missing && is_gone)?;
                 engine.seat(account, owner, None);
-            } else if let Some(user) = users.get(&owner.key) {
-                engine.reinstate(account, &owner, user)?;
             }
         }
         engine.unserved.retain(|key| !engine.accounts.contains_key(key));
@@ -219,6 +212,7 @@ impl Engine {
         let mailbox = self.uplink.line.mailbox.clone();
         loop {
             self.chat.faults.lock().busy_since = Some(std::time::Instant::now());
+            self.follow_log()?;
             if Instant::now() >= next_tick {
                 next_tick = Instant::now() + TICK;
                 self.tick()?;
@@ -248,7 +242,7 @@ impl Engine {
     /// Makes an account that the driver has just been given that of `user`.
     pub fn adopt(&mut self, account: AccountId, user: &Arc<User>) -> Result<()> {
         let owner = Owner { key: user.key.clone(), name: user.name.clone() };
-        self.registry.add_owner(account, &owner, self.service.id)?;
+        self.registry.add_owner(account, &owner)?;
         self.seat(account, owner, Some(user.clone()));
         Ok(())
     }
@@ -288,7 +282,6 @@ impl Engine {
     }
 
     pub fn retire_orphans(&mut self) -> Result<()> {
-        self.witness_revocations()?;
         // A device's token can end before its user does, so the user's own takes its place.
         let is_own = |user: &Arc<User>| user.device.is_none() && user.check().is_ok();
         if !self.owners.values().all(|(_, user)| user.as_ref().is_some_and(is_own)) {
@@ -296,7 +289,9 @@ impl Engine {
             self.owners.values_mut().for_each(|(owner, user)| *user = users.remove(&owner.key));
             let known = self.owners.iter().filter_map(|(id, (_, user))| Some((*id, user.clone()?)));
             *self.chat.users.lock() = known.collect();
-            let orphans = self.owners.iter().filter(|(_, (_, user))| user.is_none());
+            // Until the log is trusted, it may yet bring them.
+            let is_trusted = self.merges.is_some();
+            let orphans = self.owners.iter().filter(|(_, (_, user))| user.is_none() && is_trusted);
             orphans
                 .map(|(id, _)| *id)
                 .collect::<Vec<_>>()
@@ -401,7 +396,7 @@ impl Engine {
                 }
             }
             Output::Unfollow(ticket) => self.uplink.unfollow(ticket),
-            Output::Save(row) if row.is_of_account => self.registry.0.save(row)?,
+            Output::Save(row) if row.is_of_account => self.registry.save(row)?,
             Output::Save(row) => {
                 self.record_copy.on_save(&row.key);
                 self.timeline.database.save(row)?

@@ -13,7 +13,7 @@
 //! | `dispatch`, `names` | what each call does there, and what it names |
 //! | `posting`, `queries`, `pages`, `updates`, `unread`, `view` | the calls that send and read |
 //! | `attempts`, `edits` | late tries of calls; edits that their messages would outlive |
-//! | `succession` | which account a user gets who has had one under another token or name |
+//! | `accounts` | which account each user has |
 //! | `notifications` | Web Push and webhooks |
 //! | `locals` | which accounts this node's users have |
 //! | `files`, `window` | the pieces of files, and how many are under way |
@@ -24,6 +24,7 @@
 //! | [`lines`], [`wrapping`] | a message as short lines, each with an id |
 //! | `damage` | rows that cannot be decoded, and what the operator is told |
 
+mod accounts;
 mod aliases;
 pub mod answer;
 mod attempts;
@@ -46,7 +47,6 @@ mod reply;
 mod reviewing;
 mod searches;
 mod shares;
-mod succession;
 mod turns;
 mod unread;
 mod updates;
@@ -127,6 +127,8 @@ impl Chat {
         home: &Path,
         data: &Path,
     ) -> Arc<Self> {
+        let has_accounts =
+            home.join(registry::FILE).exists() || service.users.progress().has_accounts;
         Arc::new(Self {
             service,
             registry: home.join(registry::FILE),
@@ -135,7 +137,7 @@ impl Chat {
             notifications,
             engine: Mutex::default(),
             bells: Mutex::default(),
-            is_loaded: watch::Sender::new(!home.join(registry::FILE).exists()),
+            is_loaded: watch::Sender::new(!has_accounts),
             users: Mutex::default(),
             sign_ups: Semaphore::new(MAX_SIGN_UPS),
             sign_up_key: blake3::derive_key("ledgerpost sign-up tokens", &identity.seed()[..]),
@@ -168,6 +170,12 @@ impl Chat {
         }
     }
 
+    /// The same for those that only the users' log has.
+    pub async fn await_accounts(self: Arc<Self>) {
+        _ = self.service.users.watch().wait_for(|it| it.has_accounts).await;
+        self.errands();
+    }
+
     /// Makes a user with an account, for one who has the code of a sign-up link.
     /// All tries of one call lead to the same token, so a retry finds the user whom an earlier one has made.
     pub async fn sign_up(
@@ -176,29 +184,34 @@ impl Chat {
         name: String,
         attempt: Option<Attempt>,
     ) -> Result<Value, Refusal> {
+        detached(self.clone().enrol(code, name, attempt)).await
+    }
+
+    async fn enrol(
+        self: Arc<Self>,
+        code: String,
+        name: String,
+        attempt: Option<Attempt>,
+    ) -> Result<Value, Refusal> {
         let busy = |_| {
             self.service.shed(Code::Overloaded, "too many people are signing up; retry shortly")
         };
         let _turn = self.sign_ups.try_acquire().map_err(busy)?;
-        if self.engine.lock().is_none() {
-            return Err(dispatch::no_sign_up());
+        if !rooms::record::is_name(&name) {
+            return Err(invalid(rooms::Error::<Refusal>::Name));
         }
         self.service.users.await_trust().await?;
-        let user = names::user_name(&name, &Token::generate().0);
+        // It may have links of an earlier release to put in the log.
+        if self.engine.lock().is_some() {
+            self.run_errand(None, Call::SignUp { code: code.clone(), name: name.clone() }, None)
+                .await?;
+        }
         let token = attempt.map_or_else(Token::generate, |Attempt { call, .. }| {
             let call = base::codec::encode(&(&code, &name, call));
             Token(hex::encode(&blake3::keyed_hash(&self.sign_up_key, &call).as_bytes()[..24]))
         });
-        let mut is_new = false;
-        while !is_new && !self.service.users.has_token(&token) {
-            let find = Call::SignUp { code: code.clone(), name: name.clone() };
-            let unspent = match self.run_errand(None, find, None).await {
-                Err(_) if self.service.users.has_token(&token) => break,
-                found => serde_json::from_value(found?).map_err(invalid)?,
-            };
-            let (user, token) = (user.clone(), token.clone());
-            is_new = self.with_users(move |users| users.sign_up(user, unspent, &token)).await?;
-        }
+        let user = names::user_name(&name, &users::hash(users::hash(&token.0).0));
+        let is_new = self.service.sign_up(code, user, token.clone()).await?;
         let user = self.service.authenticate(&token.0)?;
         // The use is spent, so they get their token even if their account keeps the user's name.
         if is_new
@@ -207,7 +220,6 @@ impl Chat {
         {
             tracing::warn!(user.name, "cannot name a new account: {}", refusal.message);
         }
-        self.service.await_revocations().await;
         Ok(json!({ "user": user.name, "token": token }))
     }
 
@@ -236,8 +248,7 @@ impl Chat {
         self: &Arc<Self>,
         work: impl FnOnce(&Users) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let service = self.service.clone();
-        tokio::task::spawn_blocking(move || work(&service.users)).await.map_err(|_| too_late())?
+        self.service.with_users(work).await?
     }
 }
 
@@ -272,7 +283,7 @@ impl Caller {
         if let Some(attempt) = attempt {
             self.check_attempt(&call, attempt).await?;
         }
-        let owner = user.name.clone();
+        let owner = user.clone();
         match call {
             Call::Updates { after: Some(after), wait: true } => {
                 let call = |after| Call::Updates { after: Some(after), wait: false };
@@ -308,13 +319,11 @@ impl Caller {
             }
             Call::RevokeDevice { name } => {
                 chat.with_users(move |users| users.revoke_device(&owner, &name)).await?;
-                chat.service.await_revocations().await;
-                Ok(json!({}))
+                chat.service.users.await_stored().await.map(|()| json!({}))
             }
-            Call::CloseSignUps {} => {
+            Call::CloseSignUps {} | Call::RemoveSubscription { .. } => {
                 let answer = self.ask(call).await?;
-                chat.service.await_revocations().await;
-                Ok(answer)
+                chat.service.users.await_stored().await.map(|()| answer)
             }
             call => self.ask(call).await,
         }

@@ -9,32 +9,7 @@ use users::{Lease, User};
 
 use super::answer::Me;
 use super::engine::OUT_OF_SERVICE;
-use super::{Call, Caller, Chat};
-
-impl Chat {
-    /// The operator has added this user. If they were lost with `users.json`, they get their account back.
-    pub async fn hand_back(self: &Arc<Self>, name: String) {
-        if self.engine.lock().is_some()
-            && let Ok(Some(user)) = self.with_users(move |users| Ok(users.named(&name))).await
-            && let Err(refusal) = self.run_errand(Some(user.clone()), Call::HandBack {}, None).await
-        {
-            tracing::warn!(
-                user.name,
-                "any earlier account needs `room recover`: {}",
-                refusal.message
-            );
-        }
-    }
-
-    /// The operator has revoked this user. Waits until `accounts.db` says so, as its next backup must.
-    pub async fn retire(self: &Arc<Self>, user: String) {
-        if self.engine.lock().is_some()
-            && let Ok(admin) = self.with_users(|users| Ok(users.named(&users.admin_name()))).await
-        {
-            _ = self.run_errand(admin, Call::Recover { user }, None).await;
-        }
-    }
-}
+use super::{Call, Caller};
 
 impl Caller {
     /// `None` for an account of another node, or of a user who has been revoked.

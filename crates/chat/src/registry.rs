@@ -1,15 +1,14 @@
-//! What nothing could bring back: accounts' keys, whose they are, and the codes for signing up.
+//! Accounts, with their rooms and read marks. The users' log has their keys too, and says whose each is.
 //!
 //! It lies beside the config, with all else that an operator backs up.
 
 use std::path::Path;
 
 use anyhow::Result;
-use base::{NodeId, Stamp};
-use chat_store::{Database, integer};
-use rooms::AccountId;
-use rusqlite::Params;
-use users::{OpenLinks, SignUp};
+use base::Stamp;
+use chat_store::Database;
+use rooms::{AccountId, Saved};
+use users::FormerLink;
 
 pub const FILE: &str = users::ACCOUNTS_FILE;
 const SCHEMA: &str = "
@@ -57,84 +56,18 @@ impl Registry {
         })
     }
 
-    /// The accounts that are noted as missing their users: all, or those of one `name`.
-    pub fn missing(&self, name: Option<&str>) -> Result<Vec<(AccountId, Owner)>> {
-        match name {
-            Some(name) => self.owners_where(
-                "user = ? COLLATE NOCASE AND EXISTS (SELECT 1 FROM missing WHERE account = owners.account)",
-                [name],
-            ),
-            None => self.owners_where("account IN missing", []),
+    pub fn owner_of(&self, account: AccountId) -> Result<Option<Owner>> {
+        let sql = "SELECT user_key, user FROM owners WHERE account = ?";
+        let owner = |row: &rusqlite::Row| Ok(Owner { key: row.get(0)?, name: row.get(1)? });
+        Ok(self.0.sound("owners", sql, [account.to_string()], owner)?.pop())
+    }
+
+    /// A row goes only with an account that is retired, which the next start would do again.
+    pub fn save(&self, row: Saved) -> Result<()> {
+        match row.value {
+            Some(_) => self.0.save(row),
+            None => self.0.write_if_possible("DELETE FROM saved WHERE key = ?", [row.key]),
         }
-    }
-
-    pub fn set_missing(&self, account: AccountId, is_missing: bool) -> Result<()> {
-        let sql = match is_missing {
-            true => "INSERT OR IGNORE INTO missing VALUES (?)",
-            false => "DELETE FROM missing WHERE account = ?",
-        };
-        self.0.write(sql, [account.to_string()]).map(drop)
-    }
-
-    /// How many users had been revoked when this file last followed.
-    pub fn witnessed(&self) -> Result<u64> {
-        let read = |row: &rusqlite::Row| Ok(row.get::<_, u32>(0).unwrap_or(0).into());
-        Ok(self.0.one("SELECT revocations FROM witnessed", [], read)?.unwrap_or(0))
-    }
-
-    /// A file that lags only passes no account by name, so a full disk need not stop rooms for this.
-    pub fn set_witnessed(&self, revocations: u64) -> Result<()> {
-        if self.witnessed()? != revocations {
-            self.0.write_if_possible(
-                "REPLACE INTO witnessed VALUES (0, ?)",
-                [integer(revocations)],
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Whether the owner with this `key` has had an account only under that key of the `node`.
-    pub fn began_on(&self, key: &str, node: NodeId) -> Result<bool> {
-        let sql = "SELECT 1 FROM first_nodes WHERE user_key = ? AND node = ?";
-        Ok(self.0.one(sql, (key, node.0), |_| Ok(()))?.is_some())
-    }
-
-    /// Earlier releases did not note that, so their owners are taken to be this `node`'s.
-    pub fn claim_owners(&self, node: NodeId) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO first_nodes SELECT user_key, ? FROM owners";
-        self.0.write_if_possible(sql, [node.0])
-    }
-
-    /// The user with this `key` is missing, and gets the account back if they return.
-    pub fn add_claim(&self, key: &str, account: AccountId) -> Result<()> {
-        self.0.write("REPLACE INTO claims VALUES (?, ?)", (key, account.to_string())).map(drop)
-    }
-
-    /// The keys of the users who have had the account.
-    pub fn claimants(&self, account: AccountId) -> Result<Vec<String>> {
-        let sql = "SELECT user_key FROM claims WHERE account = ?";
-        self.0.sound("claims", sql, [account.to_string()], |row| Ok(row.get(0)?))
-    }
-
-    pub fn owner_of(&self, account: AccountId) -> Result<Option<(AccountId, Owner)>> {
-        Ok(self.owners_where("account = ?", [account.to_string()])?.pop())
-    }
-
-    pub fn claimed_by(&self, key: &str) -> Result<Option<(AccountId, Owner)>> {
-        let condition = "account = (SELECT account FROM claims WHERE user_key = ?)";
-        Ok(self.owners_where(condition, [key])?.pop())
-    }
-
-    fn owners_where(
-        &self,
-        condition: &str,
-        values: impl Params,
-    ) -> Result<Vec<(AccountId, Owner)>> {
-        let sql = format!("SELECT account, user_key, user FROM owners WHERE {condition}");
-        self.0.sound("owners", &sql, values, |row| {
-            let account = row.get::<_, String>(0)?.parse().map_err(anyhow::Error::msg)?;
-            Ok((account, Owner { key: row.get(1)?, name: row.get(2)? }))
-        })
     }
 
     /// The admin's key is their name. This notes it, and moves their account to a new one.
@@ -154,29 +87,23 @@ impl Registry {
         Ok(!self.0.all("SELECT 1 FROM admin", [], |_| Ok(()))?.is_empty())
     }
 
-    pub fn add_owner(
-        &self,
-        account: AccountId,
-        Owner { key, name }: &Owner,
-        node: NodeId,
-    ) -> Result<()> {
-        self.0.write("INSERT OR IGNORE INTO first_nodes VALUES (?, ?)", (key, node.0))?;
-        self.set_missing(account, false)?;
-        self.0
-            .write("REPLACE INTO owners VALUES (?, ?, ?)", (account.to_string(), key, name))
-            .map(drop)
+    /// A damaged row stays as it is.
+    pub fn add_owner(&self, account: AccountId, Owner { key, name }: &Owner) -> Result<()> {
+        let sql = "INSERT INTO owners VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET user_key = ?2, user = ?3
+            WHERE typeof(user_key) = 'text' AND typeof(user) = 'text'";
+        self.0.write(sql, (account.to_string(), key, name)).map(drop)
     }
 
     pub fn remove_owner(&self, account: AccountId) -> Result<()> {
         self.0.write("DELETE FROM owners WHERE account = ?", [account.to_string()]).map(drop)
     }
 
-    /// Keeps the `export` of an account that is no longer served.
+    /// Keeps the `export` of an account that is no longer served. A full disk need not stop rooms for this.
     pub fn retire(&self, user: &str, export: &str) -> Result<()> {
-        self.0.write("INSERT INTO retired VALUES (?, ?)", (user, export))?;
+        self.0.write_if_possible("INSERT INTO retired VALUES (?, ?)", (user, export))?;
         let oldest = "DELETE FROM retired WHERE rowid IN
             (SELECT rowid FROM retired WHERE user = ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)";
-        self.0.write(oldest, (user, MAX_RETIRED)).map(drop)
+        self.0.write_if_possible(oldest, (user, MAX_RETIRED))
     }
 
     /// The account is served again.
@@ -190,55 +117,28 @@ impl Registry {
         self.0.sound("retired", sql, [user], |row| Ok(row.get(0)?))
     }
 
-    pub fn add_sign_up(&self, code: &str, uses: u32, expires: Stamp, series: &str) -> Result<()> {
-        self.0.write(
-            "INSERT INTO sign_ups VALUES (?, ?, ?)",
-            (hash(code), uses, integer(expires.0)),
-        )?;
-        self.0.write("INSERT INTO sign_up_series VALUES (?, ?)", (hash(code), series)).map(drop)
+    /// The sign-up links of releases before 0.5.0.
+    pub fn former_links(&self) -> Result<Vec<FormerLink>> {
+        let sql =
+            "SELECT hash, uses, expires, series FROM sign_ups LEFT JOIN sign_up_series USING (hash)
+            WHERE series IS NOT ''";
+        self.0.sound("sign_ups", sql, [], |row| {
+            let series = row.get::<_, Option<String>>(3)?.map(|it| it.parse()).transpose();
+            Ok(FormerLink {
+                code: client::Id(row.get(0)?),
+                uses: row.get(1)?,
+                expires: Stamp(row.get::<_, i64>(2)?.cast_unsigned()),
+                series: series.map_err(anyhow::Error::msg)?,
+            })
+        })
     }
 
-    /// Earlier releases gave their codes no series. They join this one, or with `None` one that is never open.
-    pub fn claim_sign_ups(&self, series: Option<String>) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO sign_up_series SELECT hash, ? FROM sign_ups";
-        self.0.write(sql, [series.unwrap_or_default()]).map(drop)
-    }
-
-    /// The next use that this file has left for `code`, if that is of an open series. It may be spent.
-    pub fn next_sign_up(&self, code: &str, now: Stamp, open: &OpenLinks) -> Result<Option<SignUp>> {
-        let sql = "SELECT uses FROM sign_ups JOIN sign_up_series USING (hash)
-            WHERE hash = ? AND uses > 0 AND expires > ? AND series IN (?, ?)";
-        let hash = hash(code);
-        let values = (hash, integer(now.0), &open.series, &open.inherited);
-        let found = self.0.sound("sign_ups", sql, values, |row| {
-            let left: u32 = row.get(0)?;
-            let use_hash = blake3::keyed_hash(&hash, &left.to_le_bytes()).to_string();
-            Ok(SignUp { code_hash: hex::encode(hash), use_hash })
-        });
-        Ok(found?.pop())
-    }
-
-    /// Goes past a use that is spent.
-    pub fn skip_sign_up(&self, code: &str) -> Result<()> {
-        self.0.write("UPDATE sign_ups SET uses = uses - 1 WHERE hash = ?", [hash(code)]).map(drop)
-    }
-
-    /// The hashes of the codes that have uses left.
-    pub fn open_sign_ups(&self) -> Result<Vec<String>> {
-        let sql = "SELECT lower(hex(hash)) FROM sign_ups WHERE uses > 0";
-        self.0.all(sql, [], |row| Ok(row.get(0)?))
-    }
-
-    pub fn close_sign_ups(&self) -> Result<()> {
-        self.0.write("DELETE FROM sign_ups", []).map(drop)
+    pub fn forget_links(&self) -> Result<()> {
+        self.0.write_if_possible("DELETE FROM sign_ups", [])
     }
 }
 
 /// Fails if the file in `home` is too damaged to open. It changes nothing.
 pub fn check(home: &Path) -> Result<()> {
     Database::check_image(&home.join(FILE), SCHEMA)
-}
-
-fn hash(code: &str) -> [u8; 32] {
-    blake3::hash(code.as_bytes()).into()
 }

@@ -105,9 +105,8 @@ pub const REVOCATIONS_OWED: &str = "the network has yet to store a token's revoc
     this machine from a backup could revive it. The node keeps trying";
 
 /// What a node means by `users_restored` in its status.
-pub const USERS_RESTORED: &str = "users.json was restored from a backup, moved or edited, so it may \
-    hold tokens that were revoked since, and users may be kept out; check `ledgerpost user list`, \
-    then run `ledgerpost user confirm`";
+pub const USERS_RESTORED: &str = "this node cannot tell whether all revocations have reached it, so it \
+    keeps users out; check `ledgerpost user list`, then run `ledgerpost user confirm`";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accounts {

@@ -99,6 +99,16 @@ impl Config {
         self.sessions().users.admin_token(home)
     }
 
+    /// See [`users::set_admin_token`].
+    pub fn set_admin_token(
+        &self,
+        home: &Path,
+        identity: &base::Identity,
+        keep: bool,
+    ) -> anyhow::Result<()> {
+        users::set_admin_token(&self.sessions().users, home, identity, keep)
+    }
+
     /// The keys that the layers below read.
     pub(crate) fn sessions(&self) -> sessions::Config {
         let users = users::Config {

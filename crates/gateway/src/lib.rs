@@ -15,6 +15,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use base::Identity;
 use chat::Chat;
 use door::{Certificate, Door, Entrance, Files, Listener, Tls, Workers};
 use sessions::Service;
@@ -43,6 +44,7 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let port = Port { service, chat, entrance, address, certificate, irc_certificate };
     let Port { service, chat, entrance: Entrance { workers, door, .. }, .. } = &port;
     chat.resume();
+    workers.spawn(chat.clone().await_accounts());
     workers.spawn(service.clone().run());
     workers.spawn(door.clone().reclaim(service.pools.clone()));
     let router = http::router(chat.clone());
@@ -51,10 +53,15 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
 }
 
 /// Fails as [`start`] would for a file in `home`, but changes nothing.
-pub fn check_files(config: &Config, irc: Option<&Tls>, home: &Path) -> anyhow::Result<()> {
+pub fn check_files(
+    config: &Config,
+    irc: Option<&Tls>,
+    home: &Path,
+    identity: &Identity,
+) -> anyhow::Result<()> {
     for (key, tls) in [("api.tls", config.tls.as_ref()), ("irc.tls", irc)] {
         tls.map(|tls| Files::load(tls, home)).transpose().context(key)?;
     }
-    config.sessions().users.check_users(home)?;
+    config.sessions().users.check_users(home, identity)?;
     chat::check_accounts(home)
 }

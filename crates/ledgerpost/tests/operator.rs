@@ -375,7 +375,7 @@ fn setting_up_overwrites_nothing_and_keeps_secrets_private() {
     network.refused(&at(1, "join founder.json --uplink 1kB/s"), "at least");
     network.refused(&at(1, "join charter.json"), "expected an invitation");
     assert_eq!((network.read("n0/node.key"), network.read("founder.json")), (key, invitation));
-    for secret in ["founder.json", "n0/node.key", "n0/admin.token"] {
+    for secret in ["founder.json", "n0/node.key", "n0/admin.token", "n0/users.key"] {
         assert_eq!(network.path(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
     }
 }

@@ -87,7 +87,7 @@ impl Launch {
         let Self { config, charter, identity, .. } = self;
         let data = config.resolve(&config.data);
         crate::disk::check_labels(&data, charter, identity.id(), config.store.is_some())?;
-        gateway::check_files(&config.api, config.irc_tls(), &config.home)
+        gateway::check_files(&config.api, config.irc_tls(), &config.home, &self.identity)
     }
 
     /// Starts the node on threads of its own. With neither state, API nor store, that is one thread.
@@ -133,7 +133,9 @@ impl Launch {
         };
         let transport = Transport::bind(options, poll.registry(), shell::SOCKET)
             .with_context(|| format!("cannot listen on UDP {}; change `listen`", config.listen))?;
-        let api = serve_api.then(|| start_api(&config, &charter, &identity, &bell)).transpose()?;
+        let api = serve_api
+            .then(|| start_api(&config, &charter, &identity, &bell, !keep_state))
+            .transpose()?;
         let (address, api_address) =
             (transport.address(), api.as_ref().map(|api| api.port.address()));
 
@@ -181,6 +183,7 @@ fn start_api(
     charter: &Charter,
     identity: &Identity,
     bell: &Arc<Bell>,
+    is_throwaway: bool,
 ) -> Result<Api> {
     let (traffic, bell) = (Arc::<Mutex<Traffic>>::default(), Arc::clone(bell));
     let shown = Arc::clone(&traffic);
@@ -189,6 +192,7 @@ fn start_api(
         namespace: charter.namespace(),
         home: config.home.clone(),
         data: config.resolve(&config.data),
+        is_throwaway,
         wake: Box::new(move || bell.ring()),
         traffic: Box::new(move || shown.lock().counters()),
     };

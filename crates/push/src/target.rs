@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
 use aws_lc_rs::rand::SystemRandom;
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
@@ -65,7 +65,8 @@ pub struct Delivery {
     /// The same in each try.
     pub id: String,
     pub notification: Notification,
-    pub vapid: Arc<Vapid>,
+    /// A webhook needs none.
+    pub vapid: Option<Arc<Vapid>>,
     pub config: Notifications,
 }
 
@@ -187,7 +188,10 @@ impl Delivery {
                 request
                     .header(
                         AUTHORIZATION,
-                        self.vapid.authorization(&self.target.url, contact, now)?,
+                        self.vapid
+                            .as_ref()
+                            .context("the node has no key for Web Push")?
+                            .authorization(&self.target.url, contact, now)?,
                     )
                     .header(CONTENT_TYPE, "application/octet-stream")
                     .header(CONTENT_ENCODING, "aes128gcm")

@@ -141,7 +141,12 @@ impl Joined {
 }
 
 impl Account {
-    pub(crate) fn new(key: Identity, name: String) -> Self {
+    /// One of which only the key is left. Its backup outranks this `name`.
+    pub fn of_key(key: Identity, name: String) -> Self {
+        Self { is_catching_up: true, ..Self::new(key, name) }
+    }
+
+    pub fn new(key: Identity, name: String) -> Self {
         let (rooms, ignored, inbox, marks, versions, levels) = Default::default();
         Self {
             key,

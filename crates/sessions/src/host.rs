@@ -14,6 +14,8 @@ pub struct Host {
     pub home: PathBuf,
     /// The node's data folder. Idempotency keys and what users have used are kept here.
     pub data: PathBuf,
+    /// The node lasts only for this run, so its users have no past and are not saved.
+    pub is_throwaway: bool,
     /// Called from any thread when the queue of commands stops being empty.
     pub wake: Box<dyn Fn() + Send + Sync>,
     pub traffic: Traffic,

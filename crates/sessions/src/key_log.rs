@@ -533,9 +533,17 @@ mod tests {
             let (then, file) = files(&folder).unwrap().remove(0);
             let users = fs::read(home.join("users.json")).unwrap();
             let mut users: serde_json::Value = serde_json::from_slice(&users).unwrap();
-            let ada: users::Account = serde_json::from_value(users["users"][0].take()).unwrap();
-            let key =
-                KeyId::new(ada.key(), charter.namespace().topic("general").unwrap().id(), b"k1");
+            let ada = users["users"][0].take();
+            let ada = if ada["has_own_keys"] == true {
+                &ada["token_hash"]
+            } else {
+                &ada["profile"]["name"]
+            };
+            let key = KeyId::new(
+                ada.as_str().unwrap(),
+                charter.namespace().topic("general").unwrap().id(),
+                b"k1",
+            );
             let then = Now { instant: Instant(0), wall: then.wall };
             let known = load(&folder, then).unwrap().table.get(key, then).unwrap();
             let (is_old, whole) = (file.extension().unwrap() == OLD_EXTENSION, digest(b"once"));

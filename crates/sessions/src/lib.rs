@@ -13,7 +13,7 @@
 //! | `subscriptions`, `hub`, `remembered` | live messages, shared among users, and resuming |
 //! | `trails` | where IRC's channels have been |
 //! | `charges`, `brake`, `screening` | what a request costs, when it must wait, and what is left out |
-//! | `revocations` | revoked tokens, kept in the network |
+//! | `users_log` | the users' log, kept in the network |
 //! | `activity` | the console's history of the node's work |
 //! | `config`, `host`, [`json`] | settings, the node around, and the shapes of answers |
 
@@ -32,7 +32,6 @@ mod producers;
 mod publishing;
 mod reads;
 mod remembered;
-mod revocations;
 mod runs;
 mod screening;
 mod session;
@@ -42,6 +41,7 @@ mod switch;
 mod topics;
 mod trails;
 mod tries;
+mod users_log;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -55,14 +55,13 @@ use mesh::{Call, Command, Reply};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
-use users::{KEYS_FOLDER, Pools, Purpose, User, Users};
+use users::{KEYS_FOLDER, Place, Pools, User, Users};
 
 pub use config::{Blocked, Config};
 pub use host::{Host, Traffic};
 pub use mailbox::{Delivery, Item, MAX_LINES, MESSAGE_OVERHEAD, Mail, size};
 pub use publishing::Time;
 pub use reads::Read;
-pub use revocations::revocations_topic;
 pub use session::{Outcome, REQUEST_COST, Session};
 pub use switch::{Line, Switch};
 
@@ -70,10 +69,10 @@ use activity::{Activity, SAMPLE_INTERVAL, Work};
 use clock::{Stamper, Steps};
 use hub::{Hub, Shown};
 use key_log::Keys;
-use revocations::Revocations;
 use topics::Topics;
 use trails::Trails;
 use tries::Tries;
+use users_log::UsersLog;
 
 /// How long the health check waits for a neighbour.
 const PING_TIME: Duration = Duration::from_secs(4);
@@ -81,7 +80,7 @@ const PING_TIME: Duration = Duration::from_secs(4);
 pub const DEADLINE: Duration = mesh::DEADLINE.saturating_add(Duration::from_secs(1));
 /// A crash forgets about this much of what users have used.
 const USAGE_INTERVAL: Duration = Duration::from_secs(60);
-/// A deleted `users.json` is written again within this.
+/// Within this a deleted `users.db` is written again, and what a command has added to it holds.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Between two saves of the topics' times, so that many receipts share one.
 const SAVE_PAUSE: Duration = Duration::from_millis(10);
@@ -98,7 +97,7 @@ pub struct Service {
     pub trails: Arc<Trails>,
     pub hub: Hub,
     keys: Keys,
-    revocations: Revocations,
+    users_log: UsersLog,
     tries: Mutex<Tries>,
     pub stamper: Stamper,
     steps: Steps,
@@ -135,6 +134,10 @@ impl Service {
     pub fn open(config: &Config, host: Host, connections: usize) -> anyhow::Result<Self> {
         let topics = Topics::open(&host)?;
         let pools = Pools::new(&config.users, connections);
+        let Host { home, data, identity, is_throwaway, .. } = &host;
+        let place = Place { home, data, identity, is_throwaway: *is_throwaway };
+        let users = Users::open(&config.users, place, pools.clone())?;
+        let users_log = UsersLog::new(&host, &users)?;
         let trails = Trails::open(host.data.join(trails::FOLDER))?;
         let shown = Shown::open(clock::wall_clock(), host.data.join(TOPIC_TIMES_FILE))?;
         let max_backlog = users::bytes(config.users.max_backlog);
@@ -143,18 +146,9 @@ impl Service {
             Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone(), blocked.clone()));
         Ok(Self {
             id: host.identity.id(),
-            revocations: Revocations::new(
-                host.namespace.topic(&revocations_topic(&host.identity))?,
-                &host.data,
-            ),
+            users_log,
             topics,
-            users: Users::open(
-                &config.users,
-                &host.home,
-                &host.data,
-                &host.identity,
-                pools.clone(),
-            )?,
+            users,
             blocked,
             hub: Hub::new(switch.clone(), trails.clone(), shown),
             trails,
@@ -181,7 +175,7 @@ impl Service {
             self.switch.start_shared_pages(),
             self.record_activity(),
             self.follow_allowance(),
-            self.clone().keep_revocations(),
+            self.clone().keep_users_log(),
             self.clone().save_topic_times(),
             self.clone().keep_users_file(),
             self.clone().roll_usage()
@@ -224,20 +218,14 @@ impl Service {
     async fn keep_users_file(self: Arc<Self>) {
         loop {
             tokio::time::sleep(FILE_CHECK_INTERVAL).await;
-            let service = self.clone();
-            _ = tokio::task::spawn_blocking(move || service.users.keep_file()).await;
+            _ = self.with_users(Users::keep_files).await;
         }
     }
 
     async fn roll_usage(self: Arc<Self>) {
         loop {
             tokio::time::sleep(USAGE_INTERVAL).await;
-            let service = self.clone();
-            let save = move || {
-                service.users.roll_usage(false);
-                service.users.refresh_revocations();
-            };
-            _ = tokio::task::spawn_blocking(save).await;
+            _ = self.with_users(|users| users.roll_usage(false)).await;
         }
     }
 
@@ -254,7 +242,7 @@ impl Service {
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Arc<User>, Refusal> {
-        self.users.find(token, Purpose::Any)
+        self.users.find(token)
     }
 
     /// `fault` tells of any in a layer above, for the status's warning.
@@ -264,19 +252,17 @@ impl Service {
     ) -> Result<Box<mesh::Status>, Refusal> {
         match self.ask(Command::Status).await? {
             Reply::Status(mut status) => {
-                let own = self.users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
-                let owed = || self.owes_revocations().then(|| client::REVOCATIONS_OWED.into());
-                status.warning = own.or(status.warning).or_else(fault).or_else(owed);
-                status.not_ready = status.not_ready.or(self.users.doubt().map(str::to_owned));
+                let users = self.users.progress();
+                let own = users.suspension().map(str::to_owned).or_else(|| self.keys.fault());
+                status.warning = own.or(status.warning).or_else(fault).or_else(|| users.warning());
+                status.not_ready = status.not_ready.or(users.not_ready().map(str::to_owned));
+                self.users.hasten_read();
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);
                 self.users.commons.set_straits(status.straits.clone());
                 self.users.commons.set_traffic(status.budgets.traffic);
-                if let Some(ahead) = status.clock_ahead_seconds {
-                    let theirs = clock::wall_clock().0.saturating_add_signed((-ahead * 1e6) as i64);
-                    self.users.confirm_time(base::Stamp(theirs));
-                }
+                neighbours_time(&status).into_iter().for_each(|it| self.users.confirm_time(it));
                 Ok(status)
             }
             other => unreachable!("the core answered Status with {other:?}"),
@@ -303,8 +289,8 @@ impl Service {
             unread_bytes: self.pools.unread.used(),
             idempotency_keys: self.keys.count(),
         });
-        report["users_restored"] = self.users.are_restored().into();
-        report["revocations_owed"] = self.owes_revocations().into();
+        report["users_restored"] = self.users.progress().suspension().is_some().into();
+        report["revocations_owed"] = self.users.progress().owes_revocation.into();
         Ok(report)
     }
 
@@ -421,6 +407,11 @@ impl Service {
         self.totals.api_requests_shed.fetch_add(1, Relaxed);
         Refusal::new(code, message)
     }
+}
+
+fn neighbours_time(status: &mesh::Status) -> Option<base::Stamp> {
+    let ahead = status.clock_ahead_seconds?;
+    Some(base::Stamp(clock::wall_clock().0.saturating_add_signed((-ahead * 1e6) as i64)))
 }
 
 pub fn too_late() -> Refusal {

@@ -76,10 +76,14 @@ pub struct Token(pub String);
 
 impl Token {
     pub fn generate() -> Self {
-        let mut bytes = [0; 24];
-        aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies randomness");
-        Self(hex::encode(bytes))
+        Self(hex::encode(random::<24>()))
     }
+}
+
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system supplies randomness");
+    bytes
 }
 
 impl std::fmt::Debug for Token {

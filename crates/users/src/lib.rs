@@ -1,38 +1,40 @@
-//! A node's own users: their tokens, their limits, and the files that outlast a restart.
+//! A node's own users: their tokens, their limits, and the log that outlasts a disk.
 //!
 //! | module | job |
 //! |---|---|
 //! | `users` | the admin, the users whom the admin creates, and their devices |
 //! | `user` | one user of a running node, with all that they hold |
 //! | `limits`, `usage`, `focus` | their shares of the node's memory, and of its allowance |
-//! | `user_file`, `revoked_tokens` | the users and the revoked tokens on disk |
-//! | `mark`, `admin_marks`, `continuity` | whether those files may have come from a backup |
+//! | `log` | the records from which all of those follow, and their exchange with the network |
+//! | `store`, `legacy` | the log on disk, and what earlier releases kept there |
+//! | `pass` | who is admitted before the network has been read |
 //! | `metrics_token` | the token that only reads `/metrics` |
 //! | `config`, [`json`] | settings, and encoding |
 
-mod admin_marks;
 mod config;
-mod continuity;
 mod focus;
 pub mod json;
+mod legacy;
 mod limits;
-mod mark;
+mod log;
 mod metrics_token;
-mod revoked_tokens;
+mod pass;
+mod store;
 mod usage;
 mod user;
-mod user_file;
 mod users;
 
-pub use config::{Config, DefaultQuota, Token};
-pub use continuity::{token_with_pass, vouch_for_new_key};
+pub use config::{Config, DefaultQuota, Token, random};
 pub use focus::RingPosition;
+pub use legacy::revocations_topic;
 pub use limits::{Lease, Pool, Pools, RateLimit, Share, bytes, files_for_silent_receivers};
+pub use log::{Account, Device, Doubt, Id, Key, Subject, TOPICS, hash};
 pub use metrics_token::metrics_token;
+pub use pass::{token_with_pass, vouch_for_new_key};
+pub use store::{USERS_FILE, USERS_KEY_FILE, copy_database, create_key};
 pub use usage::{Kind, Quota, Usage};
 pub use user::{Revocable, User};
-pub use user_file::{Account, succession};
-pub use users::{Device, OpenLinks, Profile, Purpose, Revoked, SignUp, Users};
+pub use users::{Claim, FormerLink, Place, Profile, Progress, Users, set_admin_token};
 
 /// The chat's accounts, beside the config. They may have been brought from another node.
 pub const ACCOUNTS_FILE: &str = "accounts.db";

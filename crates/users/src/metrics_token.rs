@@ -6,11 +6,11 @@
 use base::Identity;
 use parking_lot::RwLock;
 
-use super::users::hash;
 use crate::Token;
+use crate::log::{Id, hash};
 
 pub fn metrics_token(identity: &Identity, admin: &Token) -> Token {
-    Token(MetricsToken::new(identity, &hash(&admin.0)).token.into_inner().to_string())
+    Token(MetricsToken::new(identity, hash(&admin.0)).token.into_inner().to_string())
 }
 
 pub struct MetricsToken {
@@ -19,20 +19,17 @@ pub struct MetricsToken {
 }
 
 impl MetricsToken {
-    pub(super) fn new(identity: &Identity, admin_hash: &str) -> Self {
+    pub(super) fn new(identity: &Identity, admin_hash: Id) -> Self {
         let key = blake3::derive_key("ledgerpost metrics token", &identity.seed()[..]);
         let new = Self { key, token: RwLock::new([0; 32].into()) };
-        new.follow(admin_hash);
+        new.follow(Some(admin_hash));
         new
     }
 
-    pub(super) fn follow(&self, admin_hash: &str) {
-        *self.token.write() = blake3::keyed_hash(&self.key, admin_hash.as_bytes());
-    }
-
-    /// The admin token is revoked, and there may be no other to follow.
-    pub(super) fn end(&self) {
-        self.follow(&Token::generate().0);
+    /// With no admin token that holds, it is one that nobody has.
+    pub(super) fn follow(&self, admin_hash: Option<Id>) {
+        let text = admin_hash.map_or_else(|| Token::generate().0, |it| it.to_string());
+        *self.token.write() = blake3::keyed_hash(&self.key, text.as_bytes());
     }
 
     /// Hashes are compared in constant time.

@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 
 use super::limits::{Pool, Pools, RateLimit, Share};
 use super::usage::{Kind, Usage};
-use super::user_file::Account;
-use super::users::Device;
 use crate::Config;
+use crate::log::{ADMIN, Device, Id, Person};
 
 /// What ends with a user's token.
 pub trait Revocable: Send + Sync + 'static {
@@ -18,13 +17,15 @@ pub trait Revocable: Send + Sync + 'static {
 }
 
 pub struct User {
+    /// That of their record in the log, whatever their token.
+    pub id: Id,
     pub name: String,
     pub is_admin: bool,
     /// `None` for the user's own token.
     pub device: Option<Device>,
-    /// See [`Account::key`].
+    /// See [`Person::key`].
     pub key: String,
-    pub token_hash: String,
+    pub token_hash: Id,
     /// From 1 up. It means nothing after a restart.
     pub number: u32,
     pub connections: Arc<Share>,
@@ -48,27 +49,29 @@ pub struct User {
 
 impl User {
     pub(super) fn new(
-        account @ Account { profile, .. }: &Account,
+        person: &Person,
+        token_hash: Id,
         usage: Arc<Usage>,
         config: &Config,
         pools: &Pools,
     ) -> Arc<Self> {
         static MADE: AtomicU32 = AtomicU32::new(0);
-        let is_admin = profile.name == config.admin_name;
+        let is_admin = person.id == ADMIN;
         let share = |pool: &Arc<Pool>, most| pool.share(if is_admin { usize::MAX } else { most });
         let buffers = || (!is_admin).then(|| pools.buffers.share(pools.buffers.quarter()));
-        let rate = profile.rate.map_or(0, |rate| rate.get() as usize);
+        let rate = person.rate.map_or(0, |rate| rate.get() as usize);
         Arc::new(Self {
-            name: profile.name.clone(),
+            id: person.id,
+            name: person.name.clone(),
             is_admin,
             device: None,
-            key: account.key().to_owned(),
-            token_hash: account.token_hash.clone(),
+            key: person.key(),
+            token_hash,
             number: MADE.fetch_add(1, Relaxed) + 1,
             connections: share(&pools.connections, config.user_connections.get().max(rate)),
-            rate: profile
+            rate: person
                 .rate
-                .zip(profile.burst)
+                .zip(person.burst)
                 .map(|(rate, burst)| RateLimit::new(rate, burst).into()),
             usage,
             subscriptions: share(&pools.subscriptions, config.user_subscriptions.get().max(rate)),
@@ -84,8 +87,9 @@ impl User {
     }
 
     /// The same user, with the same shares, on a `device` that has a token of its own.
-    pub(super) fn on(&self, device: Device, token_hash: String) -> Arc<Self> {
+    pub(super) fn on(&self, device: Device, token_hash: Id) -> Arc<Self> {
         Arc::new(Self {
+            id: self.id,
             name: self.name.clone(),
             is_admin: false,
             device: Some(device),

@@ -1,49 +1,47 @@
-//! The admin, and the users whom the admin creates. Only hashes of their tokens are kept.
+//! The admin, and the users whom the admin creates, as the [log](crate::log) has them.
 
+mod accounts;
 mod admin_token;
 mod devices;
+mod network;
 mod sign_ups;
-mod succession;
 #[cfg(test)]
 mod tests;
 mod usage_files;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
-use anyhow::Context;
-use base::{Identity, NodeId, Stamp};
+use base::{Identity, NodeId, Stamp, codec};
 use client::{Code, Refusal, invalid};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-pub use devices::Device;
-pub use sign_ups::{OpenLinks, SignUp};
-pub use succession::Revoked;
+pub use admin_token::set_admin_token;
+pub use network::Progress;
+pub use sign_ups::{Claim, FormerLink};
 use usage_files::UsageFiles;
 
-use super::continuity::Continuity;
-use super::limits::Pools;
-use super::metrics_token::MetricsToken;
-use super::usage::{Commons, Days, Kind, Quota, Usage};
-use super::user_file::{Account, FILE, UserFile};
-use super::{User, admin_marks};
-use crate::{Config, Token};
+use crate::focus::Focus;
+use crate::limits::Pools;
+use crate::log::{ADMIN, Doubt, Id, Log, MAX_RECORD, Person, Record, Replica, Subject, hash};
+use crate::metrics_token::MetricsToken;
+use crate::pass::{self, Pass};
+use crate::store::{Store, USERS_FILE};
+use crate::usage::{Commons, Days, Kind, Quota, Usage};
+use crate::{Config, Token, User, legacy};
 
 const MAX_USERS: usize = 1_000_000;
 /// The most users in one answer.
 const MAX_LISTED: usize = 100_000;
-const MAX_NAME: usize = 32;
-const SUSPENDED: &str =
-    "this node was restored from a backup; its operator must run `ledgerpost user confirm`";
-const IN_DOUBT: &str = "this node has yet to read from the network which of its tokens are revoked; \
-    retry, or have its operator run `ledgerpost user confirm`";
+pub const MAX_NAME: usize = 32;
 const NAME_RULE: &str = "a name is 1 to 32 letters, digits, '-' or '_', and starts with a letter";
+/// What a record takes in the network with its `End`: their own messages, and their renewals in a retention.
+const RECORD_BYTES: usize = 512;
 
 /// What the admin chooses about a user.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,12 +56,13 @@ pub struct Profile {
     pub quota: Option<Quota>,
 }
 
-/// What a token is shown for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Purpose {
-    /// The node's own figures, which its operator needs most when it cannot reach the network.
-    Monitoring,
-    Any,
+/// Where a node's users are kept.
+pub struct Place<'a> {
+    pub home: &'a Path,
+    pub data: &'a Path,
+    pub identity: &'a Identity,
+    /// The node lasts only for this run, so it has no past and saves nothing.
+    pub is_throwaway: bool,
 }
 
 pub struct Users {
@@ -71,243 +70,165 @@ pub struct Users {
     pub commons: Arc<Commons>,
     pools: Pools,
     home: PathBuf,
-    continuity: Continuity,
-    /// At the start the files showed no sign of a restore, so the node's figures need not wait in doubt.
-    looks_current: bool,
-    revocations: watch::Sender<usize>,
-    revoked: Mutex<Revoked>,
-    /// [`Revoked::users`], as this run found it.
-    pub revoked_at_start: u64,
-    has_read_revocations: AtomicBool,
-    restored: AtomicBool,
-    suspended: AtomicBool,
-    /// Locked while a file is written, which never holds up `by_token_hash`.
+    pass: Pass,
+    progress: watch::Sender<Progress>,
+    /// Somebody waits for a whole read.
+    wants_read: Notify,
+    /// Locked while a file is written, which never holds up the next two.
     state: Mutex<State>,
-    by_token_hash: RwLock<HashMap<String, Arc<User>>>,
+    by_token_hash: RwLock<HashMap<Id, Arc<User>>>,
+    /// These are refused for good, whatever else is in doubt.
+    ended: RwLock<HashSet<Id>>,
     /// The hashes of the devices' tokens that have a time, by that.
-    expiring: Mutex<BTreeSet<(Stamp, String)>>,
+    expiring: Mutex<BTreeSet<(Stamp, Id)>>,
 }
 
 struct State {
     node: NodeId,
     config: Config,
-    file: UserFile,
-    admin_hash: String,
+    replica: Replica,
+    store: Store,
+    is_throwaway: bool,
+    /// Why the last save failed, if it did.
+    fault: Option<String>,
+    /// `users.json` is still to be set aside.
+    has_old_file: bool,
+    /// The revocations to publish where earlier releases read them.
+    old_topic_due: BTreeSet<Id>,
+    /// The running users follow the records up to this place.
+    followed: usize,
+    /// Counts what the log has gained from elsewhere.
+    merges: u64,
+    retention: Duration,
+    /// Of the token in the config or its file, which the log may not admit.
+    admin_hash: Id,
     usage_files: UsageFiles,
+    /// What those had used whom the log has yet to bring, by their keys.
+    unclaimed: (HashMap<String, Days>, HashMap<String, Focus>),
 }
 
 impl Users {
-    pub fn open(
-        config: &Config,
-        home: &Path,
-        data: &Path,
-        identity: &Identity,
-        pools: Pools,
-    ) -> anyhow::Result<Self> {
+    pub fn open(config: &Config, place: Place, pools: Pools) -> anyhow::Result<Self> {
+        let Place { home, data, identity, is_throwaway } = place;
         durable::create_folder(data)?;
-        let mut file = UserFile::open(home, data)
-            .with_context(|| format!("cannot read {}", home.join(FILE).display()))?;
-        let continuity = Continuity::open(home, data, identity, &file.digest())?;
-        let node = identity.id();
-        admin_token::check_name(&config.admin_name, file.accounts())?;
+        let (mut store, mut replica) = Store::load(home, identity)?;
+        let (node, (admin_hash, is_fresh)) = (identity.id(), config.admin_hash(home)?);
+        let legacy = legacy::read(home, data, &replica.log, node, admin_hash)?;
+        for record in &legacy.records {
+            replica.insert(&record.encode(), matches!(record, Record::End(_)));
+        }
+        replica.standing.is_suspect |= legacy.is_suspect;
+        admin_token::check(config, &replica.log, node, admin_hash)?;
         let commons = Arc::new(Commons::default());
         commons.set_default_quota(config.user_quota.amounts());
         let usage_files = UsageFiles::new(data);
-        let (mut days, mut places) = usage_files.load()?;
-        commons.resume_from(days.values());
-        let admin_hash = admin_token::adopt(config, home, node, &mut file)?;
-        if !continuity.is_in_doubt() {
-            file.note_checked();
+        let unclaimed = usage_files.load()?;
+        commons.resume_from(unclaimed.0.values());
+
+        let is_new_key = is_throwaway || pass::is_new_key(home, identity);
+        if is_new_key && replica.log.len() == 0 {
+            replica.waive_read();
+            store.lacks_old_topic = false;
         }
-        let looks_current = !file.is_unchecked();
-        let metrics_token = MetricsToken::new(identity, &admin_hash);
-        let admin = admin(&config.admin_name, &admin_hash);
-        let user = |account @ Account { profile, token_hash, .. }: &Account| {
-            let commons = (*token_hash != admin_hash).then(|| commons.clone());
-            let days = days.remove(account.key()).unwrap_or_default();
-            let usage = Usage::new(commons, profile.quota.unwrap_or_default(), days);
-            *usage.focus.lock() = places.remove(account.key()).unwrap_or_default();
-            usage.roll(clock::wall_clock());
-            (token_hash.clone(), User::new(account, usage, config, &pools))
+        store.lacks_old_topic |= legacy.has_file;
+        let owed = replica.owed().iter().filter_map(|place| match replica.log.record(*place) {
+            Some(Record::End(id)) => Some(id),
+            _ => None,
+        });
+        let mut state = State {
+            node,
+            config: config.clone(),
+            old_topic_due: owed.collect(),
+            replica,
+            store,
+            is_throwaway,
+            fault: None,
+            has_old_file: legacy.has_file,
+            followed: 0,
+            merges: 0,
+            retention: mesh::RETENTION,
+            admin_hash,
+            usage_files,
+            unclaimed,
         };
-        let users: Vec<_> = file.accounts().chain([&admin]).map(user).collect();
-        commons.gather(users.iter().map(|(_, user)| &*user.usage));
-        let by_token_hash = RwLock::new(users.into_iter().collect());
-        let (config, restored) = (config.clone(), file.is_restored().into());
-        let (suspended, revoked_at_start) = (file.is_suspended().into(), file.revocations());
-        let state = Mutex::new(State { node, config, file, admin_hash, usage_files });
+        state.begin_admin_token(is_new_key, is_fresh);
+        let person = admin(&config.admin_name);
+        let usage = state.usage_of(&person, None);
+        let admin = User::new(&person, admin_hash, usage, config, &pools);
         let users = Self {
-            metrics_token,
+            metrics_token: MetricsToken::new(identity, admin_hash),
             commons,
             pools,
             home: home.into(),
-            continuity,
-            looks_current,
-            revocations: watch::Sender::new(0),
-            revoked: Mutex::default(),
-            revoked_at_start,
-            has_read_revocations: false.into(),
-            restored,
-            suspended,
-            state,
-            by_token_hash,
+            pass: Pass::new(data),
+            progress: watch::Sender::default(),
+            wants_read: Notify::new(),
+            state: Mutex::new(state),
+            by_token_hash: RwLock::new([(admin_hash, admin)].into()),
+            ended: RwLock::default(),
             expiring: Mutex::default(),
         };
-        let state = users.state.lock();
-        state.file.accounts().for_each(|account| users.admit_devices(&state.file, account));
-        users.note_revocations(&state.file);
-        drop(state);
+        users.pass.withdraw();
+        // A full disk must not keep the node from starting.
+        users.keep(&mut users.state.lock(), Duration::ZERO);
+        users.commons.gather(users.own().iter().map(|user| &*user.usage));
         Ok(users)
     }
 
     /// Takes the default rate and quota from `config`. A new admin token ends the old one's sessions.
     pub fn reload(&self, config: &Config, home: &Path) -> anyhow::Result<()> {
-        let mut state = self.state.lock();
-        let is_deleted = state.config.token.is_none()
-            && home.join(&state.config.token_file).try_exists().is_ok_and(|exists| !exists);
-        let adopted = admin_token::adopt(config, home, state.node, &mut state.file);
-        if is_deleted && adopted.is_err() {
-            tracing::warn!("the deleted admin token is revoked; reload again to make another");
-            self.revoke_admin(&mut state);
+        let state = &mut *self.state.lock();
+        let reloaded = self.reload_admin_token(state, config, home);
+        if reloaded.is_ok() {
+            state.config.adopt(config);
+            self.commons.set_default_quota(config.user_quota.amounts());
         }
-        let admin_hash = adopted?;
-        state.config.adopt(config);
-        self.commons.set_default_quota(config.user_quota.amounts());
-        self.set_admin(&mut state, admin_hash);
-        Ok(())
-    }
-
-    /// Leaves no admin token that works, until another is set.
-    fn revoke_admin(&self, state: &mut State) {
-        self.by_token_hash.read()[&state.admin_hash].revoke();
-        self.metrics_token.end();
-        state.file.list_or_warn(std::slice::from_ref(&state.admin_hash));
-        self.note_revocations(&state.file);
-    }
-
-    fn set_admin(&self, state: &mut State, admin_hash: String) {
-        let old_hash = std::mem::replace(&mut state.admin_hash, admin_hash);
-        if old_hash != state.admin_hash {
-            let mut by_token_hash = self.by_token_hash.write();
-            let old = by_token_hash.remove(&old_hash).expect("there is always an admin");
-            let account = admin(&old.name, &state.admin_hash);
-            let new = User::new(&account, old.usage.clone(), &state.config, &self.pools);
-            by_token_hash.insert(state.admin_hash.clone(), new);
-            old.revoke();
-            self.metrics_token.follow(&state.admin_hash);
-        }
-        self.note_revocations(&state.file);
+        self.keep(state, Duration::MAX);
+        reloaded
     }
 
     /// Looks up a hash, so the time taken tells nothing about any token.
-    pub fn find(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
-        let users = self.by_token_hash.read();
-        let find = |(token, has_pass)| Some((users.get(&hash(token))?, has_pass));
-        let found = find((token, false)).or_else(|| find(self.continuity.split_pass(token)?));
-        let (user, has_pass) = found.ok_or_else(|| {
-            Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
-        })?;
-        let hindrance = match user.is_admin {
-            true if has_pass || purpose == Purpose::Monitoring && self.looks_current => None,
-            true => self.doubt(),
-            false => self.suspension().or(self.doubt()),
+    pub fn find(&self, token: &str) -> Result<Arc<User>, Refusal> {
+        // Read first: once there is no doubt, the table has followed the log.
+        let Progress { doubt, is_admin_unset, .. } = *self.progress.borrow();
+        let (users, whole) = (self.by_token_hash.read(), hash(token));
+        let (id, has_pass) = match self.pass.split(token) {
+            Some((token, has_pass)) if !users.contains_key(&whole) => (hash(token), has_pass),
+            _ => (whole, false),
         };
-        match hindrance {
-            Some(reason) => Err(Refusal::new(Code::Unavailable, reason)),
-            None => user.check().map(|()| user.clone()),
+        let unknown = || {
+            Refusal::new(Code::Unauthorized, "the token is unknown or revoked; ask the operator")
+        };
+        let user = users.get(&id).cloned();
+        drop(users);
+        match (user, doubt) {
+            (Some(user), _) if user.is_admin && is_admin_unset => {
+                Err(Refusal::new(Code::Unauthorized, admin_token::UNSET))
+            }
+            (Some(user), Some(doubt)) if !(user.is_admin && has_pass) => {
+                user.check().and(Err(doubt.into()))
+            }
+            (Some(user), _) => user.check().map(|()| user),
+            (None, Some(doubt)) if !self.ended.read().contains(&id) => Err(doubt.into()),
+            (None, _) => Err(unknown()),
         }
     }
 
-    /// The same, but a known token waits a while for a doubt to end, as most do within a second.
-    pub async fn admit(&self, token: &str, purpose: Purpose) -> Result<Arc<User>, Refusal> {
-        match self.find(token, purpose) {
-            Err(refusal) if refusal.message == IN_DOUBT => self.continuity.wait().await,
+    /// The same, but it waits a while for the first whole read, which most starts have within a second.
+    pub async fn admit(&self, token: &str) -> Result<Arc<User>, Refusal> {
+        match self.find(token) {
+            Err(refusal) if refusal.code == Code::Unavailable => _ = self.await_trust().await,
             found => return found,
         }
-        self.find(token, purpose)
+        self.find(token)
     }
 
     /// Whether this is the metrics token, which waits and is refused as the admin token would be.
     pub async fn admit_to_metrics(&self, token: &str) -> Result<bool, Refusal> {
-        if self.metrics_token.is(token) && !self.looks_current {
-            self.continuity.wait().await;
-            if let Some(reason) = self.doubt() {
-                return Err(Refusal::new(Code::Unavailable, reason));
-            }
+        if self.metrics_token.is(token) {
+            self.await_trust().await?;
         }
         Ok(self.metrics_token.is(token))
-    }
-
-    /// Why no token is served yet, if so.
-    pub fn doubt(&self) -> Option<&'static str> {
-        self.continuity.is_in_doubt().then_some(IN_DOUBT)
-    }
-
-    /// How many tokens are known to be revoked.
-    pub fn revocations(&self) -> watch::Receiver<usize> {
-        self.revocations.subscribe()
-    }
-
-    fn note_revocations(&self, file: &UserFile) {
-        self.continuity.note(&file.digest());
-        let count = file.revoked().len();
-        *self.revoked.lock() = Revoked { users: file.revocations(), hashes: count };
-        self.revocations.send_if_modified(|known| std::mem::replace(known, count) != count);
-    }
-
-    /// Those after the first `count`, and the digest of all. May wait for the disk.
-    pub fn revoked_after(&self, count: usize) -> (Vec<String>, [u8; 16]) {
-        let file = &self.state.lock().file;
-        (file.revoked().iter().skip(count).cloned().collect(), file.digest())
-    }
-
-    /// Takes revocations from the network. The last that it has end any doubt. Waits for the disk.
-    pub fn adopt_revocations(&self, mut token_hashes: Vec<String>, are_last: bool) {
-        let state = &mut *self.state.lock();
-        token_hashes.retain(|it| !state.file.is_revoked(it));
-        if !token_hashes.is_empty() {
-            state.file.list_or_warn(&token_hashes);
-        }
-        if token_hashes.iter().any(|it| admin_marks::is_same(it, &state.admin_hash)) {
-            self.revoke_admin(state);
-            match admin_token::adopt(&state.config, &self.home, state.node, &mut state.file) {
-                Ok(admin_hash) => self.set_admin(state, admin_hash),
-                Err(error) => tracing::error!("{error:#}"),
-            }
-        }
-        for token_hash in &token_hashes {
-            let Some(user) = self.by_hash(token_hash).filter(|it| !it.is_admin) else { continue };
-            tracing::warn!(user.name, "a restored token was revoked since, and stays revoked");
-            user.revoke();
-            let removed = if user.device.is_some() {
-                self.by_token_hash.write().remove(token_hash);
-                devices::forget_ended(&mut state.file, &user.name)
-            } else {
-                self.remove(&mut state.file, &user.name)
-            };
-            if let Err(refusal) = removed {
-                tracing::warn!("{}", refusal.message);
-            }
-        }
-        if are_last {
-            self.has_read_revocations.store(true, SeqCst);
-            self.settle(&mut state.file);
-        }
-        self.note_revocations(&state.file);
-    }
-
-    fn settle(&self, file: &mut UserFile) {
-        file.note_checked();
-        self.continuity.settle(&file.digest());
-    }
-
-    /// Why no user but the admin is served, if so.
-    pub fn suspension(&self) -> Option<&'static str> {
-        self.suspended.load(Relaxed).then_some(SUSPENDED)
-    }
-
-    pub fn are_restored(&self) -> bool {
-        self.restored.load(Relaxed)
     }
 
     /// The users that follow the name `after`, with what they and the admin have used. May wait for
@@ -315,71 +236,63 @@ impl Users {
     pub fn report(&self, after: &str) -> client::Accounts {
         let (state, users) = (self.state.lock(), self.by_token_hash.read());
         let amounts = |[publish, read]: [u64; 2]| client::Amounts { publish, read };
-        let describe = |Account { profile, token_hash, .. }: &Account| {
-            let (usage, name) = (&users[token_hash].usage, profile.name.clone());
-            let (rate, burst) = (profile.rate.map(NonZero::get), profile.burst.map(NonZero::get));
-            client::Account {
+        let describe = |person: &Person| {
+            let (usage, name) = (&users.get(&person.id)?.usage, person.name.clone());
+            let (rate, burst) = (person.rate.map(NonZero::get), person.burst.map(NonZero::get));
+            Some(client::Account {
                 user: client::User { name, rate, burst },
                 quota: amounts(usage.quota().unwrap_or_default()),
                 used: amounts(usage.used()),
                 over_quota: usage.check(Kind::Publish).and(usage.check(Kind::Read)).is_err(),
-            }
+            })
         };
-        let mut accounts = state.file.accounts_after(after);
+        let mut people = state.replica.log.users_after(after);
         client::Accounts {
-            users: accounts.by_ref().take(MAX_LISTED).map(describe).collect(),
-            more: accounts.next().is_some(),
+            users: people.by_ref().take(MAX_LISTED).filter_map(describe).collect(),
+            more: people.next().is_some(),
             admin_used: amounts(users[&state.admin_hash].usage.used()),
         }
     }
 
     /// Waits for the disk. Returns the profile with its rate filled in.
-    pub fn create(&self, profile: Profile) -> Result<(Profile, Token), Refusal> {
-        let token = Token::generate();
-        Ok((self.add(&mut self.state.lock(), Account::new(profile, hash(&token.0)))?, token))
+    pub fn create(&self, mut profile: Profile) -> Result<(Profile, Token), Refusal> {
+        let (state, token) = (&mut *self.state.lock(), Token::generate());
+        let records = self.enrol(state, hash(&token.0), &mut profile)?;
+        self.add(state, &records).map(|()| (profile, token))
     }
 
-    fn add(
-        &self,
-        State { config, file, .. }: &mut State,
-        mut account: Account,
-    ) -> Result<Profile, Refusal> {
-        let profile = &mut account.profile;
+    /// The records of a new user.
+    fn enrol(&self, state: &State, id: Id, profile: &mut Profile) -> Result<Vec<Record>, Refusal> {
+        let State { config, replica: Replica { log, .. }, .. } = state;
         if !is_name(&profile.name) {
             return Err(invalid(NAME_RULE));
         }
-        if file.get(&profile.name).is_some()
+        if live(log, &profile.name).next().is_some()
             || config.admin_name.eq_ignore_ascii_case(&profile.name)
         {
             return Err(invalid("that name is taken; choose another, or revoke its user first"));
         }
-        if file.accounts().len() >= MAX_USERS {
+        // Only then is it worth counting.
+        if self.by_token_hash.read().len() > MAX_USERS && log.users_after("").count() >= MAX_USERS {
             return Err(invalid(format!("a node has at most {MAX_USERS} users; revoke some")));
         }
         profile.rate = profile.rate.or(Some(config.user_rate));
         profile.burst = profile.burst.or(profile.rate);
-        let profile = profile.clone();
-        file.put(account.clone()).map_err(unsaved)?;
-        let usage =
-            Usage::new(Some(self.commons.clone()), profile.quota.unwrap_or_default(), Days::new());
-        let user = User::new(&account, usage, config, &self.pools);
-        self.by_token_hash.write().insert(account.token_hash.clone(), user);
-        self.admit_devices(file, &account);
-        Ok(profile)
+        let Profile { name, rate, burst, quota } = profile.clone();
+        let user = Record::User(Person { id, name, rate, burst, is_filed_by_name: false });
+        Ok([user].into_iter().chain(first_quota(id, quota, clock::wall_clock())).collect())
     }
 
     /// Waits for the disk.
     pub fn set_quota(&self, name: &str, quota: Quota) -> Result<(), Refusal> {
-        let file = &mut self.state.lock().file;
-        let mut account = named(file, name)?;
-        account.profile.quota = Some(quota).filter(|quota| *quota != Quota::default());
-        file.put(account.clone()).map_err(unsaved)?;
-        self.by_token_hash.read()[&account.token_hash].usage.set_quota(quota);
-        Ok(())
+        let state = &mut *self.state.lock();
+        let (log, now) = (&state.replica.log, clock::wall_clock());
+        let change = |id| log.change(Subject::Quota, id, codec::encode(&quota), now);
+        let records = Vec::from_iter(called(log, name)?.into_iter().map(change));
+        self.add(state, &records)
     }
 
-    /// Ends the user's sessions, and waits for the disk. If that fails they still stay out while the
-    /// node runs.
+    /// Ends the sessions of all who have that name, and [their tokens](Self::end).
     pub fn revoke(&self, name: &str) -> Result<(), Refusal> {
         // Another change may hold the file for as long as the disk hangs.
         let end_sessions_first = || {
@@ -387,57 +300,128 @@ impl Users {
             self.by_token_hash.read().values().filter(is_named).for_each(|user| user.revoke());
             self.state.lock()
         };
-        let file = &mut self.state.try_lock().unwrap_or_else(end_sessions_first).file;
-        let removed = self.remove(file, name);
-        self.note_revocations(file);
-        removed
-    }
-
-    fn remove(&self, file: &mut UserFile, name: &str) -> Result<(), Refusal> {
-        let account = named(file, name)?;
-        let token_hash = account.token_hash.clone();
-        self.by_token_hash.read()[&token_hash].revoke();
-        self.end_tokens(account.devices.keys());
-        file.remove(account).map_err(|error| {
-            unsaved(format!("{error}; the token is refused until a restart, so revoke it again"))
-        })?;
-        self.by_token_hash.write().remove(&token_hash);
+        let state = &mut *self.state.try_lock().unwrap_or_else(end_sessions_first);
+        let log = &state.replica.log;
+        let is_retry =
+            !state.store.has_saved(&state.replica) && log.named(name).any(|it| it.name == name);
+        let ids = called(log, name).or_else(|refusal| is_retry.then(Vec::new).ok_or(refusal))?;
+        self.end(state, ids);
         Ok(())
     }
 
-    /// Ends the warning that the users are from a backup, and lets them in. Waits for the disk.
-    pub fn confirm(&self) -> Result<(), Refusal> {
-        let file = &mut self.state.lock().file;
-        file.confirm().map_err(unsaved)?;
-        self.settle(file);
-        self.restored.store(false, Relaxed);
-        self.suspended.store(false, Relaxed);
-        Ok(())
+    /// Makes records hold once they are on disk.
+    fn add(&self, state: &mut State, records: &[Record]) -> Result<(), Refusal> {
+        let new = Vec::from_iter(records.iter().map(Record::encode));
+        if new.iter().any(|it| it.len() > MAX_RECORD) {
+            return Err(Refusal::new(Code::TooLarge, "that is too long to keep"));
+        }
+        let saved = self.save(state, &new);
+        self.follow(state);
+        saved
+    }
+
+    /// These end at once, and it waits for the disk. That may fail, since the network's copy does as well:
+    /// [`await_stored`](Self::await_stored) tells.
+    fn end(&self, state: &mut State, ids: impl IntoIterator<Item = Id>) {
+        ids.into_iter().for_each(|id| state.end(id));
+        self.keep(state, Duration::MAX);
+    }
+
+    /// Follows the log, and saves it unless the files lack no more than the `slack` of [`Store::is_current`].
+    fn keep(&self, state: &mut State, slack: Duration) {
+        self.follow(state);
+        if !state.is_throwaway
+            && (state.has_old_file || !state.store.is_current(&state.replica, slack))
+        {
+            _ = self.save(state, &[]);
+            self.follow(state);
+        }
+    }
+
+    fn save(&self, state: &mut State, new: &[Vec<u8>]) -> Result<(), Refusal> {
+        let expected = state.replica.log.len() + new.len();
+        let saved = state.store.save(&mut state.replica, new).map_err(|it| format!("{it:#}"));
+        state.merges += u64::from(state.replica.log.len() > expected);
+        if let Err(error) = &saved
+            && state.fault.as_ref() != Some(error)
+        {
+            tracing::warn!("{error}");
+        }
+        state.fault = saved.clone().err();
+        // Should this fail, the next start finds nothing new there.
+        if saved.is_ok() && std::mem::take(&mut state.has_old_file) {
+            match legacy::set_aside(&self.home) {
+                Ok(()) => tracing::info!("the users of {} are now in {USERS_FILE}", legacy::FILE),
+                Err(error) => tracing::warn!(%error, "cannot set {} aside", legacy::FILE),
+            }
+        }
+        saved.map_err(|_| unsaved())
+    }
+
+    /// Brings the running users in line with the log, and tells those who wait.
+    fn follow(&self, state: &mut State) {
+        self.follow_admin_token(state);
+        let (log, mut changed) = (&state.replica.log, BTreeSet::new());
+        for place in std::mem::replace(&mut state.followed, log.len())..log.len() {
+            changed.extend(match log.record(place) {
+                Some(Record::End(id)) => {
+                    self.ended.write().insert(id);
+                    self.end_token(id);
+                    Some(id)
+                }
+                Some(Record::User(person)) => Some(person.id),
+                Some(Record::Device { user, .. }) => Some(user),
+                Some(Record::Setting { subject: Subject::Quota, id, .. }) => Some(id),
+                _ => None,
+            });
+        }
+        changed.into_iter().for_each(|id| self.follow_user(state, id));
+        self.tell_progress(state);
+    }
+
+    fn follow_user(&self, state: &mut State, id: Id) {
+        let person = state.replica.log.person(id).filter(|_| id != state.admin_hash);
+        let Some(person) = person.cloned() else { return };
+        if state.replica.log.is_ended(id) {
+            return state.replica.log.devices(id).for_each(|(token, _)| self.end_token(token));
+        }
+        let user = self.by_hash(id).unwrap_or_else(|| {
+            let usage = state.usage_of(&person, Some(self.commons.clone()));
+            User::new(&person, id, usage, &state.config, &self.pools)
+        });
+        let log = &state.replica.log;
+        let quota = log.setting(Subject::Quota, id).and_then(|it| codec::decode_prefix(it.1).ok());
+        user.usage.set_quota(quota.map_or_else(Quota::default, |(quota, _)| quota));
+        let mut all = self.by_token_hash.write();
+        for (token, device) in log.devices(id).filter(|(_, it)| !it.has_expired()) {
+            all.entry(token).or_insert_with(|| user.on(device.clone(), token));
+            self.expiring.lock().extend(device.expires.map(|at| (at, token)));
+        }
+        all.insert(id, user);
+    }
+
+    /// The admin's stays in the table, even when it is refused.
+    fn end_token(&self, token: Id) {
+        if let Some(user) = self.by_hash(token).filter(|it| !it.is_admin) {
+            self.by_token_hash.write().remove(&token);
+            user.revoke();
+        }
     }
 
     /// Saves what is left, as the node stops.
     pub fn close(&self) {
         self.roll_usage(true);
-        self.refresh_revocations();
-        let compacted = self.state.lock().file.compact();
-        compacted.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
+        self.keep(&mut self.state.lock(), Duration::ZERO);
     }
 
-    /// Waits for the disk.
-    pub fn keep_file(&self) {
-        let kept = self.state.lock().file.replace_if_deleted();
-        kept.unwrap_or_else(|error| tracing::warn!(%error, "cannot write {FILE}"));
-    }
-
-    /// Saves the revocations for which that failed, and renews the note. Waits for the disk.
-    pub fn refresh_revocations(&self) {
-        let file = &mut self.state.lock().file;
-        file.list_or_warn(&[]);
-        self.note_revocations(file);
+    /// Saves what the files lack, and takes in what a command has added. Waits for the disk.
+    pub fn keep_files(&self) {
+        let state = &mut *self.state.lock();
+        self.keep(state, (state.retention / 16).min(Duration::from_secs(3600)));
     }
 
     /// Takes the time by the neighbours' clocks.
-    pub fn confirm_time(&self, theirs: base::Stamp) {
+    pub fn confirm_time(&self, theirs: Stamp) {
         self.commons.confirm_time(theirs);
         if self.commons.limit_lapse(theirs) {
             let now = clock::wall_clock();
@@ -448,39 +432,88 @@ impl Users {
     /// Lets old use lapse, and saves the rest: all of it, if this is the `last` chance. Waits for the disk.
     pub fn roll_usage(&self, last: bool) {
         let mut state = self.state.lock();
-        let is_own = |user: &&Arc<User>| user.device.is_none();
-        let users: Vec<_> = self.by_token_hash.read().values().filter(is_own).cloned().collect();
-        let now = clock::wall_clock();
+        let (users, now) = (self.own(), clock::wall_clock());
         let active: Vec<_> = users.iter().filter(|user| user.usage.roll(now)).cloned().collect();
         self.commons.gather(users.iter().map(|user| &*user.usage));
         let saved = state.usage_files.save(now, &users, &active, last);
         saved.unwrap_or_else(|error| tracing::warn!(%error, "cannot save the users' usage"));
     }
+
+    /// Each user as their own token makes them.
+    fn own(&self) -> Vec<Arc<User>> {
+        self.by_token_hash.read().values().filter(|it| it.device.is_none()).cloned().collect()
+    }
+}
+
+impl State {
+    fn end(&mut self, id: Id) {
+        if !self.replica.log.is_ended(id) {
+            self.old_topic_due.insert(id);
+            self.replica.add(&Record::End(id));
+        }
+    }
+
+    fn usage_of(&mut self, person: &Person, commons: Option<Arc<Commons>>) -> Arc<Usage> {
+        let ((days, places), key) = (&mut self.unclaimed, person.key());
+        let usage = Usage::new(commons, Quota::default(), days.remove(&key).unwrap_or_default());
+        *usage.focus.lock() = places.remove(&key).unwrap_or_default();
+        usage.roll(clock::wall_clock());
+        usage
+    }
+}
+
+impl From<Doubt> for Refusal {
+    fn from(doubt: Doubt) -> Self {
+        Self::new(Code::Unavailable, doubt.reason())
+    }
 }
 
 /// The admin stays the same user when the token is replaced.
-fn admin(name: &str, token_hash: &str) -> Account {
-    let profile = Profile { name: name.into(), ..Profile::default() };
-    Account { has_own_keys: false, ..Account::new(profile, token_hash.into()) }
+fn admin(name: &str) -> Person {
+    Person { id: ADMIN, name: name.into(), rate: None, burst: None, is_filed_by_name: true }
 }
 
-fn named(file: &UserFile, name: &str) -> Result<Account, Refusal> {
-    let account = file.get(name).filter(|account| account.profile.name == name);
-    account.cloned().ok_or_else(|| Refusal::new(Code::NotFound, "no user has that name"))
+/// Those who have this name in any case, and are not revoked.
+fn live<'a>(log: &'a Log, name: &str) -> impl Iterator<Item = &'a Person> {
+    log.named(name).filter(|it| !log.is_ended(it.id))
 }
 
-fn unsaved(error: impl std::fmt::Display) -> Refusal {
-    Refusal::new(Code::Unavailable, format!("cannot save {FILE}: {error}"))
+/// There are several only if they were added to copies of the log that lacked each other.
+fn called(log: &Log, name: &str) -> Result<Vec<Id>, Refusal> {
+    let ids = Vec::from_iter(live(log, name).filter(|it| it.name == name).map(|it| it.id));
+    if ids.is_empty() {
+        Err(Refusal::new(Code::NotFound, "no user has that name"))
+    } else {
+        Ok(ids)
+    }
+}
+
+pub fn first_quota(id: Id, quota: Option<Quota>, version: Stamp) -> Option<Record> {
+    quota.map(|it| Record::Setting {
+        subject: Subject::Quota,
+        id,
+        version,
+        value: codec::encode(&it),
+    })
+}
+
+/// An `End` is never refused, so it is paid for with its record. The log would otherwise grow at anybody's will.
+fn charge(
+    user: &User,
+    bytes: usize,
+    add: impl FnOnce() -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    user.usage.check(Kind::Publish)?;
+    add().map(|()| user.usage.add(Kind::Publish, RECORD_BYTES + bytes))
+}
+
+fn unsaved() -> Refusal {
+    Refusal::new(Code::Unavailable, format!("cannot save {USERS_FILE}; the node's log says why"))
 }
 
 /// Such a name is safe in a page, a header or an IRC line.
-fn is_name(name: &str) -> bool {
+pub fn is_name(name: &str) -> bool {
     name.len() <= MAX_NAME
         && name.starts_with(|first: char| first.is_ascii_alphabetic())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
-}
-
-/// Users' tokens are long and random, so a fast hash is enough.
-pub(super) fn hash(token: &str) -> String {
-    blake3::hash(token.as_bytes()).to_hex().to_string()
 }

@@ -1,4 +1,4 @@
-"""A plain user who has one room makes `users.json` grow by gigabytes, and the node's memory with it, in seconds and at no quota.
+"""A plain user who has one room makes `users.db` grow by gigabytes, and the node's memory with it, in seconds and at no quota.
 
 `add_device` keeps its `rooms` as given, repeats included, up to the 1 MiB of a body (`Call::AddDevice` in
 chat/src/dispatch.rs), and each change appends the user with all their devices (`put` in user_file.rs).
@@ -22,9 +22,9 @@ with cluster("--nodes 4 --stores 3") as net:
         eve.ask("add_device", name=f"d{n}", rooms=[room[:8]] * (1 if CONTROL else 90_000))[0] for n in range(16)
     ]
     need(set(statuses) <= {200, 400, 413}, f"set-up: {statuses}")
-    size, growth = (Path(node.config).parent / "users.json").stat().st_size >> 20, resident_mib(node) - before
+    size, growth = (Path(node.config).parent / "users.db").stat().st_size >> 20, resident_mib(node) - before
     print(
         f"16 calls in {time.monotonic() - began:.0f} s, and her use is {node.call('GET', '/v1/users')[1]['users'][0]['used']}"
     )
-print(f"users_json={size}MiB memory=+{growth}MiB")
+print(f"users_db={size}MiB memory=+{growth}MiB")
 sys.exit(size > 16 or growth > 128)

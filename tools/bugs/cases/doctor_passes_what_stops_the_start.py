@@ -24,7 +24,7 @@ with network() as net:
         config.write(f'[irc]\nlisten = "{net.ip}:6697"\ntls = {{ certificate = "irc.pem", key = "irc.key" }}\n')
     sound, missed = back_up(relay, "sound", data=True), []
     faults = {
-        "users.json cut short": lambda: (home / "users.json").write_text('{"form'),
+        "users.db cut short": lambda: (home / "users.db").write_text('{"form'),
         "another node's data": lambda: shutil.copytree(other.data, relay.data, dirs_exist_ok=True),
         "a missing certificate": (home / "irc.pem").unlink,
         "a bad admin_name": lambda: relay.edit("\n[api]\n", '\n[api]\nadmin_name = "Ada Lovelace"\n'),

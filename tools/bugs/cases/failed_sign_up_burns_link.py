@@ -1,6 +1,6 @@
 """A sign-up link works once (rooms.md, Accounts), so a sign-up that failed and gave no token must leave it usable.
 
-The disk has no room for `users.json` during a sign-up, which gets 503. The same link is then tried again.
+The disk has no room for `users.db` during a sign-up, which gets 503. The same link is then tried again.
 
 --control: the disk has room.
 """
@@ -18,7 +18,7 @@ with network() as net:
     admin = Person(relay, "admin", relay.token)
     code = admin.do("sign_up_link")["code"]
     if not CONTROL:
-        disk.fail(WRITES, "users.json", errno.ENOSPC)
+        disk.fail(WRITES, "users.db", errno.ENOSPC)
         status, answer = admin.ask("sign_up", code=code, name="Grace")
         need(status == 503, f"set-up: the sign-up got {status} {answer}")
         disk.mend()

@@ -1,6 +1,6 @@
-"""If `users.json` is a symbolic link, the node replaces the link, so confirmed users never reach the volume that is kept and backed up.
+"""If `users.db` is a symbolic link, the node replaces the link, so confirmed users never reach the volume that is kept and backed up.
 
-The operator moves `users.json` and `accounts.db` to a volume and links them, as `linked_accounts_are_replaced` does for one of them.
+The operator moves `users.db` and `accounts.db` to a volume and links them, as `linked_accounts_are_replaced` does for one of them.
 The next start puts a plain file in place of the first link, with no word of it. Bob is added. The config's folder is then set up again from its
 backup, which has the links. Bob's account is on the volume, but Bob is not: his token gets 401.
 
@@ -20,7 +20,7 @@ with network() as net:
     volume, backup, control = net.folder / "volume", net.folder / "backup", "--control" in sys.argv
     if not control:
         volume.mkdir()
-        for name in ("users.json", "accounts.db"):
+        for name in ("users.db", "accounts.db"):
             (a.home / name).symlink_to((a.home / name).rename(volume / name))
         shutil.copytree(a.home, backup, symlinks=True, ignore=shutil.ignore_patterns("data"))
     a.start()

@@ -1,6 +1,6 @@
-"""One start without `users.json` deletes every user's webhooks and push subscriptions for good, though the file is then put back.
+"""One start without `users.db` deletes every user's webhooks and push subscriptions for good, though the file is then put back.
 
-An operator restores a node, overlooks `users.json`, sees that tokens fail, and restores it too. Users are served again with their accounts
+An operator restores a node, overlooks `users.db`, sees that tokens fail, and restores it too. Users are served again with their accounts
 and rooms, as rooms.md says. But they get no more notifications, and nothing tells them. A subscription should end only with its token.
 
 --control: the file is there at both starts.
@@ -23,7 +23,7 @@ with network() as net:
     bob.do("send", room=room, text="@ann before")
     need(within(10, lambda: "@ann before" in receiver.texts()), "set-up: the webhook does not work")
 
-    users, aside = relay.home / "users.json", relay.home / "users.json" if CONTROL else net.folder / "users.json"
+    users, aside = relay.home / "users.db", relay.home / "users.db" if CONTROL else net.folder / "users.db"
     for source, target in ((users, aside), (aside, users)):
         relay.stop()
         source.rename(target)

@@ -1,6 +1,6 @@
 """A new user must not get the account of a revoked one of that name, after the node has got a new key.
 
-Bob has a private room, and is revoked. `node.key` is lost, so the operator joins again in the same folder, and keeps `users.json` and
+Bob has a private room, and is revoked. `node.key` is lost, so the operator joins again in the same folder, and keeps `users.db` and
 `accounts.db`. Once all is calm he adds another Bob, who reads the first one's room. With --control only the data folder is lost.
 """
 

@@ -2,7 +2,7 @@
 
 Ada revokes a device, and the admin closes a sign-up link. A backup is restored, and both rightly stay dead, also after a restart.
 Later `node.key` leaks. As the manual says, the invitation is revoked and the operator joins again, and she brings along the node's
-current `users.json` and `accounts.db`. Those still have the device and the link, and their revocations stayed with the old key and
+current `users.db` and `accounts.db`. Those still have the device and the link, and their revocations stayed with the old key and
 data folder. `user list` shows neither, so she confirms. The device then exports Ada's account, and the link makes users.
 
 --control leaves the restore out.
@@ -44,7 +44,7 @@ with network() as net:
     need(a.cli("revoke", "old", "--from", "founder.json").returncode == 0, "revoke failed")
     net.invite("new")
     new = net.join("new", "new", None)
-    for name in ("users.json", "accounts.db"):
+    for name in ("users.db", "users.key", "accounts.db"):
         shutil.copy2(old.home / name, new.home)
     confirm(new.start())
     time.sleep(5)

@@ -2,7 +2,7 @@
 
 A thief makes a link with the leaked admin token while the node runs 0.3.0 ($LEDGERPOST_OLD, a build of 3d626c98). The operator
 upgrades and replaces the token, which ends the link. Since `node.key` has leaked too, she joins again, as the manual says, and brings
-along the current `users.json` and `accounts.db`. The link then makes users on the new node, which has another key and admin token.
+along the current `users.db` and `accounts.db`. The link then makes users on the new node, which has another key and admin token.
 
 With --control the new release makes the link.
 """
@@ -40,7 +40,7 @@ with network() as net:
 
     net.invite("new")
     new = net.join("new", "new", None)
-    for name in ("users.json", "accounts.db"):
+    for name in ("users.db", "users.key", "accounts.db"):
         shutil.copy2(old.home / name, new.home)
     confirm(new.start())
     need(within(40, new.ready), "the new node did not start")

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from guards_rooms import CONTROL, Person
-from harness import cluster, each, need
+from harness import cluster, each, ledgerpost, need
 
 with cluster("--nodes 5 --stores 3") as net:
     here, there = net.relays
@@ -32,6 +32,7 @@ with cluster("--nodes 5 --stores 3") as net:
     blocked.write_text("".join(f"{it.address}\n" for it in net.nodes if it is not there))
     there.start()
     time.sleep(20 if CONTROL else 65)
+    need(ledgerpost("user", "confirm", "--config", there.config).returncode == 0, "set-up: no confirmation")
     need(not bob.do("messages", room=room, partial=True)["messages"], "set-up: the node was not cut off")
     blocked.unlink()
     seen, end = [], time.monotonic() + 90

@@ -1,9 +1,7 @@
 """A new user must not get the account of a revoked one of that name, after `accounts.db` is restored.
 
-Grace has a private room. `users.json` is lost, so she is added again, and later she is revoked. The operator restores an
-`accounts.db` from before the loss, and adds another Grace, who reads the first one's room.
-With --control `users.json` is never lost.
-"""
+Grace has a private room. `users.db` is lost, and later she is revoked. The operator restores an `accounts.db` from before the loss,
+and adds another Grace. With --control `users.db` is never lost."""
 
 import shutil
 import sys
@@ -21,10 +19,9 @@ with network() as net:
     relay.stop()
     shutil.copy(relay.home / "accounts.db", net.folder)
     if "--control" not in sys.argv:
-        (relay.home / "users.json").unlink()
+        (relay.home / "users.db").unlink()
     confirm(relay.start())
-    if "--control" not in sys.argv:
-        need(User(relay, "grace").caught_up()["rooms"], "she did not get her account back")
+    need(grace.caught_up()["rooms"], "she did not get her account back")
     need(relay.cli("user", "revoke", "grace").returncode == 0, "she was not revoked")
     relay.stop()
     shutil.copy(net.folder / "accounts.db", relay.home)

@@ -1,14 +1,12 @@
-"""An old `accounts.db` must serve the accounts that it holds, also to users who were added again since.
+"""An old `accounts.db` must serve the accounts that it holds, whatever has happened since.
 
-Grace has a room, and the operator makes a backup. Then, each as the manual says:
+Grace has a room, and the operator makes a backup. Then one of these happens, and later `accounts.db` is restored:
 
-"lost":    `users.json` is lost, and she is added again, which gives her the account. Later `accounts.db` is restored.
-"leaked":  she is revoked and added, and imports what `room recover` gives. Later `accounts.db` is restored.
-"both":    both files are lost. She is added again, and only then is `accounts.db` restored.
+"lost":    `users.db` is lost.
+"leaked":  she is revoked and added, and imports what `room recover` gives.
+"both":    both files are lost.
 
-Each time she gets a new, empty account, and nothing warns.
-With --control the backup is made after she was added again, and for "both" it is restored before.
-"""
+With --control the backup is made after that."""
 
 import shutil
 import sys
@@ -41,13 +39,10 @@ with network() as net:
             grace = User(relay, "grace")
             grace.do("import", account=relay.cli("room", "recover", "grace").stdout.splitlines()[0])
         else:
-            stopped(relay, (relay.home / "users.json").unlink)
+            stopped(relay, (relay.home / "users.db").unlink)
             if case == "both":
                 stopped(relay, file.unlink)
-                if control:
-                    stopped(relay, shutil.copy, backup, file)
-            grace = User(relay, "grace")
-        need(case == "both" or grace.caught_up()["account"] == account, "she did not get her account back")
+        need(grace.caught_up()["account"] == account, "she did not get her account back")
         if control:
             grace.caught_up()
             stopped(relay, shutil.copy, file, backup)

@@ -1,9 +1,7 @@
-"""An `accounts.db` from before a revocation gives no account to a namesake (operating.md, Backups).
+"""An `accounts.db` from before a revocation gives no account to a namesake.
 
-Somebody is revoked, and `accounts.db` is backed up. `users.json` and its mark are lost, so revocations count from 0 again. Bob is added
-again, and later revoked. The node gets a new key and that backup. A new Bob reads the first one's room, though `users.json` is current.
-With --control the mark is not lost.
-"""
+Somebody is revoked, and `accounts.db` is backed up. `users.db` is lost, and later Bob is revoked. The node gets a new key and that
+backup, and a new Bob. With --control `users.db` is not lost."""
 
 import shutil
 import sys
@@ -22,10 +20,10 @@ with network() as net:
     need(relay.cli("user", "revoke", "other").returncode == 0, "nobody was revoked")
     relay.stop()
     shutil.copy(relay.home / "accounts.db", net.folder)
-    for file in list(relay.home.glob("users.json" if "--control" in sys.argv else "users.*")):
-        file.unlink()
+    if "--control" not in sys.argv:
+        (relay.home / "users.db").unlink()
     confirm(relay.start())
-    need(User(relay, "bob").caught_up()["rooms"], "he did not get his account back")
+    need(bob.caught_up()["rooms"], "he did not get his account back")
     need(relay.cli("user", "revoke", "bob").returncode == 0, "he was not revoked")
     relay.stop()
     shutil.rmtree(relay.data)

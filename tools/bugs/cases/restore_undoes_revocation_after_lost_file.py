@@ -1,12 +1,6 @@
-"""A user who was revoked, and sign-up links that were closed, come back at a restore, if a file was missing when that was done.
+"""A user who was revoked, and sign-up links that were closed, must not come back at a restore, though `users.db` was missing when that was done.
 
-"user": `users.json` is lost, and the operator adds the users again, as the manual's table says. Mallory is later revoked, with no warning.
-        Then the operator restores the backup, to give the others their rooms back. Mallory's token works, with no `user confirm`.
-"link": `accounts.db` is lost. The admin runs `close_sign_ups`, since a link has leaked, and it succeeds. Then the backup is restored,
-        and the link makes users again.
-
---control loses no file. Cases may be named.
-"""
+The cases are "user" and "link", and may be named. With --control the file is not lost."""
 
 import json
 import sys
@@ -27,14 +21,12 @@ with network() as net:
         code = admin.do("sign_up_link", uses=20)["code"]
         relay.stop()
         backup = back_up(relay, f"backup-{case}")
-        if is_lost := "--control" not in sys.argv:
-            (relay.home / {"user": "users.json", "link": "accounts.db"}[case]).unlink()
+        if "--control" not in sys.argv:
+            (relay.home / "users.db").unlink()
         need(within(30, relay.start().ready), "the relay did not come back")
         if case == "link":
             admin.do("close_sign_ups")
         else:
-            if is_lost:
-                User(relay, "mallory")
             done = relay.cli("user", "revoke", "mallory")
             need(done.returncode == 0 and "warning" not in done.stderr, f"user revoke: {done.stderr}")
         time.sleep(2)

@@ -1,16 +1,14 @@
-"""A user who is missing from `users.json` has their rooms once they are added again, unless they had been revoked.
+"""A user who is missing from a restored `users.db` has her own rooms, though that file has a revoked user of her name.
 
-A first Ann is in a backup, and is revoked. A second Ann makes a room. The data folder and `users.json` are lost, and the operator restores
-that file. He adds the second Ann again. She gets an empty account, and `room recover` gives the first Ann's on its first line.
-With --control the data folder is not lost.
-"""
+A first Ann is in a backup, and is revoked. A second Ann makes a room. The data folder is lost, and the operator restores the backup.
+With --control the data folder is not lost."""
 
 import shutil
 import sys
 import time
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, say, within
+from operator_rooms import User, need, node, stores, verdict
+from ops import network, within
 
 with network() as net:
     stores(net)
@@ -18,26 +16,18 @@ with network() as net:
     need(net.all_ready(), "the relay is not ready")
     first = User(relay, "ann")
     first.do("create", name="The first's")
-    shutil.copy(relay.home / "users.json", net.folder)
+    shutil.copy(relay.home / "users.db", net.folder)
     need(relay.cli("user", "revoke", "ann").returncode == 0, "she was not revoked")
-    User(relay, "ann").do("create", name="The second's")
+    second = User(relay, "ann")
+    second.do("create", name="The second's")
+    time.sleep(2)
     need(within(60, lambda: relay.status().get("revocations_owed") is False), "the revocation was not published")
     relay.stop()
-    shutil.copy(net.folder / "users.json", relay.home)
+    shutil.copy(net.folder / "users.db", relay.home)
     if "--control" not in sys.argv:
         shutil.rmtree(relay.data)
     relay.start()
     need(within(60, lambda: first.ask("me")[0] == 401), "the revocation was not read")
     time.sleep(3)
-    confirm(relay)
-    again = User(relay, "ann")
-
-    def rooms():
-        return [it["name"] for it in again.caught_up()["rooms"]]
-
-    own = rooms()
-    if not own:
-        again.do("import", account=relay.cli("room", "recover", "ann").stdout.splitlines()[0])
-        time.sleep(2)
-        say("the first line of `room recover` gives", rooms())
-    verdict(own != ["The second's"], f"added again, she has the rooms {own}")
+    own = [it["name"] for it in second.caught_up()["rooms"]]
+    verdict(own != ["The second's"], f"after the restore, she has the rooms {own}")

@@ -1,35 +1,43 @@
-"""A user who was only missing from `users.json` gets their account when they are added again under that name.
+"""A stand-in for a user whose files were mislaid gets nothing of hers, and costs her nothing.
 
-As revoked_stand_in_costs_a_later_account, but the operator restores `accounts.db` with `users.json`, as he backed them up. Grace has
-her rooms. Later the file is lost and he adds her again. She is a stranger. With --control he restores only `users.json`.
-"""
+Grace, whom the operator added, and Bob, who signed up, each have a room. `users.db` and `users.key` are mislaid, and the operator
+confirms and adds users of their names. He revokes Grace's stand-in, and adds yet another. Then he puts the files back, with the
+`accounts.db` of their time. Later `users.db` is lost. With --control he puts back only the users' files."""
 
 import shutil
 import sys
 
-from operator_rooms import User, confirm, need, node, stores, verdict
-from ops import network, within
+from operator_rooms import User, mislay_users, need, node, put_users_back, readmit, stores, verdict
+from ops import network
 
 with network() as net:
     stores(net)
     relay = node(net, "relay")
     need(net.all_ready(), "the relay is not ready")
-    grace = User(relay, "grace")
-    grace.do("create", name="Hers")
-    relay.stop()
-    shutil.move(relay.home / "users.json", net.folder)
-    shutil.copy(relay.home / "accounts.db", net.folder)
-    confirm(relay.start())
-    User(relay, "grace").caught_up()
+    admin = User(relay, "admin", relay.token)
+    made = admin.do("sign_up", code=admin.do("sign_up_link")["code"], name="bob")
+    people = [User(relay, "grace"), User(relay, made["user"], made["token"])]
+    for it in people:
+        it.do("create", name="Own")
+    accounts = [it.caught_up()["account"] for it in people]
+    need(relay.cli("backup", net.folder / "backup").returncode == 0, "no backup")
+    shutil.copy(net.folder / "backup/accounts.db", net.folder)
+
+    mislay_users(relay)
+    stand_ins = [User(relay, it.name).caught_up()["account"] for it in people]
     need(relay.cli("user", "revoke", "grace").returncode == 0, "the stand-in was not revoked")
+    stand_ins.append(User(relay, "grace").caught_up()["account"])
+    faults = ["a namesake has an account"] * bool(set(stand_ins) & set(accounts))
+
+    def check(when):
+        for it, account in zip(people, accounts):
+            me = it.caught_up()
+            faults.extend([f"{it.name} {when}"] * ((me["account"], len(me["rooms"])) != (account, 1)))
+
+    put_users_back(relay, *([] if "--control" in sys.argv else ["accounts.db"]))
+    check("after the restore")
     relay.stop()
-    shutil.copy(net.folder / "users.json", relay.home)
-    if "--control" not in sys.argv:
-        shutil.copy(net.folder / "accounts.db", relay.home)
-    confirm(relay.start())
-    need(within(60, lambda: grace.ask("me")[1].get("rooms")), "Grace did not come back")
-    relay.stop()
-    (relay.home / "users.json").unlink()
-    confirm(relay.start())
-    rooms = User(relay, "grace").caught_up()["rooms"]
-    verdict(not rooms, f"Grace, who was added again, has {len(rooms)} rooms")
+    (relay.home / "users.db").unlink()
+    readmit(relay)
+    check("after the later loss")
+    verdict(faults, f"strangers to their rooms: {faults}")

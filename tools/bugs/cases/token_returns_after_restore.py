@@ -66,7 +66,9 @@ def revived(case):
         back.start()
         need(within(20, lambda: back.call("GET", "/v1/health")[0]), "set-up: the node did not start")
         time.sleep(15)
-        admin = first.call("POST", "/v1/users", json.dumps({"name": "eve"}))[0]
+        # A thief has the tokens, and none of the node's files.
+        thief, eve = Node({"api": first.api, "token": first.token}), json.dumps({"name": "eve"})
+        admin = thief.call("POST", "/v1/users", eve)[0]
         user = ada.ask("export")[0]
         print(
             f"{case}: 15 s after the start, the replaced admin token gets {admin} for adding a user, and the revoked user {user} for an export"

@@ -1,56 +1,61 @@
-"""A power cut during `add_device` leaves a `users.json` with which the node never starts again.
+"""No failed read, write or sync of `users.db` may cost a confirmed change, or the next start.
 
-A change is a line at the file's end, and a torn one is meant to be ignored, since it was never confirmed. Here the line crosses from one
-page of 4 KiB into the next, its sync does not succeed, and the power fails when only the first page has reached the disk. The device's name
-is in Japanese, and the page ends inside a letter. No synced byte changes.
-
---hole: any name will do, if only the second page has reached the disk. --control: as the first, with a name in ASCII.
-"""
+Ann is a user, and Eve is revoked. Each call of those kinds on the file fails in turn, at a start and at a change, and the node is
+then killed. The stores are paused, so that the file is all that it has. Needs strace. With --control no call fails."""
 
 import json
+import os
+import signal
+import subprocess
 import sys
+from itertools import count
+from pathlib import Path
 
-from disks_net import SYNCS, Disk
-from founded import network
-from harness import need, within
-from leads_net import CONTROL, Person, finish, start
-from room import enter
+from operator_rooms import User, need, node, stores, verdict
+from ops import network, say, within
 
-PAGE, HOLE = 4096, "--hole" in sys.argv
-enter()
 with network() as net:
-    disk = Disk(net)
-    store = start(net, 3, env=disk.env)[2]
-    users, ann = store.home / "users.json", Person(store, "ann")
-    name = "x" * 60 if CONTROL or HOLE else "わたしのけいたいでんわ" * 2
+    others = stores(net)
+    relay = node(net, "relay")
+    need(net.all_ready(), "the relay is not ready")
+    User(relay, "ann"), User(relay, "eve")
+    need(relay.cli("user", "revoke", "eve").returncode == 0, "she was not revoked")
+    relay.stop()
+    for it in others:
+        it.child.send_signal(signal.SIGSTOP)
+    trace, confirmed, faults, tried = net.folder / "trace", {"ann"}, [], 0
 
-    # Other users are added until the device's name will lie across the end of a page.
-    before = users.stat().st_size
-    ann.do("add_device", name=name)
-    offset = users.read_bytes().index(name.encode(), before) - before
-    ann.do("revoke_device", name=name)
-    for number in range(5000):
-        within_name = -(users.stat().st_size + offset) % PAGE
-        if within_name < 60 and within_name % 3:
-            break
-        need(store.call("POST", "/v1/users", json.dumps({"name": f"user{number}"}))[0] == 201, "set-up: no user")
+    def names():
+        """None if the node has ended."""
+        within(20, lambda: not relay.running() or relay.call("GET", "/v1/users", timeout=0.5)[0] == 200)
+        return {it["name"] for it in relay.call("GET", "/v1/users")[1]["users"]} if relay.running() else None
 
-    synced = users.read_bytes()
-    disk.fail(SYNCS, users)
-    need(ann.ask("add_device", name=name)[0] == 503, "set-up: the sync did not fail")
-    store.kill()
-    disk.mend()
-    end = len(synced) + offset + within_name
-    need(users.read_bytes().startswith(synced) and users.stat().st_size > end, "set-up: the line does not cross a page")
-    with open(users, "r+b") as file:
-        file.seek(len(synced))
-        file.write(bytes(end - len(synced))) if HOLE else file.truncate(end)
-
-    store.start()
-    serves = (
-        within(20, lambda: store.child.poll() is not None or ann.ask("me")[0] == 200) and store.child.poll() is None
-    )
-    finish(
-        serves,
-        "the node serves its users again" if serves else f"the node does not start: {store.log().splitlines()[-1]}",
-    )
+    for call in ["pread64", "pwrite64", "fsync"]:
+        for number in count(1):
+            fault = [] if "--control" in sys.argv else ["-e", f"inject={call}:error=EIO:when={number}"]
+            files = [word for name in ("users.db", "users.db-journal") for word in ("-P", relay.home / name)]
+            command = ["strace", "-fo", trace, "-e", f"trace={call}", *files, *fault, relay.binary, "node"]
+            relay.child = subprocess.Popen([*command, "--config", relay.config], stderr=subprocess.DEVNULL)
+            found, name = [names()], f"u{call}-{number}"
+            if found[0] is not None:
+                status, _ = relay.call("POST", "/v1/users", json.dumps({"name": name}))
+                os.kill(
+                    int(Path(f"/proc/{relay.child.pid}/task/{relay.child.pid}/children").read_text()), signal.SIGKILL
+                )
+            # Only then has the node let go of its files.
+            relay.child.wait()
+            before = set(confirmed)
+            confirmed |= {name} if found[0] is not None and status == 201 else set()
+            relay.start()
+            found.append(names())
+            relay.stop()
+            is_right = found[1] is not None and confirmed <= found[1] and "eve" not in found[1]
+            is_right &= found[0] is None or before <= found[0] and "eve" not in found[0]
+            if not is_right:
+                faults.append(f"{call} {number}")
+                say(faults[-1], [it and it ^ confirmed for it in found], relay.log().splitlines()[-1])
+            if "INJECTED" not in trace.read_text():
+                break
+            tried += 1
+    need(tried >= 15 or "--control" in sys.argv, f"only {tried} calls failed")
+    verdict(faults, f"of {tried} failed calls, these cost a user, a revocation or a start: {faults}")

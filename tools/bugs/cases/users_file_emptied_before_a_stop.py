@@ -1,4 +1,4 @@
-"""A `users.json` that vanishes under the node is written again (changelog), so a clean restart loses no user.
+"""A `users.db` that vanishes under the node is written again (changelog), so a clean restart loses no user.
 
 The file is emptied under the node, and the next start fails. With --link it is a link, which is deleted, and all tokens then get 401.
 Neither health nor the log says anything before the stop. With --control a plain file is deleted.
@@ -15,7 +15,7 @@ with network() as net:
     stores(net)
     relay = node(net, "relay")
     need(net.all_ready(), "the relay is not ready")
-    grace, file = User(relay, "grace"), relay.home / "users.json"
+    grace, file = User(relay, "grace"), relay.home / "users.db"
     if "--control" in sys.argv:
         file.unlink()
     elif "--link" in sys.argv:

@@ -1,4 +1,4 @@
-"""A `users.json` that vanishes under the node is written again, as the changelog says, or named by health or `doctor`.
+"""A `users.db` that vanishes under the node is written again, as the changelog says, or named by health or `doctor`.
 
 The node has every user in memory, but writes them only at the next change. It says nothing, and a clean stop loses them all.
 With --control a user is added before the stop.
@@ -16,13 +16,13 @@ with network() as net:
     need(net.all_ready(), "the relay is not ready")
     grace = User(relay, "grace")
     grace.do("create", name="Hers")
-    (relay.home / "users.json").unlink()
+    (relay.home / "users.db").unlink()
     time.sleep(12)
     if "--control" in sys.argv:
         User(relay, "other")
     doctor = relay.cli("doctor").stdout
     say(relay.health(), [it for it in doctor.splitlines() if "users" in it])
-    is_named = "users.json" in f"{relay.health()} {doctor}"
+    is_named = "users.db" in f"{relay.health()} {doctor}"
     relay.stop()
     confirm(relay.start())
     status = grace.ask("me")[0]

@@ -1,4 +1,4 @@
-"""A `user add` that is confirmed must last, though `users.json` was deleted under the running node.
+"""A `user add` that is confirmed must last, though `users.db` was deleted under the running node.
 
 The node makes a file of that one change, with no list before it. After a crash it does not start, nor does it from any
 backup made meanwhile. With --control the file is not deleted.
@@ -15,7 +15,7 @@ with network() as net:
     need(net.all_ready(), "the relay is not ready")
     User(relay, "ada")
     if "--control" not in sys.argv:
-        (relay.home / "users.json").unlink()
+        (relay.home / "users.db").unlink()
     grace = User(relay, "grace")
     say("health:", relay.health())
     relay.kill()

@@ -14,6 +14,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import quote, urlencode, urlsplit
 
+from admin_pass import with_pass
+
 BINARY = Path(os.environ.get("LEDGERPOST", "target/release/ledgerpost")).resolve()
 
 
@@ -53,7 +55,8 @@ class Node:
 
     def open(self, method, path, body=None, headers=None, timeout=12):
         link = http.client.HTTPConnection(urlsplit(self.api).netloc, timeout=timeout)
-        link.request(method, path, body, {"Authorization": f"Bearer {self.token}", **(headers or {})})
+        token = with_pass(self.token, getattr(self, "data", None))
+        link.request(method, path, body, {"Authorization": f"Bearer {token}", **(headers or {})})
         return link.getresponse()
 
     def call(self, *args, **options):

@@ -21,6 +21,8 @@ from pathlib import Path
 import aiohttp
 import orjson
 
+from admin_pass import with_pass
+
 BIN = str(Path(os.environ.get("LEDGERPOST", "target/release/ledgerpost")).resolve())
 HERE = Path(__file__).resolve().parent
 now, sleep, DAY = time.time, asyncio.sleep, 86400
@@ -61,7 +63,7 @@ class Node:
                 s.api + path,
                 data=data,
                 params=params,
-                headers={**s.auth, **(headers or {})},
+                headers={"Authorization": with_pass(s.auth["Authorization"], s.data), **(headers or {})},
                 timeout=aiohttp.ClientTimeout(total=timeout),
             ) as r:
                 b = await r.read()

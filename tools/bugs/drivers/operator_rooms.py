@@ -88,3 +88,28 @@ def restore(it, copy, empty_data=False):
 
 def confirm(it):
     need(within(30, lambda: it.cli("user", "confirm").returncode == 0), "user confirm failed")
+
+
+USERS = ("users.db", "users.key")
+
+
+def readmit(it):
+    """Starts a stopped node, and confirms its users once it has read the network."""
+    need(within(60, it.start().ready), "the node did not come back")
+    confirm(it)
+    need(within(30, lambda: it.call("GET", "/v1/users", token=it.token)[0] == 200), "it admits no token")
+
+
+def mislay_users(it):
+    """Restarts a node without any of its users' files, which go to the network's folder. Only so can it lack a user."""
+    it.stop()
+    for name in USERS:
+        shutil.move(it.home / name, it.net.folder)
+    readmit(it)
+
+
+def put_users_back(it, *others):
+    it.stop()
+    for name in USERS + others:
+        shutil.copy(it.net.folder / name, it.home)
+    readmit(it)

@@ -17,6 +17,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
+from admin_pass import with_pass
+
 BINARY = str(Path(os.environ.get("LEDGERPOST", "target/release/ledgerpost")).resolve())
 BEGAN = time.monotonic()
 
@@ -76,8 +78,9 @@ class Node:
     def call(self, method, path, body=None, headers=None, timeout=12, token=None):
         """(status, JSON). Status 0 is no answer."""
         link = http.client.HTTPConnection(self.api, timeout=timeout)
+        token = token or with_pass(self.token, self.data)
         try:
-            link.request(method, path, body, {"Authorization": f"Bearer {token or self.token}", **(headers or {})})
+            link.request(method, path, body, {"Authorization": f"Bearer {token}", **(headers or {})})
             reply = link.getresponse()
             status, body = reply.status, reply.read()
         except (OSError, http.client.HTTPException):

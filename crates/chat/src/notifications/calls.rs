@@ -9,8 +9,9 @@ use push::{Target, random};
 use rooms::{Action, Level, Request, RoomId};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
+use users::Subject;
 
-use super::tables::{FLOORS, PLAIN_FLOORS, SUBSCRIPTIONS};
+use super::tables::{FLOORS, PLAIN_FLOORS};
 use super::{Active, Subscriber, Subscription};
 use crate::dispatch::{Asker, Failure};
 use crate::engine::Engine;
@@ -108,24 +109,34 @@ impl Engine {
     }
 
     pub fn subscribe(&mut self, asker: &Asker, target: Target) -> Result<Value, Failure> {
-        let (token_hash, known) = (asker.user.token_hash.clone(), self.known(asker, &target));
+        let (token_hash, known) = (asker.user.token_hash, self.known(asker, &target));
         let id = known.unwrap_or_else(|| Id(random()));
+        let target = match self.notifier.active.get(&id) {
+            Some(it) if !target.is_push() => it.subscription.target.clone(),
+            Some(_) => target,
+            None => self.check_room_for_one(asker).map(|()| target)?,
+        };
+        if target.is_push() {
+            self.push_key()?;
+        }
+        let answer =
+            target.secret().map_or(json!({ "id": id }), |secret| json!(Webhook { id, secret }));
+        let subscription = Subscription { account: asker.account, token_hash, target };
+        let value = super::encode(id, &subscription);
+        self.service.users.set(
+            Some(&asker.user),
+            Subject::Subscription,
+            super::log_id(id),
+            value,
+        )?;
         match self.notifier.active.get_mut(&id) {
-            Some(it) if target.is_push() => it.subscription.target = target,
-            Some(_) => {}
+            Some(it) => it.subscription = subscription,
             None => {
-                self.check_room_for_one(asker)?;
-                let subscription = Subscription { account: asker.account, token_hash, target };
                 self.activate(id, subscription, asker.user.clone(), self.present(asker.account))?;
                 self.set_floors(asker.account)?;
             }
         }
-        let subscription = &self.notifier.active[&id].subscription;
-        SUBSCRIPTIONS.put(&self.registry.0, &id, subscription)?;
-        Ok(subscription
-            .target
-            .secret()
-            .map_or(json!({ "id": id }), |secret| json!(Webhook { id, secret })))
+        Ok(answer)
     }
 
     fn check_room_for_one(&self, asker: &Asker) -> Result<(), Refusal> {
@@ -154,7 +165,7 @@ impl Engine {
 
     pub fn remove_subscription(&mut self, asker: &Asker, name: &str) -> Result<(), Failure> {
         let id = find("subscription", name, self.subscriptions_of(asker).map(|it| it.0))?;
-        Ok(self.end_subscription(id)?)
+        Ok(self.end_subscriptions(vec![id])?)
     }
 
     /// A URL may be a secret, so a token with limits has only its own.

@@ -19,13 +19,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::Result;
+use client::Refusal;
 use client::notifications::SubscriptionId;
 use push::{Target, Vapid};
 use rooms::{AccountId, RoomId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use users::{RateLimit, User};
+use users::{Id, RateLimit, Subject, User, hash};
 
+use super::dispatch::Failure;
 use super::engine::Engine;
 use ages::Ages;
 use choice::Progress;
@@ -46,7 +48,7 @@ pub struct Notifier {
 struct Subscription {
     account: AccountId,
     /// It has this token's limits, and ends with it.
-    token_hash: String,
+    token_hash: Id,
     target: Target,
 }
 
@@ -83,43 +85,94 @@ impl Engine {
         for (account, levels) in LEVELS.load(&self.registry.0)? {
             self.driver.presume_levels(account, levels);
         }
-        let (registry, timeline) = (&self.registry.0, &self.timeline.database);
-        let (mut progress, floors) = (PROGRESS.load(timeline)?, FLOORS.load(timeline)?);
-        let key = VAPID_KEY.load(registry)?.remove(&());
-        self.notifier.vapid = key
-            .and_then(|it| Vapid::load(&it).map_err(|_| VAPID_KEY.note_damage(registry, &())).ok())
-            .map(Arc::new);
-        for (id, subscription) in SUBSCRIPTIONS.load(registry)? {
+        self.follow_subscriptions()
+    }
+
+    /// Moves the subscriptions of an earlier release into the users' log. It does so once, so that none that was
+    /// removed comes back with an older file.
+    pub fn inherit_subscriptions(&mut self) -> Result<(), Failure> {
+        let (users, registry) = (&self.service.users, &self.registry.0);
+        if !SUBSCRIPTIONS.exists(registry)? {
+            return Ok(());
+        }
+        let (subscriptions, key) =
+            (SUBSCRIPTIONS.load(registry)?, VAPID_KEY.load(registry)?.remove(&()));
+        let key = key
+            .filter(|it| Vapid::load(it).map_err(|_| VAPID_KEY.note_damage(registry, &())).is_ok());
+        // A backup may have what is damaged.
+        let is_whole = registry.damage().is_empty();
+        if users.setting(Subject::SubscriptionsMigrated, own()).is_none() {
+            let has_key = !VAPID_KEY.is_damaged(registry, &());
+            let subscriptions =
+                subscriptions.iter().filter(|(_, it)| has_key || !it.target.is_push());
+            let settings = subscriptions
+                .map(|(id, it)| (Subject::Subscription, log_id(*id), encode(*id, it)))
+                .chain(key.map(|it| (Subject::PushKey, own(), it)))
+                .chain(is_whole.then(|| (Subject::SubscriptionsMigrated, own(), Vec::new())));
+            users.inherit_settings(settings.collect())?;
+        }
+        if is_whole {
+            SUBSCRIPTIONS.discard(registry)?;
+            VAPID_KEY.discard(registry)?;
+        }
+        Ok(())
+    }
+
+    /// Serves the subscriptions that the users' log has, and no others.
+    pub fn follow_subscriptions(&mut self) -> Result<()> {
+        let (service, is_trusted) = (self.service.clone(), self.merges.is_some());
+        let key = service.users.setting(Subject::PushKey, own());
+        self.notifier.vapid = key.and_then(|it| Vapid::load(&it).ok()).map(Arc::new);
+        let all = service.users.settings(Subject::Subscription).into_iter();
+        let all: BTreeMap<_, Subscription> =
+            all.filter_map(|it| serde_json::from_slice(&it).ok()).collect();
+        let gone = self.notifier.active.keys().filter(|id| !all.contains_key(*id)).copied();
+        self.end_subscriptions(gone.collect())?;
+
+        let timeline = &self.timeline.database;
+        let (mut progress, floors) =
+            (PROGRESS.load(timeline)?, [FLOORS.load(timeline)?, PLAIN_FLOORS.load(timeline)?]);
+        let (known, mut ended) =
+            (BTreeSet::from_iter(self.notifier.subscribers.keys().copied()), Vec::new());
+        for (id, subscription) in all {
             let account = subscription.account;
-            let user = self.service.users.by_hash(&subscription.token_hash);
-            // `users.json` may be missing or old at this start alone.
-            if user.is_none() && !self.service.users.is_revoked(&subscription.token_hash) {
+            let Some(user) = service.users.by_hash(subscription.token_hash) else {
+                ended.extend(service.users.has_ended(subscription.token_hash).then_some(id));
                 continue;
+            };
+            let saved = progress.remove(&id);
+            match (self.notifier.active.get_mut(&id), self.accounts.get(&user.key)) {
+                (Some(active), _) => active.subscription = subscription,
+                (None, Some(own)) if *own == account => self.activate(
+                    id,
+                    subscription,
+                    user,
+                    saved.unwrap_or_else(|| self.present(account)),
+                )?,
+                (None, own) => ended.extend((own.is_some() && is_trusted).then_some(id)),
             }
-            if user.as_ref().is_some_and(|it| self.unserved.contains(&it.key))
-                || (subscription.target.is_push() && VAPID_KEY.is_damaged(&self.registry.0, &()))
+        }
+        self.end_subscriptions(ended)?;
+        let [floors, plain_floors] = floors;
+        for (account, subscriber) in
+            self.notifier.subscribers.iter_mut().filter(|it| !known.contains(it.0))
+        {
+            subscriber.floors = floors.get(account).cloned().unwrap_or_default();
+            subscriber.plain_floors = plain_floors.get(account).cloned().unwrap_or_default();
+        }
+        // Until then the log may yet bring their subscriptions.
+        if is_trusted {
+            let new = self.notifier.subscribers.keys().filter(|it| !known.contains(it)).copied();
+            Vec::from_iter(new).into_iter().try_for_each(|it| self.set_floors(it))?;
+            let timeline = &self.timeline.database;
+            progress.keys().try_for_each(|id| PROGRESS.remove(timeline, id))?;
+            for account in floors
+                .keys()
+                .chain(plain_floors.keys())
+                .filter(|it| !self.notifier.subscribers.contains_key(it))
             {
-                continue;
-            }
-            match user.filter(|it| self.accounts.get(&it.key) == Some(&account)) {
-                Some(user) => {
-                    let progress = progress.remove(&id).unwrap_or_else(|| self.present(account));
-                    self.activate(id, subscription, user, progress)?;
-                }
-                None => SUBSCRIPTIONS.remove(&self.registry.0, &id)?,
-            }
-        }
-        progress.keys().try_for_each(|id| PROGRESS.remove(&self.timeline.database, id))?;
-        for (account, floors) in floors {
-            match self.notifier.subscribers.get_mut(&account) {
-                Some(subscriber) => subscriber.floors = floors,
-                None => FLOORS.remove(&self.timeline.database, &account)?,
-            }
-        }
-        for (account, floors) in PLAIN_FLOORS.load(&self.timeline.database)? {
-            match self.notifier.subscribers.get_mut(&account) {
-                Some(subscriber) => subscriber.plain_floors = floors,
-                None => PLAIN_FLOORS.remove(&self.timeline.database, &account)?,
+                FLOORS.remove(timeline, account)?;
+                PLAIN_FLOORS.remove(timeline, account)?;
             }
         }
         Ok(())
@@ -163,15 +216,21 @@ impl Engine {
     /// Ends those whose token has been revoked or has expired, or whose account has been replaced.
     pub fn end_orphaned_subscriptions(&mut self) -> Result<()> {
         let orphans = self.notifier.active.iter().filter(|(_, it)| self.is_orphan(it));
-        let orphans: Vec<_> = orphans.map(|(id, _)| *id).collect();
-        orphans.into_iter().try_for_each(|id| self.end_subscription(id))
+        self.end_subscriptions(orphans.map(|(id, _)| *id).collect())
     }
 
     fn is_orphan(&self, it: &Active) -> bool {
         it.user.check().is_err() || self.driver.account(it.subscription.account).is_none()
     }
 
-    fn end_subscription(&mut self, id: SubscriptionId) -> Result<()> {
+    fn end_subscriptions(&mut self, ids: Vec<SubscriptionId>) -> Result<()> {
+        if !ids.is_empty() {
+            self.service.users.end_settings(ids.iter().copied().map(log_id).collect());
+        }
+        ids.into_iter().try_for_each(|id| self.deactivate(id))
+    }
+
+    fn deactivate(&mut self, id: SubscriptionId) -> Result<()> {
         let Some(ended) = self.notifier.active.remove(&id) else { return Ok(()) };
         if let State::Sending(task) = ended.state {
             task.abort();
@@ -185,17 +244,32 @@ impl Engine {
             FLOORS.remove(&self.timeline.database, &account)?;
             PLAIN_FLOORS.remove(&self.timeline.database, &account)?;
         }
-        PROGRESS.remove(&self.timeline.database, &id)?;
-        SUBSCRIPTIONS.remove(&self.registry.0, &id)
+        PROGRESS.remove(&self.timeline.database, &id)
     }
 
     /// Makes it at its first use.
-    fn vapid(&mut self) -> Result<Arc<Vapid>> {
+    fn vapid(&mut self) -> Result<Arc<Vapid>, Failure> {
         if let Some(vapid) = &self.notifier.vapid {
             return Ok(vapid.clone());
         }
+        if self.merges.is_none() {
+            return Err(Refusal::from(users::Doubt::Unread).into());
+        }
         let key = Vapid::generate()?;
-        VAPID_KEY.put(&self.registry.0, &(), &key)?;
+        self.service.users.set(None, Subject::PushKey, own(), key.clone())?;
         Ok(self.notifier.vapid.insert(Vapid::load(&key)?.into()).clone())
     }
+}
+
+/// In the users' log, that of a setting of which a node has one.
+fn own() -> Id {
+    hash("notifications")
+}
+
+fn log_id(id: SubscriptionId) -> Id {
+    hash(format!("subscription {id}"))
+}
+
+fn encode(id: SubscriptionId, subscription: &Subscription) -> Vec<u8> {
+    users::json::encode(&(id, subscription)).into_bytes()
 }

@@ -225,7 +225,7 @@ impl Engine {
     fn serve(&mut self, id: SubscriptionId) -> Result<()> {
         let Some(it) = self.notifier.active.get(&id) else { return Ok(()) };
         if self.is_orphan(it) {
-            return self.end_subscription(id);
+            return self.end_subscriptions(vec![id]);
         }
         let asker = Asker { user: it.user.clone(), account: it.subscription.account };
         if !self.chat.notifications.enabled
@@ -262,7 +262,7 @@ impl Engine {
             id: format!("msg_{:.32}", name.to_hex()),
             notification,
             config: self.chat.notifications.clone(),
-            vapid: self.vapid()?,
+            vapid: self.notifier.vapid.clone(),
         };
         let request = async move {
             let start = Instant::now();
@@ -318,7 +318,7 @@ impl Engine {
         }
         let retry;
         (it.problem, retry) = match outcome {
-            Outcome::Gone => return self.end_subscription(id),
+            Outcome::Gone => return self.end_subscriptions(vec![id]),
             Outcome::Delivered => (None, None),
             Outcome::Rejected(problem) => (Some(problem), None),
             Outcome::Failed(problem, asked) => {

@@ -1,4 +1,4 @@
-//! What notifications keep on disk. What users have chosen is with their accounts. How far they have been
+//! What notifications keep on disk. What users have chosen is in the users' log. How far they have been
 //! told is with the timeline, whose numbers it names, and is lost with that.
 
 use std::marker::PhantomData;
@@ -17,11 +17,11 @@ use std::collections::BTreeMap;
 use super::Subscription;
 use super::choice::Progress;
 
-/// In the registry.
+/// In the registry. Only releases before 0.5.0 wrote these two.
 pub const SUBSCRIPTIONS: Table<SubscriptionId, Subscription> = Table("subscriptions", PhantomData);
+pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
 /// Only 0.3.0 wrote this. A level is part of its account.
 pub const LEVELS: Table<AccountId, BTreeMap<RoomId, Level>> = Table("levels", PhantomData);
-pub const VAPID_KEY: Table<(), Vec<u8>> = Table("vapid_key", PhantomData);
 pub const ALIASES: Table<AccountId, Vec<(Mention, Range<u64>)>> = Table("aliases", PhantomData);
 /// In the timeline.
 pub const PROGRESS: Table<SubscriptionId, Progress> = Table("notified", PhantomData);
@@ -45,6 +45,17 @@ impl<K: Serialize + DeserializeOwned + Ord, V: Serialize + DeserializeOwned> Tab
             row
         });
         Ok(rows.collect())
+    }
+
+    pub fn exists(&self, database: &Database) -> Result<bool> {
+        Ok(database
+            .one("SELECT 1 FROM sqlite_schema WHERE name = ?", [self.0], |_| Ok(()))?
+            .is_some())
+    }
+
+    /// For a table of which the users' log has taken a copy.
+    pub fn discard(&self, database: &Database) -> Result<()> {
+        database.write_if_possible(&format!("DROP TABLE IF EXISTS {}", self.0), [])
     }
 
     fn row(&self, key: &str) -> String {

@@ -90,8 +90,7 @@ pub async fn users(admin: Admin, uri: Uri) -> Result<Response> {
 
 pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<Value>)> {
     let profile: Profile = admin.json(body).await?;
-    let (profile, token) = on_disk(admin.clone(), |users| users.create(profile)).await?;
-    admin.chat()?.hand_back(profile.name.clone()).await;
+    let (profile, token) = on_disk(admin, |users| users.create(profile)).await?;
     let mut user = json!(profile);
     user["token"] = json!(token);
     Ok((StatusCode::CREATED, Json(user)))
@@ -99,10 +98,8 @@ pub async fn create_user(admin: Admin, body: Body) -> Result<(StatusCode, Json<V
 
 pub async fn revoke_user(admin: Admin, uri: Uri) -> Result<StatusCode> {
     let name = extract::path_name(&uri)?;
-    let user = name.clone();
     on_disk(admin.clone(), move |users| users.revoke(&name)).await?;
-    let chat = admin.chat()?;
-    tokio::join!(chat.retire(user), chat.service.await_revocations());
+    admin.service()?.users.await_stored().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -114,7 +111,7 @@ pub async fn set_quota(admin: Admin, uri: Uri, body: Body) -> Result<StatusCode>
 }
 
 pub async fn confirm_users(admin: Admin) -> Result<StatusCode> {
-    on_disk(admin, Users::confirm).await?;
+    admin.service()?.confirm_users().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -15,7 +15,7 @@ use door::Seat;
 use http_body_util::{BodyExt, Limited};
 use serde::de::DeserializeOwned;
 use sessions::{Service, Session, too_large};
-use users::{Purpose, User};
+use users::User;
 
 use super::Api;
 use super::error::{Failure, Result};
@@ -32,7 +32,7 @@ impl FromRequestParts<Api> for Session {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
         let service = &api.0.service;
-        let user = user(&parts.headers, service, Purpose::Any).await?;
+        let user = user(&parts.headers, service).await?;
         seat(&parts.extensions).claim(&user)?;
         check_query(&parts.method, &parts.uri)?;
         Ok(Session::open(service.clone(), user)?)
@@ -67,9 +67,7 @@ impl FromRequestParts<Api> for Admin {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
         let service = &api.0.service;
-        let only_looks = parts.method.is_safe() && !parts.uri.path().starts_with("/v1/users");
-        let purpose = if only_looks { Purpose::Monitoring } else { Purpose::Any };
-        let user = user(&parts.headers, service, purpose).await?;
+        let user = user(&parts.headers, service).await?;
         // A guest is served too, so the operator can always look.
         _ = seat(&parts.extensions).claim(&user);
         if !user.is_admin {
@@ -106,7 +104,7 @@ pub fn seat(extensions: &Extensions) -> &Arc<Seat> {
     extensions.get::<Arc<Seat>>().expect("every request is given its connection's")
 }
 
-async fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Result<Arc<User>> {
+async fn user(headers: &HeaderMap, service: &Service) -> Result<Arc<User>> {
     let subprotocol = || {
         let lists = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter().flat_map(|list| list.to_str());
         lists.flat_map(|list| list.split(',')).find_map(|p| p.trim().strip_prefix(TOKEN_PROTOCOL))
@@ -114,7 +112,7 @@ async fn user(headers: &HeaderMap, service: &Service, purpose: Purpose) -> Resul
     let token = bearer(headers).or_else(subprotocol).ok_or_else(|| {
         Refusal::new(Code::Unauthorized, "send a token as 'Authorization: Bearer TOKEN'")
     })?;
-    Ok(service.users.admit(token, purpose).await?)
+    Ok(service.users.admit(token).await?)
 }
 
 /// The `x` of `/v1/collection/x`, decoded. Unlike axum's, it refuses a `%` that escapes nothing.

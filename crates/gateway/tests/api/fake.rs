@@ -5,7 +5,6 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use base::{Identity, Key, NodeId, Record, Refusal, Stamp, Topic, TopicId, codec};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -17,8 +16,11 @@ use users::Token;
 
 pub const TOKEN: &str = "secret";
 pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([7; 32]));
-static REVOCATIONS: LazyLock<TopicId> = LazyLock::new(|| {
-    membership::Namespace::default().topic(&sessions::revocations_topic(&IDENTITY)).unwrap().id()
+/// The topics of the users' log, and then that of earlier releases.
+pub static USERS: LazyLock<Vec<TopicId>> = LazyLock::new(|| {
+    let names = users::Key::new(&IDENTITY, [0; 32], Stamp(0)).topics().into_iter();
+    let names = names.chain([users::revocations_topic(&IDENTITY)]);
+    names.map(|name| membership::Namespace::default().topic(&name).unwrap().id()).collect()
 });
 
 #[derive(Default)]
@@ -51,8 +53,8 @@ pub struct Core {
     pub tried: Option<bool>,
     /// Its budget, if that has a limit.
     pub traffic: Option<u64>,
-    /// Revocations are kept like other messages. Otherwise they expire at once, and are not counted.
-    pub keeps_revocations: bool,
+    /// The users' log is like any topic. Otherwise it is not counted, and has none of these faults.
+    pub exposes_users: bool,
     pub publishes: usize,
     /// Those of them that were called retries.
     pub retries: usize,
@@ -91,6 +93,14 @@ impl Core {
         self.subscribed.len() + self.backlogs.len()
     }
 
+    pub fn holds_users(&mut self) -> bool {
+        USERS[..3].iter().all(|topic| !self.log(*topic).records.is_empty())
+    }
+
+    pub fn forget_users(&mut self) {
+        self.logs.retain(|topic, _| !USERS.contains(topic));
+    }
+
     fn log(&mut self, topic: TopicId) -> &mut Log {
         let empty = || Log { cursors: vec![cursor(topic, Key::MIN, 0)], ..Log::default() };
         let log = self.logs.entry(topic).or_insert_with(empty);
@@ -117,12 +127,13 @@ impl Core {
     fn handle(&mut self, call: Call, command: Command) {
         let verdict = self.refusal.map_or(Ok(()), Err);
         self.retries += usize::from(matches!(command, Command::Retry(_)));
-        let is_dropped = |topic| !self.keeps_revocations && topic == *REVOCATIONS;
+        let is_spared = |topic| !self.exposes_users && USERS.contains(&topic);
         let reply = match command {
-            Command::Publish(record) if is_dropped(record.topic()) => {
+            Command::Publish(record) if is_spared(record.topic()) => {
+                self.log(record.topic()).push(record);
                 Reply::Published(Ok(Published { copies: [].into(), arrived: <_>::default() }))
             }
-            Command::History { topic, start, limit, .. } if is_dropped(topic.id()) => {
+            Command::History { topic, start, limit, .. } if is_spared(topic.id()) => {
                 Reply::Page(Ok(self.log(topic.id()).page(&topic, start, limit).into()))
             }
             Command::Publish(record) | Command::PublishInTurn(record) | Command::Retry(record) => {
@@ -269,9 +280,7 @@ impl Core {
             } else if !log.ids.insert(record.id()) {
                 return;
             }
-            log.records.push(record.clone());
-            let greatest = record.key().max(log.cursors.last().unwrap().last_key());
-            log.cursors.push(cursor(id, greatest, log.records.len()));
+            log.push(record.clone());
         }
         let Some((topic, calls)) = self.subscribers.get(&id) else { return };
         let cursor = self.logs[&id].cursors.last().unwrap().clone();
@@ -312,6 +321,12 @@ impl Core {
 }
 
 impl Log {
+    fn push(&mut self, record: Record) {
+        let greatest = record.key().max(self.cursors.last().unwrap().last_key());
+        self.cursors.push(cursor(record.topic(), greatest, self.records.len() + 1));
+        self.records.push(record);
+    }
+
     fn page(&self, topic: &Topic, start: Start, limit: usize) -> Page {
         let is_at = |key, cursor: &Cursor| Cursor::at(topic.id(), key) == *cursor;
         // A key that no message has is taken for one of history's ends.
@@ -411,23 +426,18 @@ impl Node {
     /// The gateway forgets all that is not on its disk. The network's messages remain.
     pub fn restart(&mut self) {
         self.launch();
-        let began = Instant::now();
-        while self.health().contains("which of its tokens are revoked") {
-            assert!(began.elapsed() < Duration::from_secs(60), "tokens are never admitted");
-            thread::sleep(Duration::from_millis(5));
-        }
-    }
-
-    fn health(&self) -> String {
-        let (mut stream, mut answer) =
-            (TcpStream::connect(self.config.listen).unwrap(), String::new());
-        stream.write_all(b"GET /v1/health HTTP/1.0\r\n\r\n").unwrap();
-        _ = stream.read_to_string(&mut answer);
-        answer
+        // Any token waits for the first whole read.
+        let mut stream = TcpStream::connect(self.config.listen).unwrap();
+        stream.write_all(b"GET /v1/users HTTP/1.0\r\nauthorization: Bearer none\r\n\r\n").unwrap();
+        _ = stream.read_to_end(&mut Vec::new());
     }
 
     /// The same, without waiting until it admits tokens.
     pub fn launch(&mut self) {
+        self.try_launch().unwrap();
+    }
+
+    pub fn try_launch(&mut self) -> anyhow::Result<()> {
         self.stop();
         let (signal, signals) = mpsc::channel();
         let wake = signal.clone();
@@ -436,10 +446,11 @@ impl Node {
             namespace: Default::default(),
             home: self.home.path().into(),
             data: self.home.path().join("data"),
+            is_throwaway: false,
             wake: Box::new(move || _ = wake.send(true)),
             traffic: Box::new(|| [("wire_bytes_sent".into(), 0)].into()),
         };
-        let (port, core) = (gateway::start(&self.config, host).unwrap(), self.core.clone());
+        let (port, core) = (gateway::start(&self.config, host)?, self.core.clone());
         self.config.listen = port.address();
         self.irc.listen.set_port(0);
         let listener =
@@ -449,6 +460,7 @@ impl Node {
         let run = move || serve(&port, &core, &signals);
         self.running =
             Some((signal, thread::Builder::new().name("core".into()).spawn(run).unwrap()));
+        Ok(())
     }
 
     /// Applies `config`, as a hang-up signal does.

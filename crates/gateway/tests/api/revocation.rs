@@ -108,22 +108,17 @@ async fn a_publish_that_a_revocation_overtakes_is_not_called_refused() {
 async fn a_token_is_refused_at_once_though_another_change_hangs_on_the_disk() {
     let node = Node::start();
     let ada = node.user("ada", 1000).await;
-    // To open a pipe that nobody reads takes for ever.
-    let file = node.home.path().join("users.json");
-    let pipe = file.with_extension("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    std::fs::rename(pipe, &file).unwrap();
-    tokio::spawn(node.post("/v1/users", r#"{"name":"bob"}"#).send());
-    let list = || node.get("/v1/users").timeout(std::time::Duration::from_secs(1)).send();
+    // Another program holds the file, for which a change waits five seconds.
+    let other = rusqlite::Connection::open(node.home.path().join("users.db")).unwrap();
+    other.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let change = tokio::spawn(node.post("/v1/users", r#"{"name":"bob"}"#).send());
+    let list = || node.get("/v1/users").timeout(std::time::Duration::from_millis(500)).send();
     eventually(async || list().await.is_err()).await;
     tokio::spawn(
         node.anonymous(reqwest::Method::DELETE, "/v1/users/ada").bearer_auth(TOKEN).send(),
     );
     let page = || node.anonymous(reqwest::Method::GET, "/v1/topics/a/messages").bearer_auth(&ada);
     let refusal = eventually(async || page().send().await.unwrap().status() == 401);
-    let is_refused =
-        tokio::time::timeout(std::time::Duration::from_secs(20), refusal).await.is_ok();
-    let _reader = std::fs::File::options().read(true).write(true).open(&file).unwrap();
-    std::fs::remove_file(&file).unwrap();
-    assert!(is_refused);
+    refusal.await;
+    assert!(!change.is_finished(), "the token worked for as long as the change hung");
 }

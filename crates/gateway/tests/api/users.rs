@@ -58,33 +58,6 @@ async fn a_user_chats_as_themselves_and_administers_nothing_until_revoked() {
     assert_eq!(failure(history).await, "401 unauthorized");
 }
 
-#[tokio::test]
-async fn a_backup_revives_no_token_or_else_says_that_it_may_have() {
-    let mut node = Node::start();
-    let token = node.user("eve", 1000).await;
-    let (users, data) = (node.home.path().join("users.json"), node.home.path().join("data"));
-    let backup = fs::read(&users).unwrap();
-    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
-    let after_restart = async |node: &mut Node| {
-        node.restart();
-        let read = send(node.anonymous(Method::GET, "/v1/topics/a/messages").bearer_auth(&token));
-        (read.await.0, send(node.get("/v1/status")).await.1["users_restored"] == true)
-    };
-    assert_eq!(after_restart(&mut node).await, (401, false));
-    fs::write(&users, &backup).unwrap();
-    assert_eq!(after_restart(&mut node).await, (401, true));
-    node.endpoint(TOKEN).confirm_users().await.unwrap();
-    assert_eq!(after_restart(&mut node).await, (401, false));
-
-    // The data folder goes back too.
-    fs::write(&users, &backup).unwrap();
-    fs::remove_file(data.join("revoked-tokens")).unwrap();
-    for _ in 0..2 {
-        assert_eq!(after_restart(&mut node).await, (503, true));
-    }
-    assert!(warning(&node).await.contains("user confirm"));
-}
-
 async fn warning(node: &Node) -> String {
     let (_, health) = send(node.anonymous(Method::GET, "/v1/health")).await;
     health["warning"].as_str().unwrap_or_default().to_owned()
@@ -103,34 +76,30 @@ async fn health_warns_while_keys_cannot_be_saved() {
 }
 
 #[tokio::test]
-async fn users_that_come_back_without_the_current_data_folder_wait_for_the_operator() {
+async fn users_that_come_from_an_earlier_releases_backup_wait_for_the_operator() {
     let mut node = Node::start();
-    let (ada, eve) = (node.user("ada", 1000).await, node.user("eve", 1000).await);
-    let (users, data) = (node.home.path().join("users.json"), node.home.path().join("data"));
-    let read = async |node: &Node, token: &str| {
+    let (ada, read) = (node.user("ada", 1000).await, async |node: &Node, token: &str| {
         send(node.anonymous(Method::GET, "/v1/topics/a/messages").bearer_auth(token)).await.0
-    };
-    // Losing the data folder alone keeps nobody out.
-    node.restart();
-    fs::remove_file(data.join("users-written")).unwrap();
-    node.restart();
-    assert_eq!(read(&node, &eve).await, 200);
-
-    let mut backup: serde_json::Value = serde_json::from_slice(&fs::read(&users).unwrap()).unwrap();
-    backup["written"] = 1_700_000_000.into();
-    for old_note in [None, Some("00000000001700000000.000000000\n")] {
-        node.endpoint(TOKEN).confirm_users().await.unwrap();
-        fs::write(&users, backup.to_string()).unwrap();
-        fs::remove_file(data.join("users-written")).unwrap();
-        old_note.inspect(|note| fs::write(data.join("users-written"), note).unwrap());
-        for _ in 0..2 {
-            node.restart();
-            assert_eq!([read(&node, &ada).await, read(&node, &eve).await], [503, 503]);
-        }
+    });
+    let account =
+        |name| serde_json::json!({"profile": {"name": name}, "token_hash": users::hash(name)});
+    let file = serde_json::json!({"format": 2, "users": [account("bob"), account("eve")]});
+    fs::write(node.home.path().join("users.json"), file.to_string()).unwrap();
+    for _ in 0..2 {
+        node.restart();
+        assert_eq!([read(&node, &ada).await, read(&node, "eve").await], [503, 503]);
     }
-    node.endpoint(TOKEN).revoke_user("eve").await.unwrap();
-    node.endpoint(TOKEN).confirm_users().await.unwrap();
-    assert_eq!([read(&node, &ada).await, read(&node, &eve).await], [200, 401]);
+    assert!(warning(&node).await.contains("user confirm"));
+    let admin =
+        node.endpoint(&users::token_with_pass(TOKEN.into(), &node.home.path().join("data")));
+    assert_eq!(admin.status().await.unwrap().other["users_restored"], true);
+    admin.revoke_user("eve").await.unwrap();
+    admin.confirm_users().await.unwrap();
+    for _ in 0..2 {
+        assert_eq!([read(&node, "bob").await, read(&node, "eve").await], [200, 401]);
+        assert_eq!(admin.status().await.unwrap().other["users_restored"], false);
+        node.restart();
+    }
 }
 
 #[tokio::test]
@@ -164,11 +133,12 @@ async fn secrets_on_disk_are_private_and_users_tokens_are_not_among_them() {
     let read = |name| {
         let path = node.home.path().join(name);
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-        fs::read_to_string(path).unwrap()
+        String::from_utf8_lossy(&fs::read(path).unwrap()).into_owned()
     };
     let user = client::User { name: "ada".into(), rate: None, burst: None };
     let token = node.endpoint(read("admin.token").trim()).create_user(&user).await.unwrap();
-    assert!(read("users.json").contains("ada") && !read("users.json").contains(&token));
+    assert!(read("users.db").contains("ada") && !read("users.db").contains(&token));
+    assert!(read("users.key").contains("secret"));
 }
 
 #[tokio::test]
@@ -218,11 +188,13 @@ async fn a_new_user_of_an_old_name_has_keys_of_their_own() {
 async fn more_users_than_one_answer_holds_are_all_listed_and_another_can_be_added() {
     let mut node = Node::start();
     node.stop();
-    let account = |n| serde_json::json!({"profile": {"name": format!("U{n:06}")}, "token_hash": format!("{n:064}")});
+    let account = |n| serde_json::json!({"profile": {"name": format!("U{n:06}")}, "token_hash": format!("{:064}", n + 1)});
     let file =
         serde_json::json!({"format": 2, "users": (0..100_001).map(account).collect::<Vec<_>>()});
     std::fs::write(node.home.path().join("users.json"), file.to_string()).unwrap();
     node.restart();
+    let admin = users::token_with_pass(TOKEN.into(), &node.home.path().join("data"));
+    node.endpoint(&admin).confirm_users().await.unwrap();
     node.user("zoe", 1).await;
     let users = node.endpoint(crate::fake::TOKEN).users().await.unwrap();
     let expected = (0..100_001).map(|n| format!("U{n:06}")).chain(["zoe".into()]);

@@ -51,8 +51,10 @@ pub enum Role {
 }
 
 impl Member {
+    /// As its operator's commands reach it, who has its files.
     pub fn endpoint(&self) -> Endpoint {
-        Endpoint::new(&self.api, &self.token).expect("a cluster writes valid addresses and tokens")
+        let token = users::token_with_pass(self.token.clone(), &self.data);
+        Endpoint::new(&self.api, &token).expect("a cluster writes valid addresses and tokens")
     }
 
     pub fn is_store(&self) -> bool {

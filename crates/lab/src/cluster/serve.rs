@@ -77,10 +77,7 @@ async fn impersonate(launch: Launch, mut client: TcpStream, is_crowded: bool) ->
         if is_crowded {
             rustix::process::nice(CROWD_NICENESS)?;
         }
-        let note = users::vouch_for_new_key(&launch.config.home, &launch.identity)?;
-        let node = launch.start(|core| wrap(AdversaryKind::Sybil, core));
-        _ = std::fs::remove_file(note);
-        node
+        launch.start(|core| wrap(AdversaryKind::Sybil, core))
     };
     // A thread hands its priority on to those that it starts, and cannot raise it again.
     let starter = std::thread::spawn(start);

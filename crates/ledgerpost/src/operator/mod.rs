@@ -1,5 +1,7 @@
 //! The operator's commands, as `docs/commands.md` describes them.
 
+mod admin_token;
+mod backup;
 mod begin;
 mod doctor;
 mod found;
@@ -53,6 +55,10 @@ pub enum Command {
     MarkStopped(target::Target),
     /// Brings in the messages on a stopped store's disk that the network lacks, at this store's cost.
     Import(import::Args),
+    /// Replaces the admin token, on the node's own machine.
+    AdminToken(admin_token::Args),
+    /// Copies the files beside the config into a new folder, whether the node runs or not.
+    Backup(backup::Args),
     /// Prints a token that reads /metrics and nothing else.
     MetricsToken(target::Target),
     /// Adds, lists and revokes a node's users.
@@ -97,6 +103,8 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::GiveUp(args) => give_up::run(args).await,
         Command::MarkStopped(args) => mark_stopped::run(args),
         Command::Import(args) => import::run(args).await,
+        Command::AdminToken(args) => admin_token::run(args),
+        Command::Backup(args) => backup::run(args),
         Command::MetricsToken(args) => metrics_token::run(args),
         Command::User(args) => user::run(args).await,
         Command::Status(args) => status::run(args).await,

@@ -48,11 +48,15 @@ impl<'a> NodeFiles<'a> {
         let all = [path, &key, &charter_file, &token];
         let others = all.into_iter().filter(|it| !it.exists());
         let new = [&*key].into_iter().chain(others).map(Path::to_owned).collect();
-        let files = Self { config, owner, new };
+        let mut files = Self { config, owner, new };
         write_key(&key, identity)?;
         // Without it, the first start only waits for the network before it admits a token.
         if let Ok(note) = users::vouch_for_new_key(&config.home, identity) {
             give_to(&note, &files.owner)?;
+        }
+        if let Some(key) = users::create_key(&config.home, identity)? {
+            files.new.push(key.clone());
+            give_to(&key, &files.owner)?;
         }
         write_json(&charter_file, charter)?;
         config.api.admin_token(&config.home)?;

@@ -11,11 +11,9 @@ use serde_json::json;
 use crate::support::*;
 use crate::{assert_unshaken, twists};
 
-const COLUMNS: [(&str, &str, &str); 8] = [
+const COLUMNS: [(&str, &str, &str); 6] = [
     ("accounts.db", "saved", "key value value"),
     ("accounts.db", "owners", "account user_key"),
-    ("accounts.db", "subscriptions", "value"),
-    ("accounts.db", "vapid_key", "value"),
     ("rooms.db", "saved", "key value value value"),
     ("rooms.db", "posts", "record author sent_at"),
     ("rooms.db", "rooms", "id last_position"),

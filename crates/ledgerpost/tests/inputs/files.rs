@@ -94,8 +94,8 @@ fn an_edited_invitation_is_refused_or_admits_only_with_good_credentials() {
 }
 
 /// Beside the config or in the data folder. None holds an address, which the node would dial.
-const FILES: &str = "users.json admin.token node.key credential.json charter.json network node \
-    usage.json usage-by-place.json revoked-tokens revocations-published users-written topic-times";
+const FILES: &str = "users.db users.key admin.token node.key credential.json charter.json network node \
+    usage.json usage-by-place.json topic-times";
 
 #[tokio::test]
 async fn a_node_with_an_edited_file_refuses_to_start_or_serves_without_a_panic() {

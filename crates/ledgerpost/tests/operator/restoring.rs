@@ -18,6 +18,8 @@ fn a_backup_on_a_new_machine_revives_no_token_though_a_retention_has_passed() {
     fs::remove_file(network.path("n1/admin.token")).unwrap();
     (0..3).for_each(|n| network.start(n));
     (0..3).for_each(|n| network.await_ready(n));
+    // Its files may be older than the new retention.
+    network.ok(&at(1, "user confirm"));
     network.ok(&at(1, "user revoke eve"));
     network.await_output(&at(1, "status --json"), |it| it.contains(r#""revocations_owed":false"#));
     std::thread::sleep(Duration::from_secs(1));

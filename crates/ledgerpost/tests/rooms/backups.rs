@@ -59,7 +59,7 @@ async fn one_start_without_the_users_ends_no_webhook() {
     let (mut cluster, _dir) = network(&[LOOPBACK]).await;
     let (ada, bob, room) = pair(&cluster, "public").await;
     let (mut hook, admin) = (Receiver::webhook(&bob).await, Person::admin(&bob.node));
-    let [file, aside] = ["users.json", "aside"].map(|it| bob.node.config.with_file_name(it));
+    let [file, aside] = ["users.db", "aside"].map(|it| bob.node.config.with_file_name(it));
     for (from, to) in [(&file, &aside), (&aside, &file)] {
         cluster.kill(RELAYS[1]);
         fs::rename(from, to).unwrap();
@@ -74,4 +74,50 @@ async fn one_start_without_the_users_ends_no_webhook() {
     bob.sees(&room, &["back"]).await;
     ada.say(&room, "@bob hello").await;
     hook.gets(&["@bob hello"]).await;
+}
+
+#[tokio::test]
+async fn no_restore_revives_a_removed_webhook_and_the_key_alone_brings_back_all_else() {
+    let (mut cluster, dir) = network(&[LOOPBACK]).await;
+    let (ada, bob, room) = pair(&cluster, "private").await;
+    let removed = Receiver::webhook(&bob).await;
+    let (backup, home) = (dir.path().join("backup"), bob.node.config.parent().unwrap());
+    let mut command = std::process::Command::new(BINARY);
+    assert!(
+        command
+            .arg("backup")
+            .arg(&backup)
+            .arg("--config")
+            .arg(&bob.node.config)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut all = bob.call("subscriptions", json!({})).await;
+    let (id, push_key) = (bob.id().await, bob.call("push_key", json!({})).await);
+    let mut kept = Receiver::webhook(&bob).await;
+    bob.call("remove_subscription", json!({ "id": all["subscriptions"][0]["id"].take() })).await;
+    assert_ne!(removed.url, kept.url);
+
+    let mut texts = Vec::new();
+    for restores in [true, false] {
+        cluster.wipe(RELAYS[1]).unwrap();
+        for name in ["users.db", "accounts.db"] {
+            fs::remove_file(home.join(name)).unwrap();
+            restores.then(|| fs::copy(backup.join(name), home.join(name)).unwrap());
+        }
+        cluster.restart(RELAYS[1]).unwrap();
+        assert_eq!(
+            (bob.id().await, bob.call("push_key", json!({})).await),
+            (id.clone(), push_key.clone())
+        );
+        assert_eq!(
+            each(&bob.call("subscriptions", json!({})).await["subscriptions"], "url"),
+            [&*kept.url]
+        );
+        assert_eq!(bob.texts(&room).await, texts);
+        texts.push(if restores { "@bob one" } else { "@bob two" });
+        ada.say(&room, texts.last().unwrap()).await;
+        kept.gets(&texts[texts.len() - 1..]).await;
+    }
 }

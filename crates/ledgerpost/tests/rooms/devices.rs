@@ -63,7 +63,7 @@ async fn a_restored_backup_revives_no_revoked_device() {
     let ada = Person::new(&cluster.nodes()[RELAYS[0]], "ada").await;
     let [lost, kept] =
         [ada.device(json!({ "name": "lost" })).await, ada.device(json!({ "name": "kept" })).await];
-    let file = ada.node.config.with_file_name("users.json");
+    let file = ada.node.config.with_file_name("users.db");
     let backup = std::fs::read(&file).unwrap();
     kept.call("revoke_device", json!({ "name": "lost" })).await;
     assert_eq!(lost.refusal("me", json!({})).await, Some(Code::Unauthorized));
@@ -122,7 +122,7 @@ async fn revoking_a_user_ends_their_devices_and_only_the_operator_can_hand_the_a
 async fn a_restore_revives_no_use_of_a_sign_up_link_and_takes_none_away() {
     let (mut cluster, _dir) = network(&[]).await;
     let admin = Person::admin(&cluster.nodes()[RELAYS[0]]);
-    let file = admin.node.config.with_file_name("accounts.db");
+    let file = admin.node.config.with_file_name("users.db");
     for (is_closed, left) in [(false, 2), (true, 0)] {
         let code = admin.call("sign_up_link", json!({ "uses": 3 })).await["code"].take();
         let (form, backup) =
@@ -148,7 +148,7 @@ async fn a_restore_revives_no_use_of_a_sign_up_link_and_takes_none_away() {
 async fn a_user_whom_one_start_lacked_has_their_account_at_the_next() {
     let (mut cluster, _dir) = network(&[]).await;
     let cy = Person::new(&cluster.nodes()[RELAYS[1]], "cy").await;
-    let (admin, file) = (Person::admin(&cy.node), cy.node.config.with_file_name("users.json"));
+    let (admin, file) = (Person::admin(&cy.node), cy.node.config.with_file_name("users.db"));
     let wrong = std::fs::read(&file).unwrap();
     let (ada, bob, room) = pair(&cluster, "private").await;
     ada.say(&room, "for Bob").await;
@@ -165,7 +165,7 @@ async fn a_user_whom_one_start_lacked_has_their_account_at_the_next() {
 }
 
 #[tokio::test]
-async fn users_who_are_added_again_and_a_renamed_admin_have_their_rooms_unless_they_were_revoked() {
+async fn users_whose_file_is_lost_and_a_renamed_admin_have_their_rooms_and_no_namesake_has() {
     let (mut cluster, _dir) = network(&[]).await;
     let (ada, bob, room) = pair(&cluster, "private").await;
     ada.say(&room, "for Bob").await;
@@ -174,7 +174,7 @@ async fn users_who_are_added_again_and_a_renamed_admin_have_their_rooms_unless_t
     admin.endpoint().revoke_user("mal").await.unwrap();
 
     cluster.kill(RELAYS[1]);
-    std::fs::remove_file(bob.node.config.with_file_name("users.json")).unwrap();
+    std::fs::remove_file(bob.node.config.with_file_name("users.db")).unwrap();
     let config = std::fs::read_to_string(&bob.node.config).unwrap();
     let renamed = config.replace("admin_name = \"admin\"", "admin_name = \"ops\"");
     assert_ne!(renamed, config);
@@ -182,25 +182,28 @@ async fn users_who_are_added_again_and_a_renamed_admin_have_their_rooms_unless_t
     cluster.restart(RELAYS[1]).unwrap();
 
     assert_eq!(admin.id().await, ids[0]);
-    let (bob, mal) = (Person::new(&bob.node, "Bob").await, Person::new(&bob.node, "mal").await);
+    let mal = Person::new(&bob.node, "mal").await;
     assert_eq!(bob.id().await, ids[1]);
     assert_eq!(bob.texts(&room).await, ["for Bob"]);
     assert_ne!(mal.id().await, ids[2]);
 }
 
-/// The node's key is new or its hashes have expired, so only the files beside the config can tell.
 #[tokio::test]
-async fn accounts_from_before_a_revocation_go_to_no_namesake_though_no_hash_is_left() {
+async fn accounts_go_to_no_namesake_though_all_else_is_lost() {
     let (mut cluster, _dir) = network(&[]).await;
     let node = cluster.nodes()[RELAYS[0]].clone();
-    let (users, accounts) =
-        (node.config.with_file_name("users.json"), node.config.with_file_name("accounts.db"));
     let first = Person::new(&node, "bob").await.id().await;
+    Person::new(&node, "eve").await;
+    node.endpoint().revoke_user("eve").await.unwrap();
     cluster.kill(RELAYS[0]);
-    // All that a revocation leaves beside the config.
-    std::fs::remove_file(users).unwrap();
-    std::fs::write(accounts.with_file_name("users.mark-1-0-era"), "").unwrap();
+    for name in ["users.db", "users.key"] {
+        std::fs::remove_file(node.config.with_file_name(name)).unwrap();
+    }
     cluster.restart(RELAYS[0]).unwrap();
+    let is_suspended =
+        async || node.endpoint().status().await.is_ok_and(|it| it.other["users_restored"] == true);
+    eventually(true, is_suspended).await;
+    node.endpoint().confirm_users().await.unwrap();
 
     let kept = Person::admin(&node).call("recover", json!({ "user": "bob" })).await;
     assert_eq!(kept["accounts"].as_array().unwrap().len(), 1);
@@ -245,6 +248,15 @@ async fn sign_up_links_end_with_the_admin_token_that_made_them() {
     let admin = Person { token: "another".into(), ..thief };
     let config = std::fs::read_to_string(&admin.node.config).unwrap();
     std::fs::write(&admin.node.config, config.replace(&thief.token, &admin.token)).unwrap();
+    let mut command = std::process::Command::new(BINARY);
+    assert!(
+        command
+            .args(["admin-token", "--config"])
+            .arg(&admin.node.config)
+            .status()
+            .unwrap()
+            .success()
+    );
     cluster.restart(RELAYS[0]).unwrap();
     admin.call("sign_up", form(&admin).await).await;
     assert_eq!(admin.refusal("sign_up", stolen).await, Some(Code::Forbidden));
@@ -256,7 +268,7 @@ async fn a_link_gives_as_many_tokens_as_it_has_uses_though_sign_ups_fail_or_race
     let admin = Person::admin(&Person::new(&cluster.nodes()[RELAYS[0]], "bob").await.node);
     let link = admin.call("sign_up_link", json!({ "uses": 3 })).await;
     let form = json!({ "code": link["code"], "name": "Ada" });
-    let [file, aside] = ["users.json", "aside"].map(|it| admin.node.config.with_file_name(it));
+    let [file, aside] = ["users.db", "aside"].map(|it| admin.node.config.with_file_name(it));
     std::fs::rename(&file, &aside).unwrap();
     std::fs::create_dir(&file).unwrap();
     assert_eq!(code(admin.try_once("sign_up", form.clone()).await), Some(Code::Unavailable));

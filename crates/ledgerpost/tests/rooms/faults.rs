@@ -113,6 +113,7 @@ async fn a_node_that_is_cut_off_refuses_whole_pages_and_private_sends() {
     assert_eq!([code(page), code(send)], [Some(Code::Unavailable); 2]);
     let partial = bob.call("messages", json!({ "room": room, "partial": true })).await;
     assert_eq!(each(&partial["messages"], "text"), ["before"]);
+    confirm(&bob.node).await;
     let is_held_up = async || bob.me().await["rooms"][0]["held_up"].is_string();
     eventually(true, is_held_up).await;
     cluster.manifest().heal().unwrap();
@@ -334,6 +335,7 @@ async fn a_room_is_held_up_though_its_node_was_cut_off_before_it_could_follow_it
     cluster.kill(RELAYS[1]);
     cluster.manifest().partition(&[RELAYS[1]]).unwrap();
     cluster.restart(RELAYS[1]).unwrap();
+    confirm(&bob.node).await;
     let is_held_up = async || bob.me().await["rooms"][0]["held_up"].is_string();
     eventually(true, is_held_up).await;
     cluster.manifest().heal().unwrap();

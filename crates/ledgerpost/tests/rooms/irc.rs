@@ -374,6 +374,7 @@ async fn one_who_logs_in_while_a_lost_timeline_is_read_again_is_not_sent_what_th
     std::fs::remove_file(ada.node.data.join("rooms.db")).unwrap();
     cluster.manifest().partition(&[RELAYS[0]]).unwrap();
     cluster.restart(RELAYS[0]).unwrap();
+    confirm(&ada.node).await;
     moved.me().await;
     let mut irc = Irc::log_in(&moved, "sasl").await;
     irc.after(" JOIN ").await;

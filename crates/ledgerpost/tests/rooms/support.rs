@@ -34,6 +34,11 @@ pub async fn pair(cluster: &Cluster, kind: &str) -> (Person, Person, String) {
     (ada, bob, room)
 }
 
+/// Lets users into a node that has started while it is cut off.
+pub async fn confirm(node: &Member) {
+    eventually(true, async || node.endpoint().confirm_users().await.is_ok()).await;
+}
+
 pub fn text(value: &Value) -> String {
     value.as_str().unwrap().into()
 }
@@ -72,7 +77,7 @@ impl Person {
     }
 
     pub fn endpoint(&self) -> Endpoint {
-        Endpoint::new(&self.node.api, &self.token).unwrap()
+        Member { token: self.token.clone(), ..self.node.clone() }.endpoint()
     }
 
     pub async fn try_once(&self, name: &str, mut fields: Value) -> Result<Value, Error> {

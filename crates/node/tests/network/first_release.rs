@@ -68,8 +68,10 @@ async fn the_folders_of_the_first_release_open_whole() {
         })
     };
     let nodes = start_both(&[]);
-    for node in &nodes {
-        let reason = reason_for_waiting(endpoint(node, TOKEN), expected.absent).await;
+    for (number, node) in nodes.iter().enumerate() {
+        let token =
+            users::token_with_pass(TOKEN.into(), &folder.path().join(format!("{number}/data")));
+        let reason = reason_for_waiting(endpoint(node, &token), expected.absent).await;
         assert!(!reason.contains("empty, old or damaged"), "{reason}");
     }
     nodes.into_iter().for_each(|node| node.stop().unwrap());

@@ -137,6 +137,10 @@ async fn goes_on(folder: &Path) {
     assert!(Client::connect(endpoint(&nodes[0], &expected.revoked_token)).await.is_err());
 
     nodes.extend((1..STORES).map(|number| start_store(folder, number)));
+    for (number, node) in nodes.iter().enumerate().skip(1) {
+        let token = users::token_with_pass(TOKEN.into(), &folder.join(format!("{number}/data")));
+        endpoint(node, &token).confirm_users().await.unwrap();
+    }
     let user = client(&nodes[0], &expected.user_token).await;
     let afar = client(&nodes[STORES - 1], TOKEN).await;
     for (topic, sent) in &mut expected.topics {

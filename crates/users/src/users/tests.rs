@@ -8,10 +8,14 @@ use super::*;
 /// Too many for all their use to be written every minute.
 const USERS: u64 = 5000;
 
+fn try_open(home: &Path) -> anyhow::Result<Users> {
+    let (config, identity) = (Config::default(), Identity::from_seed([7; 32]));
+    let place = Place { home, data: &home.join("data"), identity: &identity, is_throwaway: false };
+    Users::open(&config, place, Pools::new(&config, 1))
+}
+
 fn open(home: &Path) -> Users {
-    let config = Config::default();
-    let (identity, pools) = (Identity::from_seed([7; 32]), Pools::new(&config, 1));
-    let users = Users::open(&config, home, &home.join("data"), &identity, pools).unwrap();
+    let users = try_open(home).unwrap();
     users.commons.set_allowance([1 << 40; 2], 3);
     users
 }
@@ -21,7 +25,7 @@ fn crowded_home() -> tempfile::TempDir {
     let account =
         |n| json!({"profile": {"name": format!("u{n}")}, "token_hash": format!("{n:064}")});
     let file = json!({"format": 2, "users": Vec::from_iter((1..USERS).map(account))});
-    fs::write(home.path().join(FILE), file.to_string()).unwrap();
+    fs::write(home.path().join(legacy::FILE), file.to_string()).unwrap();
     home
 }
 
@@ -76,21 +80,187 @@ fn a_crash_among_thousands_of_users_forgets_no_minute_of_their_use_by_place() {
     assert_eq!(total(home.path(), placed), 2 * (USERS - 1), "use by place is forgotten");
 }
 
+/// Reads a network that has nothing, so long after now.
+fn read_nothing(users: &Users, later: Duration) -> Option<Doubt> {
+    let now = clock::wall_clock() + later;
+    assert!(users.end_read(users.begin_read(now).0, now, mesh::RETENTION));
+    users.progress().doubt
+}
+
+fn names(users: &Users) -> Vec<String> {
+    users.report("").users.into_iter().map(|it| it.user.name).collect()
+}
+
+fn add(users: &Users, name: &str) -> Arc<User> {
+    let token = users.create(Profile { name: name.into(), ..Profile::default() }).unwrap().1;
+    users.by_hash(hash(token.0)).unwrap()
+}
+
 #[test]
-fn a_restored_device_that_was_revoked_is_taken_out_of_the_file() {
+fn files_that_are_older_than_the_network_remembers_admit_nobody_until_they_are_confirmed() {
     let home = tempfile::tempdir().unwrap();
-    let (users, path) = (open(home.path()), home.path().join(FILE));
-    users.create(Profile { name: "ada".into(), ..Profile::default() }).unwrap();
-    let phone = hash(&users.add_device("ada", Device::unlimited("phone")).unwrap().0);
-    let is_carried_to_a_new_node = || {
-        let new = tempfile::tempdir().unwrap();
-        fs::copy(&path, new.path().join(FILE)).unwrap();
-        open(new.path()).by_hash(&phone).is_some()
-    };
-    let backup = fs::read(&path).unwrap();
-    users.adopt_revocations(vec![phone.clone()], true);
-    assert!(!is_carried_to_a_new_node());
-    fs::write(&path, backup).unwrap();
-    open(home.path());
-    assert!(!is_carried_to_a_new_node());
+    add(&open(home.path()), "ada");
+    assert_eq!(read_nothing(&open(home.path()), mesh::RETENTION / 2), None);
+    for _ in 0..2 {
+        assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), Some(Doubt::Expired));
+    }
+    open(home.path()).confirm(clock::wall_clock() + 2 * mesh::RETENTION);
+    assert_eq!(read_nothing(&open(home.path()), 2 * mesh::RETENTION), None);
+}
+
+#[test]
+fn a_revoked_device_stays_out_of_a_new_node_that_gets_only_the_database() {
+    let [home, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let users = open(home.path());
+    let ada = add(&users, "ada");
+    let device = |name| hash(users.add_device(&ada, crate::Device::unlimited(name)).unwrap().0);
+    let tokens = ["phone", "kept"].map(device);
+    users.revoke_device(&ada, "phone").unwrap();
+    fs::copy(home.path().join(USERS_FILE), new.path().join(USERS_FILE)).unwrap();
+    let users = open(new.path());
+    assert_eq!(tokens.map(|it| users.by_hash(it).is_some()), [false, true]);
+}
+
+#[test]
+fn a_sign_up_is_no_revocation_and_one_that_fails_gives_its_use_back() {
+    let home = tempfile::tempdir().unwrap();
+    let users = open(home.path());
+    read_nothing(&users, Duration::ZERO);
+    let code = users.add_link(&users.named("admin").unwrap(), 1, Stamp::MAX).unwrap().0;
+    let (first, second) = (Token::generate(), Token::generate());
+    let claim = users.claim(&code, &first).unwrap().unwrap();
+    assert!(users.claim(&code, &second).is_err());
+    users.release(claim);
+    let [one, retry] = [(); 2].map(|()| users.claim(&code, &second).unwrap().unwrap());
+    users.release(one);
+    assert!(users.sign_up(retry, "ada".into()).unwrap());
+    assert!(users.claim(&code, &second).unwrap().is_none() && users.claim(&code, &first).is_err());
+    assert_eq!(users.progress().warning(), None);
+}
+
+/// Files as 0.4.0 leaves them: Eve is revoked in the list, and Mal by a line. `tail` follows the lines.
+fn former_home(tail: &[u8]) -> tempfile::TempDir {
+    let home = tempfile::tempdir().unwrap();
+    let (path, data) = (home.path().join(legacy::FILE), home.path().join("data"));
+    let account = |name: &str| json!({"profile": {"name": name}, "token_hash": hash(name), "has_own_keys": true});
+    let birth = durable::Birth::of(&fs::File::create(&path).unwrap().metadata().unwrap());
+    let users = ["ada", "eve", "mal", "two\nlines"].map(account);
+    let lines = [
+        json!({"format": 2, "users": users, "birth": birth}),
+        json!({"put": account("bob")}),
+        json!({"remove": "mal"}),
+    ];
+    fs::write(path, [lines.map(|it| format!("{it}\n")).concat().as_bytes(), tail].concat())
+        .unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::write(
+        data.join("revoked-tokens"),
+        [format!("\n{}", hash("eve")).as_bytes(), tail].concat(),
+    )
+    .unwrap();
+    home
+}
+
+fn assert_migrated(home: &Path) {
+    let users = open(home);
+    assert_eq!(read_nothing(&users, Duration::ZERO), None);
+    assert_eq!(
+        names(&users),
+        ["ada", "bob", &format!("xtwolines-{:.8}", hash("two\nlines").to_string())]
+    );
+    assert!(users.has_ended(hash("eve")) && users.has_ended(hash("mal")));
+    assert!(!home.join(legacy::FILE).exists() && home.join("users.json.migrated").exists());
+}
+
+#[test]
+fn a_torn_last_line_costs_a_migration_no_confirmed_change() {
+    for torn in
+        [&b""[..], b"{\"put\":{\"prof", b"{\"put\":\"\xe3\x82", b"\0\0\0\x82x\"}}\n", b"\0\0"]
+    {
+        assert_migrated(former_home(torn).path());
+    }
+}
+
+#[test]
+fn a_migration_that_is_interrupted_at_any_step_loses_nothing_and_keeps_nobody_out() {
+    for lacking in [&[][..], &[USERS_FILE], &[USERS_FILE, crate::USERS_KEY_FILE]] {
+        let home = former_home(b"");
+        let file = |name| home.path().join(name);
+        drop(open(home.path()));
+        fs::rename(file("users.json.migrated"), file(legacy::FILE)).unwrap();
+        lacking.iter().for_each(|it| fs::remove_file(file(it)).unwrap());
+        if *lacking == [USERS_FILE] {
+            fs::write(file(USERS_FILE), "").unwrap();
+        }
+        assert_migrated(home.path());
+    }
+}
+
+#[test]
+fn a_migration_that_cannot_write_keeps_nobody_out_and_is_made_later() {
+    let home = former_home(b"");
+    // SQLite cannot make its journal.
+    let journal = home.path().join("users.db-journal");
+    std::os::unix::fs::symlink("nowhere/at/all", &journal).unwrap();
+    let users = open(home.path());
+    assert_eq!((read_nothing(&users, Duration::ZERO), names(&users).len()), (None, 3));
+    assert!(home.path().join(legacy::FILE).exists());
+    fs::remove_file(journal).unwrap();
+    assert_migrated(home.path());
+}
+
+#[test]
+fn a_copy_of_an_earlier_releases_file_needs_confirming_however_often_the_node_starts() {
+    let home = former_home(b"");
+    let path = home.path().join(legacy::FILE);
+    durable::write_private(&path, &fs::read(&path).unwrap()).unwrap();
+    for _ in 0..2 {
+        assert_eq!(read_nothing(&open(home.path()), Duration::ZERO), Some(Doubt::Suspect));
+    }
+}
+
+/// The copy is made at once and may keep the file's time, as by `cp -a`, and is later moved back.
+#[test]
+fn the_backup_that_is_made_for_an_upgrade_from_format_1_needs_confirming() {
+    use std::os::unix::fs::MetadataExt;
+    for (is_copy, keeps_time) in [(false, false), (true, true), (true, false)] {
+        let home = tempfile::tempdir().unwrap();
+        let (path, data) = (home.path().join(legacy::FILE), home.path().join("data"));
+        let users = [json!({"profile": {"name": "eve"}, "token_hash": hash("eve")})];
+        let old =
+            json!({"format": 1, "users": users, "written": clock::wall_clock().0 / 1_000_000})
+                .to_string();
+        durable::write_private(&path, old.as_bytes()).unwrap();
+        let original = path.metadata().unwrap();
+        fs::create_dir(&data).unwrap();
+        let note = format!("{:020}.{:09}\n", original.ctime(), original.ctime_nsec());
+        fs::write(data.join("users-written"), note).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        is_copy.then(|| durable::write_private(&path, old.as_bytes()).unwrap());
+        keeps_time
+            .then(|| fs::File::open(&path).unwrap().set_modified(original.modified().unwrap()));
+        assert_eq!(
+            read_nothing(&open(home.path()), Duration::ZERO),
+            is_copy.then_some(Doubt::Suspect)
+        );
+    }
+}
+
+#[test]
+fn an_admin_token_that_an_earlier_releases_marks_call_replaced_gets_a_successor() {
+    let home = tempfile::tempdir().unwrap();
+    for (number, token) in ["old", "new"].into_iter().enumerate() {
+        fs::write(
+            home.path().join(format!("admin.mark-{number}-{:.16}", hash(token).to_string())),
+            "",
+        )
+        .unwrap();
+    }
+    for token in ["old", "new"] {
+        fs::write(home.path().join("admin.token"), token).unwrap();
+        let users = open(home.path());
+        read_nothing(&users, Duration::ZERO);
+        let successor = fs::read_to_string(home.path().join("admin.token")).unwrap();
+        assert!(users.find(token).is_err() && users.find(successor.trim()).is_ok());
+    }
 }

@@ -1,10 +1,10 @@
-//! Users' usage on disk, by [`Account::key`](super::Account::key). Without it, everyone starts from nothing.
+//! Users' usage on disk, by [`Person::key`](super::Person::key). Without it, everyone starts from nothing.
 //!
 //! Each file begins with the use of all users. Each save appends a line for the active ones, which
 //! replaces their entries from the first day or hour that it names.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +13,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::focus::{Focus, hour_of};
-use crate::revoked_tokens::append;
 use crate::usage::{Days, Usage};
 use crate::{User, json};
 
@@ -115,4 +114,10 @@ impl File {
         let lines = Vec::from_iter(lines.map_while(|line| line.inspect_err(warn).ok()));
         Ok(lines.into_iter().flatten())
     }
+}
+
+fn append(path: &Path, line: &str) -> io::Result<()> {
+    let mut file = std::fs::File::options().append(true).open(path)?;
+    file.write_all(line.as_bytes())?;
+    file.sync_data()
 }

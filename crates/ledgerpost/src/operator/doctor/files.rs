@@ -41,7 +41,9 @@ pub fn permissions(path: &Path, config: &Config) -> Result<Finding> {
     let token = if api.token.is_some() { path.to_owned() } else { config.resolve(&api.token_file) };
     let tls = api.tls.iter().chain(config.irc.iter().flat_map(|irc| &irc.tls));
     let has = |path: &Path, bits: u32| path.metadata().is_ok_and(|file| file.mode() & bits != 0);
-    for secret in [config.resolve(key), token, home.join(users::ACCOUNTS_FILE)] {
+    let own =
+        [users::ACCOUNTS_FILE, users::USERS_FILE, users::USERS_KEY_FILE].map(|it| home.join(it));
+    for secret in [config.resolve(key), token].into_iter().chain(own) {
         ensure!(!has(&secret, 0o077), "others can use {}; run `chmod 600` on it", secret.display());
     }
     // A certificate's key is often shared with a group.

@@ -1,0 +1,248 @@
+//! The users' log: a set of records that only grows, so that neither their order nor a repeat matters, and an
+//! old copy is merely a subset. Nothing in this folder does IO.
+//!
+//! | module | job |
+//! |---|---|
+//! | `record` | what the log holds |
+//! | `seal` | its secret, its topics, and the messages in them |
+//! | `replica` | one node's copy: what the network lacks, and whether the copy lacks anything |
+
+mod record;
+mod replica;
+mod seal;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::{NodeId, Set, Stamp};
+
+pub use record::{ADMIN, Account, AdminToken, Device, Id, Link, Person, Record, Subject, hash};
+pub use replica::{Doubt, Letter, Read, Replica, Standing};
+pub use seal::{Key, MAX_RECORD, TOPICS};
+
+#[derive(Default)]
+pub struct Log {
+    /// As they came, with those of unknown kinds. A record's index is its *place*.
+    records: Set<Box<[u8]>>,
+    view: View,
+}
+
+/// What follows from the records.
+#[derive(Default, Debug, PartialEq)]
+struct View {
+    ended: BTreeSet<Id>,
+    /// With those who have ended.
+    people: BTreeMap<Id, Person>,
+    /// Their names in lower case.
+    names: BTreeSet<(String, Id)>,
+    /// By user, and then by token.
+    devices: BTreeMap<Id, BTreeMap<Id, Device>>,
+    users_of_devices: BTreeMap<Id, Id>,
+    admin_tokens: BTreeMap<NodeId, BTreeSet<AdminToken>>,
+    links: BTreeMap<Id, Link>,
+    /// The code and the token of each, ended or not.
+    claims: BTreeMap<Id, (Id, Id)>,
+    /// The claims that stand, by code and token.
+    uses: BTreeMap<Id, BTreeMap<Id, BTreeSet<Id>>>,
+    accounts: BTreeMap<Id, BTreeSet<Account>>,
+    settings: BTreeMap<Subject, BTreeMap<Id, (Stamp, Vec<u8>)>>,
+}
+
+impl Log {
+    /// Returns its place, and whether it is new.
+    pub fn insert(&mut self, bytes: &[u8]) -> (usize, bool) {
+        if let Some(place) = self.records.get_index_of(bytes) {
+            return (place, false);
+        }
+        Record::decode(bytes).into_iter().for_each(|record| self.view.take(record));
+        self.records.insert_full(bytes.into())
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn bytes(&self, place: usize) -> &[u8] {
+        &self.records[place]
+    }
+
+    pub fn record(&self, place: usize) -> Option<Record> {
+        Record::decode(self.bytes(place))
+    }
+
+    /// Whether a copy without this record would answer differently.
+    fn matters(&self, place: usize) -> bool {
+        match self.record(place) {
+            Some(Record::Device { token: id, .. } | Record::Claim { id, .. }) => !self.is_ended(id),
+            Some(Record::Admin { token, .. }) => token.since != Stamp(0),
+            Some(Record::Setting { subject, id, version, .. }) => {
+                self.setting(subject, id).is_some_and(|(latest, _)| latest == version)
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether it ends something that somebody has had, as the end of a claim does not.
+    fn is_revocation(&self, place: usize) -> bool {
+        matches!(self.record(place), Some(Record::End(id)) if !self.view.claims.contains_key(&id))
+    }
+
+    pub fn is_ended(&self, id: Id) -> bool {
+        self.view.ended.contains(&id)
+    }
+
+    pub fn ended(&self) -> impl Iterator<Item = Id> {
+        self.view.ended.iter().copied()
+    }
+
+    /// Ended or not.
+    pub fn person(&self, id: Id) -> Option<&Person> {
+        self.view.people.get(&id)
+    }
+
+    /// All who have ever had this name, in any case.
+    pub fn named(&self, name: &str) -> impl Iterator<Item = &Person> {
+        let name = name.to_ascii_lowercase();
+        let from = self.view.names.range((name.clone(), ADMIN)..);
+        from.take_while(move |it| it.0 == name).map(|it| &self.view.people[&it.1])
+    }
+
+    /// Those who have not ended, and whose names follow `name`.
+    pub fn users_after(&self, name: &str) -> impl Iterator<Item = &Person> {
+        let from = self.view.names.range((name.to_ascii_lowercase() + "\0", ADMIN)..);
+        from.filter(|it| !self.is_ended(it.1)).map(|it| &self.view.people[&it.1])
+    }
+
+    /// Those that have not ended by themselves, with their tokens.
+    pub fn devices(&self, user: Id) -> impl Iterator<Item = (Id, &Device)> {
+        self.view.devices.get(&user).into_iter().flatten().map(|(token, it)| (*token, it))
+    }
+
+    /// The same for one token, with its user.
+    pub fn device(&self, token: Id) -> Option<(Id, &Device)> {
+        let user = *self.view.users_of_devices.get(&token)?;
+        Some((user, &self.view.devices[&user][&token]))
+    }
+
+    /// The latest first.
+    pub fn admin_tokens(&self, node: NodeId) -> impl Iterator<Item = AdminToken> {
+        self.view.admin_tokens.get(&node).into_iter().flatten().rev().copied()
+    }
+
+    pub fn link(&self, code: Id) -> Option<Link> {
+        self.view
+            .links
+            .get(&code)
+            .copied()
+            .filter(|it| !self.is_ended(code) && !self.is_ended(it.series))
+    }
+
+    /// Whether the claims on a link, with one for `token`, are no more than its uses.
+    pub fn has_use_for(&self, code: Id, token: Id) -> bool {
+        let uses = self.view.uses.get(&code);
+        let others = uses.map_or(0, |it| it.len() - usize::from(it.contains_key(&token)));
+        self.link(code).is_some_and(|it| others < it.uses as usize)
+    }
+
+    /// All that a user has had.
+    pub fn accounts(&self, user: Id) -> impl Iterator<Item = &Account> {
+        self.view.accounts.get(&user).into_iter().flatten()
+    }
+
+    /// The one to serve.
+    pub fn account(&self, user: Id) -> Option<&Account> {
+        self.accounts(user).min_by_key(|it| (Reverse(it.rank), it.since))
+    }
+
+    pub fn has_accounts(&self) -> bool {
+        !self.view.accounts.is_empty()
+    }
+
+    pub fn setting(&self, subject: Subject, id: Id) -> Option<(Stamp, &[u8])> {
+        let (version, value) = self.view.settings.get(&subject)?.get(&id)?;
+        (!self.is_ended(id)).then_some((*version, value))
+    }
+
+    pub fn settings(&self, subject: Subject) -> impl Iterator<Item = &[u8]> {
+        let all = self.view.settings.get(&subject).into_iter().flatten();
+        all.filter(|(id, _)| !self.is_ended(**id)).map(|(_, (_, value))| &**value)
+    }
+
+    /// The record that changes a setting, whatever the clocks say.
+    pub fn change(&self, subject: Subject, id: Id, value: Vec<u8>, now: Stamp) -> Record {
+        let least = self.setting(subject, id).map_or(0, |(version, _)| version.0.saturating_add(1));
+        Record::Setting { subject, id, version: now.max(Stamp(least)), value }
+    }
+}
+
+impl View {
+    fn take(&mut self, record: Record) {
+        match record {
+            Record::End(id) => {
+                self.ended.insert(id);
+                self.drop_if_ended(id);
+            }
+            Record::User(person) => {
+                let label = |it: &Person| (it.name.to_ascii_lowercase(), it.id);
+                let old = self.people.remove(&person.id);
+                old.iter().for_each(|it| _ = self.names.remove(&label(it)));
+                let person = old.into_iter().fold(person, Ord::min);
+                self.names.insert(label(&person));
+                self.people.insert(person.id, person);
+            }
+            Record::Device { token, user, device } => {
+                let old = self.remove_device(token);
+                let (user, device) = old.into_iter().fold((user, device), Ord::min);
+                self.users_of_devices.insert(token, user);
+                self.devices.entry(user).or_default().insert(token, device);
+                self.drop_if_ended(token);
+            }
+            Record::Admin { node, token } => {
+                self.admin_tokens.entry(node).or_default().insert(token);
+            }
+            Record::Link { code, link } => {
+                self.links.entry(code).and_modify(|old| *old = link.min(*old)).or_insert(link);
+            }
+            Record::Claim { id, code, token } => {
+                self.claims.insert(id, (code, token));
+                self.uses.entry(code).or_default().entry(token).or_default().insert(id);
+                self.drop_if_ended(id);
+            }
+            Record::Account { user, account } => {
+                self.accounts.entry(user).or_default().insert(account);
+            }
+            Record::Setting { subject, id, version, value } => {
+                let kept = self.settings.entry(subject).or_default().entry(id).or_default();
+                *kept = (version, value).max(std::mem::take(kept));
+            }
+        }
+    }
+
+    /// Devices and claims come and go in numbers, and are counted.
+    fn drop_if_ended(&mut self, id: Id) {
+        if !self.ended.contains(&id) {
+            return;
+        }
+        self.remove_device(id);
+        if let Some((code, token)) = self.claims.get(&id)
+            && let Some(uses) = self.uses.get_mut(code)
+            && let Some(claims) = uses.get_mut(token)
+            && claims.remove(&id)
+            && claims.is_empty()
+        {
+            uses.remove(token);
+        }
+    }
+
+    fn remove_device(&mut self, token: Id) -> Option<(Id, Device)> {
+        let user = self.users_of_devices.remove(&token)?;
+        let devices = self.devices.get_mut(&user)?;
+        let device = devices.remove(&token)?;
+        if devices.is_empty() {
+            self.devices.remove(&user);
+        }
+        Some((user, device))
+    }
+}

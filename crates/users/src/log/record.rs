@@ -1,0 +1,141 @@
+//! What the log holds. This is a format: a kind keeps its place, and may gain fields only at its end.
+
+use std::num::NonZero;
+
+use base::{NodeId, Stamp, codec};
+use rooms::{AccountId, RoomId};
+use serde::{Deserialize, Serialize};
+
+/// The hash of a token, or something as unique.
+pub type Id = client::Id<32>;
+
+/// Whose the admin's account is, whatever her token and her name.
+pub const ADMIN: Id = client::Id([0; 32]);
+
+/// Tokens are long and random, so a fast hash is enough.
+pub fn hash(text: impl AsRef<[u8]>) -> Id {
+    client::Id(blake3::hash(text.as_ref()).into())
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// It is final, and ends all under that id, seen or not.
+    End(Id),
+    User(Person),
+    Device {
+        token: Id,
+        user: Id,
+        device: Device,
+    },
+    Admin {
+        node: NodeId,
+        token: AdminToken,
+    },
+    Link {
+        code: Id,
+        link: Link,
+    },
+    /// One try at a sign-up. All that lead to the same token count as one use.
+    Claim {
+        id: Id,
+        code: Id,
+        token: Id,
+    },
+    Account {
+        user: Id,
+        account: Account,
+    },
+    /// The highest version holds.
+    Setting {
+        subject: Subject,
+        id: Id,
+        version: Stamp,
+        value: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Person {
+    /// The hash of the user's own token.
+    pub id: Id,
+    /// Only a label. Two users may come to have the same.
+    pub name: String,
+    pub rate: Option<NonZero<u32>>,
+    pub burst: Option<NonZero<u32>>,
+    /// Early releases filed all under the user's name, and their users' stays there.
+    pub is_filed_by_name: bool,
+}
+
+impl Person {
+    /// What its idempotency keys and its use are filed under, apart from an earlier user's of this name.
+    pub fn key(&self) -> String {
+        if self.is_filed_by_name { self.name.clone() } else { self.id.to_string() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Device {
+    pub name: String,
+    pub read_only: bool,
+    /// If given, it may use no other room, and no topic.
+    pub rooms: Option<Vec<RoomId>>,
+    pub expires: Option<Stamp>,
+}
+
+/// A node's latest is its only one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdminToken {
+    /// Zero if it came with the node's key. It then replaces none, so the network need not have it.
+    pub since: Stamp,
+    pub hash: Id,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Link {
+    pub uses: u32,
+    pub expires: Stamp,
+    /// Links are closed together.
+    pub series: Id,
+}
+
+/// A user's account in rooms. Of several, the highest rank is served, and of those the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Account {
+    /// [`NEW`](Self::NEW), [`FOUND`](Self::FOUND), and one more at each import.
+    pub rank: u32,
+    pub since: Stamp,
+    pub id: AccountId,
+    pub key: Id,
+}
+
+impl Account {
+    /// The node has made it, knowing of no other.
+    pub const NEW: u32 = 0;
+    /// `accounts.db` had it, and the log did not.
+    pub const FOUND: u32 = 1;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// By the user's id.
+    Quota,
+    /// A webhook, or a browser's push subscription.
+    Subscription,
+    /// The key by which push services know the node.
+    PushKey,
+    /// The subscriptions of an earlier release are in the log, so any others in its files were removed.
+    SubscriptionsMigrated,
+    /// The operator knows of the messages that no key opens, up to the time that is its version.
+    Confirmation,
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    /// `None` for a kind of a later release.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode_prefix(bytes).ok().map(|(record, _)| record)
+    }
+}

@@ -1,0 +1,270 @@
+//! The log's side of its exchange with the network, and what callers can wait for.
+
+use std::time::Duration;
+
+use base::{MAX_PAYLOAD, Message, Stamp};
+use client::{Code, Refusal};
+use tokio::sync::watch;
+
+use super::{State, Users, admin_token};
+use crate::log::{Doubt, Id, Letter, Read, TOPICS};
+use crate::store::USERS_FILE;
+
+/// How long a call waits for the network to have its revocation, and a confirmation for a read.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What can be known of the log without waiting for the disk.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Progress {
+    pub doubt: Option<Doubt>,
+    /// The log does not admit the token in the config or its file, and nothing has revoked it.
+    pub is_admin_unset: bool,
+    /// Rises when the log gains something that this run did not make.
+    pub merges: u64,
+    /// It has more than a first admin token.
+    pub is_in_use: bool,
+    pub has_users: bool,
+    pub has_accounts: bool,
+    pub has_letter: bool,
+    pub has_old_topic_due: bool,
+    pub owes_revocation: bool,
+    /// Counts of records: all, the first ones that the network has acknowledged, and those on disk.
+    records: usize,
+    stored: usize,
+    is_saved: bool,
+    has_fault: bool,
+}
+
+impl Doubt {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Unread => {
+                "this node has yet to read from the network which of its tokens are revoked; \
+                retry, or have its operator run `ledgerpost user confirm`"
+            }
+            Self::Suspect => {
+                "this node's users.json was restored from a backup, moved or edited; \
+                its operator must check the users, and run `ledgerpost user confirm`"
+            }
+            Self::Expired => {
+                "this node's files are so old that the network may have forgotten a revocation; \
+                its operator must check the users, and run `ledgerpost user confirm`"
+            }
+            Self::Unopened => {
+                "the network has users of this node that its users.key does not open; \
+                its operator must restore that file, or check the users and run `ledgerpost user confirm`"
+            }
+        }
+    }
+}
+
+impl Progress {
+    /// Why only the operator can let users in, if so.
+    pub fn suspension(&self) -> Option<&'static str> {
+        self.doubt.filter(|it| *it != Doubt::Unread).map(Doubt::reason)
+    }
+
+    /// Why users must wait, if there are any.
+    pub fn not_ready(&self) -> Option<&'static str> {
+        self.doubt.filter(|it| *it == Doubt::Unread && self.has_users).map(Doubt::reason)
+    }
+
+    /// What else the operator should know.
+    pub fn warning(&self) -> Option<String> {
+        let fault =
+            || (self.has_fault && self.is_in_use).then(|| super::unsaved().message.to_string());
+        let owed = || self.owes_revocation.then(|| client::REVOCATIONS_OWED.into());
+        self.is_admin_unset.then(|| admin_token::UNSET.into()).or_else(fault).or_else(owed)
+    }
+}
+
+impl Users {
+    pub fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    pub(super) fn tell_progress(&self, state: &State) {
+        let State { replica, store, .. } = state;
+        let (log, doubt) = (&replica.log, replica.doubt());
+        let has_users = self.by_token_hash.read().len() > 1;
+        let progress = Progress {
+            doubt,
+            is_admin_unset: state.is_admin_unset(),
+            merges: state.merges,
+            is_in_use: log.len() > 1,
+            has_users,
+            has_accounts: log.has_accounts(),
+            has_letter: store.has_key && replica.has_letter(),
+            has_old_topic_due: !state.old_topic_due.is_empty(),
+            owes_revocation: replica.owes_revocation(),
+            records: log.len(),
+            stored: replica.owed().first().copied().unwrap_or(log.len()),
+            is_saved: store.has_saved(replica),
+            has_fault: state.fault.is_some(),
+        };
+        let was = self.progress().doubt;
+        if doubt.is_some() && was.is_none() {
+            self.pass.offer();
+        }
+        self.progress.send_if_modified(|known| std::mem::replace(known, progress) != progress);
+        if doubt.is_none() && was.is_some() {
+            self.pass.withdraw();
+        }
+        progress
+            .suspension()
+            .filter(|_| doubt != was)
+            .into_iter()
+            .for_each(|it| tracing::warn!("{it}"));
+    }
+
+    /// Refuses while no user would be admitted, after a wait for the first whole read.
+    pub async fn await_trust(&self) -> Result<(), Refusal> {
+        self.await_read(mesh::DEADLINE).await;
+        self.progress().doubt.map_or(Ok(()), |doubt| Err(doubt.into()))
+    }
+
+    /// What a confirmation waits for, so that it covers what the network has to say.
+    pub async fn await_read_briefly(&self) {
+        self.await_read(PATIENCE).await;
+    }
+
+    async fn await_read(&self, patience: Duration) {
+        self.hasten_read();
+        let mut progress = self.watch();
+        _ = tokio::time::timeout(patience, progress.wait_for(|it| it.doubt != Some(Doubt::Unread)))
+            .await;
+    }
+
+    /// Somebody needs the first whole read, so the next try should not wait long.
+    pub fn hasten_read(&self) {
+        if self.progress().doubt == Some(Doubt::Unread) {
+            self.wants_read.notify_waiters();
+        }
+    }
+
+    pub async fn await_wish_to_read(&self) {
+        self.wants_read.notified().await;
+    }
+
+    /// Otherwise a token that is admitted may have been revoked.
+    pub fn are_trusted(&self) -> bool {
+        self.progress().doubt.is_none()
+    }
+
+    /// Returns whether the network has come to store all records so far within `patience`.
+    pub async fn await_network(&self, patience: Duration) -> bool {
+        let (mut progress, count) = (self.watch(), self.progress().records);
+        tokio::time::timeout(patience, progress.wait_for(|it| it.stored >= count)).await.is_ok()
+    }
+
+    /// Waits a little for the network to have what has just ended. Fails if the disk lacks that too.
+    pub async fn await_stored(&self) -> Result<(), Refusal> {
+        let mut progress = self.watch();
+        let old_topic = tokio::time::timeout(PATIENCE, async {
+            _ = progress.wait_for(|it| !it.has_old_topic_due).await
+        });
+        let is_stored =
+            tokio::join!(self.await_network(PATIENCE), old_topic).0 || self.progress().is_saved;
+        is_stored.then_some(()).ok_or_else(|| {
+            let problem = format!("neither {USERS_FILE} nor the network has taken that, so it holds only until a restart; try again");
+            Refusal::new(Code::Unavailable, problem)
+        })
+    }
+
+    /// Takes the operator's word that the users are right, and lets them in. Waits for the disk.
+    pub fn confirm(&self, now: Stamp) {
+        let state = &mut *self.state.lock();
+        if state.replica.doubt().is_some() {
+            state.replica.confirm(now);
+            state.merges += 1;
+            self.keep(state, Duration::ZERO);
+            self.wants_read.notify_one();
+        }
+    }
+
+    // Each of the rest may wait for the disk.
+
+    pub fn topics(&self) -> [String; TOPICS] {
+        self.state.lock().replica.keys[0].topics()
+    }
+
+    /// Also says whether it must include the topic of earlier releases.
+    pub fn begin_read(&self, now: Stamp) -> (Read, bool) {
+        let state = self.state.lock();
+        (state.replica.begin_read(now), state.store.lacks_old_topic)
+    }
+
+    pub fn take_messages(&self, messages: &[Message]) {
+        let state = &mut *self.state.lock();
+        let known = state.replica.log.len();
+        for it in messages {
+            state.replica.on_message(
+                &it.payload,
+                it.key.sent_at,
+                it.verified && it.origin == state.node,
+            );
+        }
+        state.merges += u64::from(state.replica.log.len() > known);
+        self.follow(state);
+    }
+
+    /// The same for the topic of earlier releases. The log's own topics get these once it is whole.
+    pub fn take_old_messages(&self, messages: &[Message]) {
+        let state = &mut *self.state.lock();
+        for hash in messages.iter().flat_map(|it| it.payload.as_chunks().0) {
+            let end = crate::log::Record::End(client::Id(*hash));
+            state.merges += u64::from(state.replica.insert(&end.encode(), false));
+        }
+        self.follow(state);
+    }
+
+    /// Returns false if it takes another read to tell whether the log is whole.
+    pub fn end_read(&self, read: Read, now: Stamp, retention: Duration) -> bool {
+        let state = &mut *self.state.lock();
+        let (was_whole, renewing) = (state.replica.is_whole(), state.replica.renewing());
+        let is_told = state.replica.end_read(read, now, retention);
+        (state.retention, state.store.lacks_old_topic) = (retention, false);
+        if state.replica.renewing() != renewing {
+            state.old_topic_due = state.replica.log.ended().collect();
+        }
+        state.merges += u64::from(state.replica.is_whole() != was_whole);
+        if was_whole {
+            self.follow(state)
+        } else {
+            self.keep(state, retention / 16)
+        }
+        is_told
+    }
+
+    /// What to publish, while [`Progress::has_letter`].
+    pub fn letter(&self) -> Letter {
+        self.state.lock().replica.letter()
+    }
+
+    pub fn on_stored(&self, letter: &Letter) {
+        let state = &mut *self.state.lock();
+        state.replica.on_stored(letter);
+        self.tell_progress(state);
+    }
+
+    /// Hashes for the topic of earlier releases, so that going back to one revives no token.
+    pub fn old_topic_due(&self) -> Vec<Id> {
+        self.state
+            .lock()
+            .old_topic_due
+            .iter()
+            .copied()
+            .take(MAX_PAYLOAD / size_of::<Id>())
+            .collect()
+    }
+
+    pub fn on_stored_in_old_topic(&self, hashes: &[Id]) {
+        let state = &mut *self.state.lock();
+        hashes.iter().for_each(|it| _ = state.old_topic_due.remove(it));
+        self.tell_progress(state);
+    }
+}
