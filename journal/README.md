@@ -296,8 +296,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [What each interface costs, and how a hot topic's readers share work](every-way-in.md)
 - [Each request checks that its token still holds](revoked-tokens-that-still-acted.md)
 - [A revoked user is shut out before the save](a-revocation-behind-a-hung-save.md)
-- [A node notices restored files](revoked-tokens-after-a-restore.md)
-- [Revoked tokens are also recorded in the network](revocations-in-the-network.md)
+- [Users are records of one log, which the network has too](the-users-log.md)
 - [The node orders certificates, and metrics have their own token](certificates-and-metrics.md)
 
 ## Clients
@@ -404,8 +403,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An undo opens no link](an-undo-opens-no-link.md)
 - [A flood sheds only its own records](a-flood-sheds-only-its-own-records.md)
 - [Only a direct room has a peer](only-a-direct-room-has-a-peer.md)
-- [An old note in memory vouches for no token](an-old-note-vouches-for-no-token.md)
-- [An admin token's mark is enough to revoke it](an-admin-mark-revokes-its-token.md)
 - [An undo reaches the links that were closed last](an-undo-reaches-the-links-closed-last.md)
 - [A deletion outlives a retry](a-deletion-outlives-a-retry.md)
 - [A deletion names every line, and a line's id says what it is](a-deletion-names-every-line.md)
@@ -425,7 +422,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [What comes after a join is news, whatever its date (N25, K9)](news-goes-by-numbers.md)
 - [History gets its numbers once it is whole (N26)](history-is-numbered-once.md)
 - [A node asks for the retention, and does not wait to come across it](the-retention-is-asked-for.md)
-- [No byte of `accounts.db` changes, so any copy of it is sound](a-copy-of-the-accounts-is-always-sound.md)
 - [No journal is played onto a restored `accounts.db`](no-journal-meets-a-restored-file.md)
 - [Every node that has an account follows its backup](every-node-follows-its-accounts.md)
 - [An export has versions](an-export-has-versions.md)
@@ -435,19 +431,16 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A read mark names the number at which it was made (N37)](a-mark-names-a-number.md)
 - [The time of a join counts only while no message contradicts it (N38)](a-join-is-no-mark.md)
 - [A grant names void removals too](a-grant-names-void-removals.md)
-- [A sign-up that fails spends nothing](a-sign-up-is-one-write.md)
 - [A late first try undoes nothing](a-late-first-try-undoes-nothing.md)
 - [RoomServ is no shell](roomserv-is-no-shell.md)
 - [An index that is longer than its segment shows a loss (N45)](an-older-log-over-the-current-one.md)
 - [A keeper that forgets a fellow's life does not keep its own (N46, K3)](a-keeper-that-forgets-a-life-loses-its-own.md)
-- [A node reads each of its revocations once](revocations-are-read-once.md)
 - [A revoked user's send stays in doubt](a-revoked-users-send-stays-in-doubt.md)
 - [A retried change is published](a-retried-change-is-published.md)
 - [A read mark that IRC has confirmed is on the disk](a-confirmed-read-mark-is-on-the-disk.md)
 - [A segment that is a symbolic link is followed (N111)](a-linked-segment-is-followed.md)
 - [No page is whole over a loss that three keepers know of (N111)](a-loss-on-three-keepers-is-not-whole.md)
 - [A start that fails spends no note (N112)](a-failed-start-spends-no-note.md)
-- [A failed write makes the node forget no admin token](a-failed-write-forgets-no-admin-token.md)
 - [An imported message keeps its date (N118)](an-import-keeps-dates.md)
 - [A read mark is synced before it is confirmed (N119)](a-mark-waits-for-its-sync.md)
 - [A missing user keeps their webhooks](a-missing-user-keeps-their-webhooks.md)
@@ -460,7 +453,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A retry after a purge is the same message](a-retry-after-a-purge-is-the-same-message.md)
 - [The reverted fixes of rooms, without their defects (K7, K10, K12, K30, K32, K35, K76, K77, K131)](fixes-of-rooms-applied-again.md)
 - [An acceptance can be repeated](an-acceptance-can-be-repeated.md)
-- [A restored admin token sees no figures](a-restored-admin-token-sees-no-figures.md)
 - [A node recalls a twin's deposit before it replaces it](a-twins-deposit.md)
 - [What a release stored or sent is pinned, and never written anew](released-formats-are-pinned.md)
 - [A packet has waited no longer than its socket has been full (K121)](a-clock-step-is-no-queue.md)
@@ -473,10 +465,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A late message gets its own millisecond](a-late-message-gets-its-own-millisecond.md)
 - [A leave waits for its own messages](a-leave-waits-for-its-own-messages.md)
 - [A link to accounts that are away is no missing file](a-link-is-no-missing-file.md)
-- [A missing `users.json` begins a new era](a-missing-users-file-begins-an-era.md)
 - [A model of rooms](a-model-of-rooms.md)
 - [A revocation is published only when it is acknowledged](a-revocation-is-published-when-acknowledged.md)
-- [A revoked device leaves a restored `users.json`](a-revoked-device-leaves-the-file.md)
 - [A revoked node changes no room](a-revoked-node-changes-no-room.md)
 - [A room that is read again is told in full, and under `rebuilt`](an-old-file-says-rebuilt.md)
 - [A size in a config has a ceiling](a-size-has-a-ceiling.md)
@@ -499,7 +489,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [One who is back in a private room gets its keys, though nobody sends](a-key-reaches-one-who-is-back.md)
 - [After a gap in its log, a room is read again](a-room-is-read-again-after-a-gap.md)
 - [An `undo` opens no link that only one node has read](an-undo-opens-no-failed-link.md)
-- [A user who is added again has their account](a-user-who-is-added-again.md)
 - [An import gives nothing as news that was read on the old node](an-import-replays-nothing-that-was-read.md)
 - [A room that cannot be followed is held up](a-room-that-cannot-be-followed-is-held-up.md)
 - [A crowd does not repeat its failed read](a-crowd-does-not-repeat-a-failed-read.md)
@@ -529,7 +518,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A page whose node is cut off goes on reading](a-cut-off-page-goes-on-reading.md)
 - [Only what was on the screen is read](only-what-was-on-the-screen-is-read.md)
 - [An export works as people save it](an-export-works-as-people-save-it.md)
-- [A restored list of users begins a new era](a-restored-list-of-users-begins-an-era.md)
 - [A link to `users.json` stays a link](links-to-the-users-are-kept.md)
 - [An invitation counts what was really given](an-invitation-counts-what-was-given.md)
 - [A room forgets its messages on time, though its log is quiet](a-quiet-log-holds-no-expiry-up.md)
@@ -581,7 +569,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A round is as large as the line carries](a-round-is-as-large-as-the-line-carries.md)
 - [Large publishes take turns on a slow line](large-publishes-take-turns-on-a-slow-line.md)
 - [Mending keeps to a pace](mending-keeps-to-a-pace.md)
-- [A backup that is copied into `users.json` begins a new era](a-backup-copied-into-the-original.md)
 - [A call waits only for the reviews that it found](a-call-waits-only-for-earlier-reviews.md)
 - [A chapter outlasted its keepers' room](a-chapter-that-outlasted-its-room.md)
 - [A config's error quotes no value](a-config-error-quotes-no-value.md)
@@ -613,7 +600,6 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [A search knows when its node is behind](a-search-knows-when-its-node-is-behind.md)
 - [A store acknowledges nothing into a file that has lost its name](a-segment-moved-under-the-store.md)
 - [A small publish keeps its place](a-small-publish-keeps-its-place.md)
-- [A user carries the account that they took over](a-user-carries-the-account-they-took-over.md)
 - [A user's token is refused as the admin token](a-users-token-as-the-admins.md)
 - [A voiced kana is one word (N90)](a-voiced-kana-is-one-word.md)
 - [A keeper that died just before the switch](a-voucher-that-died-before-the-switch.md)
@@ -648,14 +634,12 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [Slow keepers are no slow line](slow-keepers-are-no-slow-line.md)
 - [A stranger's request goes to a spare only within its part of the budget](spares-within-a-strangers-part.md)
 - [`status` exits with 1 while the node is not ready](status-fails-while-not-ready.md)
-- [A change after `users.json` was deleted writes all users](users-json-deleted-under-the-node.md)
 - [Votes that came together with their voter's revocation](votes-that-came-with-a-revocation.md)
 - [Waits for a dead keeper that stay](waits-that-must-stay.md)
 - [What an upgrade from 0.3.0 finds in the accounts](what-an-upgrade-finds-in-accounts.md)
 - [Five open bugs, and the attempts to refute that they must stay](what-irc-cannot-tell.md)
 - [What the rules of rooms cannot mend](what-rooms-cannot-mend.md)
 - [`peers --operators` shows the node's own use, and keeps all over a stop](who-filled-the-disk.md)
-- [Revoking a namesake leaves a lost user's token good](a-revocation-ends-only-the-succession.md)
 - [An `undo` goes by each person's latest answer](an-undo-heeds-the-latest-answer.md)
 - [What a loss on three keepers still breaks](what-a-loss-on-three-still-breaks.md)
 - [A deletion reaches the page's outbox](a-deletion-reaches-the-outbox.md)
@@ -677,14 +661,12 @@ Each says who found it, how it showed, its cause, its fix and its test.
 - [An upgrade indexes mentions anew](an-upgrade-indexes-mentions-anew.md)
 - [`doctor` opens `accounts.db`](doctor-opens-the-accounts.md)
 - [The command line retries no sign-up on a node of 0.3.0](no-sign-up-is-retried-on-an-old-node.md)
-- [Only an account that is noted as missing passes by name](only-a-missing-account-passes-by-name.md)
 - [Only a store that remembers a loss can end it](only-who-remembers-a-loss-can-end-it.md)
 - [Overloaded keepers are called unreachable](overloaded-keepers-are-called-unreachable.md)
 - [Set-ups that needed luck](set-ups-that-needed-luck.md)
 - [Streams behind full lines were late, and lost nothing](streams-behind-full-lines.md)
 - [Two commands that set up one folder at once](two-commands-in-one-folder.md)
 - [A log that went back counts once](a-mended-loss-counts-once.md)
-- [An emptied `accounts.db` is written again](an-emptied-accounts-file.md)
 - [`give-up` leaves it to the node whether it has a loss](give-up-asks-the-node.md)
 - [Reading the notifications can erase one](reading-notifications-erases-one.md)
 
@@ -732,6 +714,7 @@ Later decisions have replaced all or most of these. They stay for their numbers 
 | [lazy-acknowledgements](lazy-acknowledgements.md) | [datagrams](datagrams.md) |
 | [hedging](hedging.md) | [the-relay-turns-to-a-spare](the-relay-turns-to-a-spare.md), [one-window-one-budget](one-window-one-budget.md) |
 | [a-damaged-timeline-is-made-anew](a-damaged-timeline-is-made-anew.md) | [a-failed-read-is-no-damage](a-failed-read-is-no-damage.md) |
+| [revoked-tokens-after-a-restore](revoked-tokens-after-a-restore.md), [revocations-in-the-network](revocations-in-the-network.md), [an-old-note-vouches-for-no-token](an-old-note-vouches-for-no-token.md), [an-admin-mark-revokes-its-token](an-admin-mark-revokes-its-token.md), [a-copy-of-the-accounts-is-always-sound](a-copy-of-the-accounts-is-always-sound.md), [a-sign-up-is-one-write](a-sign-up-is-one-write.md), [revocations-are-read-once](revocations-are-read-once.md), [a-failed-write-forgets-no-admin-token](a-failed-write-forgets-no-admin-token.md), [a-restored-admin-token-sees-no-figures](a-restored-admin-token-sees-no-figures.md), [a-missing-users-file-begins-an-era](a-missing-users-file-begins-an-era.md), [a-revoked-device-leaves-the-file](a-revoked-device-leaves-the-file.md), [a-user-who-is-added-again](a-user-who-is-added-again.md), [a-restored-list-of-users-begins-an-era](a-restored-list-of-users-begins-an-era.md), [a-backup-copied-into-the-original](a-backup-copied-into-the-original.md), [a-user-carries-the-account-they-took-over](a-user-carries-the-account-they-took-over.md), [users-json-deleted-under-the-node](users-json-deleted-under-the-node.md), [a-revocation-ends-only-the-succession](a-revocation-ends-only-the-succession.md), [only-a-missing-account-passes-by-name](only-a-missing-account-passes-by-name.md), [an-emptied-accounts-file](an-emptied-accounts-file.md) | [the-users-log](the-users-log.md) |
 | [gift-rules](gift-rules.md) | [allowances](allowances.md) |
 | [churn](churn.md) | [a-tenth-down](a-tenth-down.md) |
 | [subscriptions](subscriptions.md), [mending-trees](mending-trees.md) | [one-feed](one-feed.md), [a-source-fills-the-gap](a-source-fills-the-gap.md) |

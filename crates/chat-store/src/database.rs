@@ -1,7 +1,7 @@
 //! What the two SQLite files share: how they are opened, their transactions, and the driver's rows.
 
 mod failures;
-mod image;
+mod plain;
 mod renewal;
 #[cfg(test)]
 mod tests;
@@ -19,20 +19,30 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, ffi};
 
 use failures::explained;
-use image::Image;
+pub use plain::back_up;
 pub(crate) use renewal::name_aside;
 
 const FORMAT: u32 = 5;
 
 pub struct Database {
     pub path: PathBuf,
-    /// With an `image`, it is to a copy in memory.
     connection: Connection,
-    image: Option<RefCell<Image>>,
+    /// It was [opened](Self::open_plain) so.
+    is_plain: bool,
+    writes: Cell<Writes>,
     /// That of the last transaction, if it has a [log](wal).
     serial: Cell<Option<i32>>,
     /// Of what each row is that could not be decoded.
     damage: RefCell<BTreeSet<String>>,
+}
+
+/// What the writes since the last commit are.
+#[derive(Clone, Copy, Default)]
+struct Writes {
+    /// Some must be saved.
+    are_required: bool,
+    /// Those that need not have failed, so any more of their kind are left out.
+    are_dropped: bool,
 }
 
 impl Database {
@@ -46,7 +56,7 @@ impl Database {
             let file = &path.canonicalize()?;
             wal::vet(file)?;
             wal::begin_run(file, |it| format_of(it, FORMAT).map(drop))?;
-            let database = Self::prepare(path, Connection::open(path)?, schema, FORMAT, None)?;
+            let database = Self::prepare(path, Connection::open(path)?, schema, FORMAT)?;
             explained(&database.connection, || database.take_up(file))?;
             anyhow::Ok(database)
         };
@@ -72,19 +82,22 @@ impl Database {
         Ok(())
     }
 
-    /// The same as [`open`](Self::open), for a file that may be copied while it is in use. Each write must follow from its
-    /// parameters and the rows alone, since the next start may run it again.
-    pub fn open_image(path: &Path, schema: &str) -> Result<Self> {
-        Image::load(path, schema)
-            .and_then(|(image, memory)| {
-                Self::prepare(path, memory, schema, image::FORMAT, Some(image))
-            })
-            .with_context(|| format!("cannot open {}", path.display()))
+    /// The same as [`open`](Self::open), for a [plain] file, whose every commit is synced.
+    pub fn open_plain(path: &Path, schema: &str, may_be_empty: bool) -> Result<Self> {
+        let open = || {
+            plain::make_plain(path, schema, may_be_empty)?;
+            let connection = Connection::open(path)?;
+            connection.execute_batch("PRAGMA synchronous = EXTRA")?;
+            let mut database = Self::prepare(path, connection, schema, plain::FORMAT)?;
+            database.is_plain = true;
+            anyhow::Ok(database)
+        };
+        open().with_context(|| format!("cannot open {}", path.display()))
     }
 
-    /// Whether [that](Self::open_image) could read it.
-    pub fn check_image(path: &Path, schema: &str) -> Result<()> {
-        Image::check(path, schema).with_context(|| format!("cannot open {}", path.display()))
+    /// Whether [that](Self::open_plain) could read it.
+    pub fn check_plain(path: &Path, schema: &str) -> Result<()> {
+        plain::check(path, schema).with_context(|| format!("cannot open {}", path.display()))
     }
 
     /// What an open file has had committed, to read. Every so many `steps`, a query fails if it `is_over`.
@@ -100,19 +113,12 @@ impl Database {
             let sql = "PRAGMA temp_store = MEMORY; BEGIN";
             explained(&connection, || Ok(connection.execute_batch(sql)?))?;
             connection.progress_handler(steps, Some(is_over))?;
-            let (image, serial, damage) = Default::default();
-            anyhow::Ok(Self { path: path.into(), connection, image, serial, damage })
+            anyhow::Ok(Self::new(path, connection))
         };
         open().with_context(|| format!("cannot open {}", path.display()))
     }
 
-    fn prepare(
-        path: &Path,
-        connection: Connection,
-        schema: &str,
-        latest: u32,
-        image: Option<Image>,
-    ) -> Result<Self> {
+    fn prepare(path: &Path, connection: Connection, schema: &str, latest: u32) -> Result<Self> {
         connection.set_prepared_statement_cache_capacity(64);
         // It would otherwise compile a statement again for each new value of a range.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
@@ -127,8 +133,12 @@ impl Database {
             }
             Ok(())
         })?;
-        let (image, damage) = (image.map(RefCell::new), RefCell::default());
-        Ok(Self { path: path.into(), connection, image, serial: Cell::default(), damage })
+        Ok(Self::new(path, connection))
+    }
+
+    fn new(path: &Path, connection: Connection) -> Self {
+        let (is_plain, writes, serial, damage) = Default::default();
+        Self { path: path.into(), connection, is_plain, writes, serial, damage }
     }
 
     /// Names the file in any error.
@@ -147,29 +157,47 @@ impl Database {
 
     /// Returns how many rows it changed. It is on the disk after the next [`commit`](Self::commit).
     pub fn write(&self, sql: &str, params: impl Params) -> Result<usize> {
-        self.naming(|| self.execute(sql, params))
+        let rows = self.naming(|| self.execute(sql, params))?;
+        self.writes.update(|it| Writes { are_required: true, ..it });
+        Ok(rows)
     }
 
-    /// The same, for a change that an image can do without. A commit that has only such cannot fail.
+    /// The same, for a change that the file can do without. If one fails, as on a full disk, so many as there are
+    /// until the next commit are dropped together. Only a transaction with other writes then fails.
     pub fn write_if_possible(&self, sql: &str, params: impl Params) -> Result<()> {
-        let must_save = self.image.iter().any(|image| image.borrow().must_save);
-        self.write(sql, params)?;
-        self.image.iter().for_each(|image| image.borrow_mut().must_save = must_save);
-        Ok(())
+        if self.writes.get().are_dropped {
+            return Ok(());
+        }
+        self.unless_optional(self.naming(|| self.execute(sql, params).map(drop)))
+    }
+
+    fn unless_optional(&self, result: Result<()>) -> Result<()> {
+        if result.is_err() && self.is_plain && !self.writes.get().are_required {
+            self.writes.update(|it| Writes { are_dropped: true, ..it });
+            return self.end_transaction("ROLLBACK");
+        }
+        result
+    }
+
+    fn end_transaction(&self, sql: &str) -> Result<()> {
+        self.naming(|| {
+            if self.connection.is_autocommit() {
+                Ok(())
+            } else {
+                Ok(self.connection.execute_batch(sql)?)
+            }
+        })
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.is_plain && durable::exists(&self.path).is_ok_and(|exists| !exists)
     }
 
     fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
         if self.connection.is_autocommit() {
             self.connection.execute_batch(&format!("BEGIN; {}", self.next_stamp()))?;
         }
-        let mut statement = self.connection.prepare_cached(sql)?;
-        let Some(image) = &self.image else { return Ok(statement.execute(params)?) };
-        let before = self.changes()?;
-        let rows = statement.execute(params)?;
-        if self.changes()? != before {
-            image.borrow_mut().push(statement.expanded_sql().context("a row is too large")?);
-        }
-        Ok(rows)
+        Ok(self.connection.prepare_cached(sql)?.execute(params)?)
     }
 
     fn next_stamp(&self) -> String {
@@ -211,26 +239,16 @@ impl Database {
         self.connection.total_changes()
     }
 
-    /// Counts of the changes to rows, and to tables.
-    fn changes(&self) -> Result<(u64, Option<i64>)> {
-        Ok((
-            self.connection.total_changes(),
-            self.one("PRAGMA schema_version", [], |row| Ok(row.get(0)?))?,
-        ))
-    }
-
     /// Returns the new row's id.
     pub fn insert(&self, sql: &str, params: impl Params) -> Result<i64> {
         self.write(sql, params).map(|_| self.connection.last_insert_rowid())
     }
 
     pub fn commit(&self) -> Result<()> {
-        self.naming(|| {
-            if !self.connection.is_autocommit() {
-                self.connection.execute_batch("COMMIT")?;
-            }
-            self.image.iter().try_for_each(|image| image.borrow_mut().commit(&self.connection))
-        })
+        ensure!(!self.is_deleted(), "{} is gone, so the node writes it again", self.path.display());
+        self.unless_optional(self.end_transaction("COMMIT"))?;
+        self.writes.take();
+        Ok(())
     }
 
     /// Syncs all that has been committed, in a file whose commits do not.
@@ -324,10 +342,11 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
-        if let Some(image) = &mut self.image
-            && self.connection.is_autocommit()
-        {
-            image.get_mut().close(&self.connection);
+        // The connection then has the last copy.
+        if self.is_deleted() {
+            _ = self
+                .end_transaction("ROLLBACK")
+                .and_then(|()| plain::write(&self.path, &self.connection));
         }
     }
 }

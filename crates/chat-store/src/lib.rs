@@ -4,10 +4,10 @@
 //! |---|---|
 //! | [`timeline`] | the rooms' messages in order, with the index for searches and the read marks |
 //! | [`record_copy`] | the copy of rooms' records that a backup has |
-//! | `database` | one file of SQLite: commits, damage, and the image that a backup can copy |
+//! | `database` | one file of SQLite: commits, damage, and backups |
 
 mod database;
 pub mod record_copy;
 pub mod timeline;
 
-pub use database::{Database, integer};
+pub use database::{Database, back_up, integer};

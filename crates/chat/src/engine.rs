@@ -133,7 +133,7 @@ impl Engine {
             bail!("the core has not told its membership");
         };
         let now = clock::now();
-        let registry = Registry::open(&chat.registry)?;
+        let registry = Registry::open(&chat.registry, service.users.progress().has_accounts)?;
         let remedy = || format!("if {} never will open, move it away", chat.timeline.display());
         let mut timeline = Timeline::open(&chat.timeline, now.wall).with_context(remedy)?;
         chat.faults.lock().rooms.iter().for_each(|room| timeline.set_aside(*room));

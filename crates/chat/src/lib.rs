@@ -77,6 +77,7 @@ use users::{Lease, Token, User, Users};
 
 pub use attempts::Attempt;
 pub use call::Call;
+pub use chat_store::back_up as back_up_database;
 pub use names::{find, handle};
 pub use registry::check as check_accounts;
 pub use updates::Login;

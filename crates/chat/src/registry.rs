@@ -11,6 +11,7 @@ use rooms::{AccountId, Saved};
 use users::FormerLink;
 
 pub const FILE: &str = users::ACCOUNTS_FILE;
+/// `claims`, `missing`, `witnessed`, `first_nodes` and the tables of sign-ups are for what earlier releases wrote.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS owners (account TEXT PRIMARY KEY, user_key TEXT NOT NULL, user TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS owners_by_user ON owners (user COLLATE NOCASE);
@@ -39,8 +40,9 @@ pub struct Owner {
 }
 
 impl Registry {
-    pub fn open(path: &Path) -> Result<Self> {
-        Database::open_image(path, SCHEMA).map(Self)
+    /// An empty file passes for a new one only if the users' log `has_keys`.
+    pub fn open(path: &Path, has_keys: bool) -> Result<Self> {
+        Database::open_plain(path, SCHEMA, has_keys).map(Self)
     }
 
     /// With those of retired accounts whose users have gone, and may be back. A damaged row has no account.
@@ -140,5 +142,5 @@ impl Registry {
 
 /// Fails if the file in `home` is too damaged to open. It changes nothing.
 pub fn check(home: &Path) -> Result<()> {
-    Database::check_image(&home.join(FILE), SCHEMA)
+    Database::check_plain(&home.join(FILE), SCHEMA)
 }

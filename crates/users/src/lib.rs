@@ -31,7 +31,7 @@ pub use limits::{Lease, Pool, Pools, RateLimit, Share, bytes, files_for_silent_r
 pub use log::{Account, Device, Doubt, Id, Key, Subject, TOPICS, hash};
 pub use metrics_token::metrics_token;
 pub use pass::{token_with_pass, vouch_for_new_key};
-pub use store::{USERS_FILE, USERS_KEY_FILE, copy_database, create_key};
+pub use store::{USERS_FILE, USERS_KEY_FILE, create_key};
 pub use usage::{Kind, Quota, Usage};
 pub use user::{Revocable, User};
 pub use users::{Claim, FormerLink, Place, Profile, Progress, Users, set_admin_token};

@@ -245,10 +245,3 @@ fn write_key(path: &Path, key: &Key) -> Result<()> {
     durable::write_private(path, (json::encode(key) + "\n").as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
-
-/// Copies an SQLite file as of one moment, though a node may be writing it.
-pub fn copy_database(from: &Path, to: &Path) -> Result<()> {
-    let copy = File::options().write(true).create_new(true).mode(0o600).open(to)?;
-    connect(from)?.execute("VACUUM INTO ?", [to.to_str().context("its name is not UTF-8")?])?;
-    Ok(copy.sync_all()?)
-}

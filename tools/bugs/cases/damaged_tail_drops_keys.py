@@ -1,6 +1,6 @@
 """If accounts.db is damaged, the log says so, rooms get 503, and the node leaves it as it is (operating.md, Backups).
 
-The file is past 256 KiB, and is copied while the node runs, after the last account was confirmed. The copy's last
+The file is copied while the node runs, after the last account was confirmed. The copy's last
 4 KiB then turn to zeros, and it is restored. With --control the copy stays sound."""
 
 import sys

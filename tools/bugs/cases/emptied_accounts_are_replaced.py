@@ -1,7 +1,7 @@
-"""An `accounts.db` that is cut to nothing passes for a new one: every user silently becomes a stranger, and the file is overwritten.
+"""An `accounts.db` that is cut to nothing must make no user a stranger.
 
-A restore leaves such a file if the disk is full, or if the power fails just after the copy. The manual says of a damaged `accounts.db`
-that the log says so, that calls get 503, and that the node leaves it as it is. That holds if one page is left, and not if none is.
+A restore leaves such a file if the disk is full, or if the power fails just after the copy. Either the user has her account, whose
+key is in the users' log, or her calls get 503 and the node leaves the file as it is.
 
 --control leaves the first page.
 """
@@ -25,7 +25,7 @@ with network() as net:
     status, me = ada.ask("me")
     is_other = status == 200 and me["account"] != account
     verdict(
-        is_other or file.stat().st_size != size,
+        is_other or status != 200 and file.stat().st_size != size,
         f"`me` gets {status}{' as another account' * is_other}; the file has {file.stat().st_size} bytes;"
         f" the log names it {a.log().count('accounts.db')} times; health: {a.health()[1]}",
     )

@@ -1,13 +1,8 @@
-"""A backup of "the files beside the config" that was made while the node ran must restore the accounts that it had.
+"""A backup that `ledgerpost backup` has made while the node ran must be sound, and restore the accounts that it had.
 
-Every other file there is replaced at one stroke, but SQLite changes accounts.db in place, so a copy that takes a while mixes
-its versions (sqlite.org/howtocorrupt.html, 1.2). docs/operating.md#backups asks for a stop only at the restore. Here the copy
-is read in pieces of 16 KiB, as by tar into a slow pipe, and between two pieces some users make a room.
-If the mend is a command or a rule in the docs, `back_up` should follow that.
+Users make rooms all the while. With --control SQLite's own backup makes the copy."""
 
-With --control the copy is made with SQLite's backup API.
-"""
-
+import itertools
 import json
 import os
 import shutil
@@ -15,9 +10,10 @@ import signal
 import sqlite3
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import cluster, need, within
+from harness import cluster, ledgerpost, need, within
 from talk import add_user
 
 
@@ -28,11 +24,12 @@ def chat(node, call, **fields):
 def back_up(file, backup, meanwhile):
     if "--control" in sys.argv:
         return sqlite3.connect(file).backup(sqlite3.connect(backup))
-    size = file.stat().st_size
-    with open(file, "rb", buffering=0) as source, open(backup, "wb") as target:
-        while target.tell() < size:
-            target.write(source.read(16 << 10))
+    with ThreadPoolExecutor() as pool:
+        made = pool.submit(ledgerpost, "backup", backup.with_name("all"), "--config", file.with_name("node.toml"))
+        while not made.done():
             meanwhile()
+    need(made.result().returncode == 0, f"set-up: {made.result().stderr}")
+    shutil.copy(backup.with_name("all") / file.name, backup)
 
 
 with cluster("--nodes 4 --stores 3") as net:
@@ -40,7 +37,7 @@ with cluster("--nodes 4 --stores 3") as net:
     file, backup = Path(node.config).with_name("accounts.db"), net.folder / "backup.db"
     users = [add_user(node, f"user{n}") for n in range(100)]
     accounts = [chat(user, "me")[1]["account"] for user in users]
-    turns = iter(users * 9)
+    turns = itertools.cycle(users)
     back_up(file, backup, lambda: [chat(next(turns), "create", name="Garden", kind="public") for _ in range(5)])
     os.kill(node.pid, signal.SIGTERM)
     need(

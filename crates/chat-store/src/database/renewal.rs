@@ -10,7 +10,7 @@ use rooms::Saved;
 use rusqlite::ErrorCode;
 
 use super::failures::{code, is_corruption};
-use super::image::beside;
+use super::plain::beside;
 use super::{Database, wal};
 
 const EIO: i32 = 5;

@@ -1,5 +1,4 @@
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 use std::path::PathBuf;
 
 use super::*;
@@ -21,96 +20,129 @@ fn commit(database: &Database, keys: std::ops::Range<u32>) {
 }
 
 fn rows(path: &Path) -> Result<usize> {
-    Ok(Database::open_image(path, "")?.saved()?.len())
+    Ok(Database::open_plain(path, "", false)?.saved()?.len())
 }
 
 fn rows_in(bytes: &[u8]) -> Result<usize> {
     let (_folder, path) = folder();
     fs::write(&path, bytes).unwrap();
     let rows = rows(&path);
-    assert!(fs::read(&path).unwrap() == bytes, "opening has changed it");
+    let mut files = path.parent().unwrap().read_dir().unwrap();
+    assert!(
+        files.any(|it| fs::read(it.unwrap().path()).unwrap() == bytes),
+        "opening has destroyed it"
+    );
+    assert!(rows.as_ref().ok() == self::rows(&path).ok().as_ref());
     rows
 }
 
-#[test]
-fn a_slow_copy_has_all_that_was_committed_when_it_began() {
-    for before in [20, 200] {
-        let (_folder, path) = folder();
-        let database = Database::open_image(&path, "").unwrap();
-        commit(&database, 0..before - 1);
-        commit(&database, before - 1..before);
-        let mut source = File::open(&path).unwrap().take(path.metadata().unwrap().len());
-        let (mut copy, mut next) = (Vec::new(), before);
-        while source.by_ref().take(30_000).read_to_end(&mut copy).unwrap() > 0 {
-            commit(&database, next..next + 10);
-            next += 10;
-        }
-        assert_eq!(rows_in(&copy).unwrap(), before as usize);
-        assert_eq!(rows_in(&fs::read(&path).unwrap()).unwrap(), next as usize);
-        drop(database);
-        let plain = Connection::open(&path).unwrap();
-        assert_eq!(plain.query_row("SELECT count(*) FROM saved", [], |row| row.get(0)), Ok(next));
-    }
+fn open(path: &Path) -> Database {
+    Database::open_plain(path, "", false).unwrap()
+}
+
+/// As 0.4.0 leaves a file of 400 rows, with lines of two more each, of which so many are synced. Also gives its
+/// length before each line.
+fn with_lines(synced: usize) -> (Vec<u8>, [usize; 2]) {
+    let (_folder, path) = folder();
+    commit(&open(&path), 0..400);
+    let mut bytes = fs::read(&path).unwrap();
+    let starts = [1, 2].map(|line| {
+        let put =
+            |row| format!("REPLACE INTO saved VALUES ('{line} {row}', x'{}')", "ab".repeat(3000));
+        let (statements, start) = (serde_json::json!([put(0), put(1)]).to_string(), bytes.len());
+        bytes.extend(format!("{} {statements}\n", blake3::hash(statements.as_bytes())).bytes());
+        start
+    });
+    let length = [starts[0], starts[1], bytes.len()][synced] - starts[0];
+    bytes[68..72].copy_from_slice(&(length as u32).to_be_bytes());
+    (bytes, starts)
 }
 
 #[test]
-fn a_torn_last_change_is_dropped_and_other_damage_is_refused() {
-    let (_folder, path) = folder();
-    let database = Database::open_image(&path, "").unwrap();
-    let versions = [0..4000, 4000..4002, 4002..4004].map(|keys| {
-        commit(&database, keys);
-        fs::read(&path).unwrap()
-    });
-    let [pages, first, second] = versions.each_ref().map(Vec::len);
-    // The power fails before the last line is synced.
-    let bytes = [&versions[1], &versions[2][first..]].concat();
-    for (end, rows) in [(pages + 1, 4000), (first, 4002), (second - 1, 4002), (second, 4004)] {
+fn a_backup_has_all_that_was_committed_while_another_transaction_is_open() {
+    let ((_folder, path), (_other, copy)) = (folder(), folder());
+    let database = open(&path);
+    commit(&database, 0..200);
+    put(&database, 200);
+    back_up(&path, &copy).unwrap();
+    assert_eq!(rows(&copy).unwrap(), 200);
+
+    drop(database);
+    fs::write(&path, with_lines(2).0).unwrap();
+    back_up(&path, &copy).unwrap();
+    assert_eq!(rows(&copy).unwrap(), 404);
+}
+
+#[test]
+fn a_torn_last_line_is_dropped_and_other_damage_is_refused() {
+    let (bytes, [pages, first]) = with_lines(1);
+    let second = bytes.len();
+    for (end, rows) in [(pages + 1, 400), (first, 402), (second - 1, 402), (second, 404)] {
         assert_eq!(rows_in(&bytes[..end]).unwrap(), rows);
     }
     let with_hole = |at: usize| [&bytes[..at], &[0; 512], &bytes[at + 512..]].concat();
-    assert_eq!(rows_in(&with_hole(first)).unwrap(), 4002);
+    assert_eq!(rows_in(&with_hole(first)).unwrap(), 402);
     for damaged in [with_hole(0), with_hole(8192), with_hole(pages), bytes[..pages - 1].into()] {
         assert!(format!("{:#}", rows_in(&damaged).unwrap_err()).contains("damaged"));
     }
-
-    drop(database);
-    fs::write(&path, &bytes[..second - 1]).unwrap();
-    let database = Database::open_image(&path, "").unwrap();
-    (5000..5003).for_each(|key| commit(&database, key..key + 1));
-    assert_eq!(rows_in(&fs::read(&path).unwrap()).unwrap(), 4005);
 }
 
 #[test]
-fn damage_to_synced_changes_is_not_taken_for_a_torn_one() {
-    let (_folder, path) = folder();
-    let database = Database::open_image(&path, "").unwrap();
-    [0..4000, 4000..4001, 4001..4002].into_iter().for_each(|keys| commit(&database, keys));
-    let bytes = fs::read(&path).unwrap();
-    for (length, filler) in [(1, 0), (4096, 0), (8192, 0), (8192, b'x')] {
+fn damage_to_synced_lines_is_not_taken_for_a_torn_one() {
+    let bytes = with_lines(2).0;
+    for (length, filler) in [(1, 0), (4096, 0), (16384, 0), (16384, b'x')] {
         let damaged = [&bytes[..bytes.len() - length], &vec![filler; length]].concat();
         assert!(format!("{:#}", rows_in(&damaged).unwrap_err()).contains("damaged"));
     }
 }
 
 #[test]
-fn a_start_needs_no_room_for_a_second_copy() {
-    for torn in ["", &"torn".repeat(9000)] {
-        let (_folder, path) = folder();
-        commit(&Database::open_image(&path, "").unwrap(), 0..200);
-        fs::create_dir(image::beside(&path, ".new")).unwrap();
-        for key in 200..203 {
-            fs::write(&path, [fs::read(&path).unwrap(), torn.into()].concat()).unwrap();
-            commit(&Database::open_image(&path, "").unwrap(), key..key + 1);
-            assert_eq!(rows(&path).unwrap(), key as usize + 1);
-        }
-    }
+fn only_a_file_with_lines_needs_room_for_a_second_copy_and_waits_for_it_unchanged() {
+    let (_folder, path) = folder();
+    commit(&open(&path), 0..200);
+    fs::create_dir(plain::beside(&path, ".new")).unwrap();
+    commit(&open(&path), 200..201);
+    assert_eq!(rows(&path).unwrap(), 201);
+
+    fs::write(&path, with_lines(2).0).unwrap();
+    assert!(rows(&path).is_err());
+    fs::remove_dir(plain::beside(&path, ".new")).unwrap();
+    assert_eq!(rows(&path).unwrap(), 404);
 }
 
 #[test]
-fn an_earlier_releases_journal_is_played_only_onto_its_own_file() {
+fn a_file_that_is_deleted_while_it_is_open_is_written_again() {
+    let (_folder, path) = folder();
+    let database = open(&path);
+    commit(&database, 0..20);
+    fs::remove_file(&path).unwrap();
+    assert!(database.commit().is_err());
+    drop(database);
+    assert_eq!(rows(&path).unwrap(), 20);
+}
+
+#[test]
+fn writes_that_a_file_can_do_without_are_dropped_together() {
+    let (_folder, path) = folder();
+    let database = open(&path);
+    commit(&database, 0..20);
+    database.connection.execute_batch("PRAGMA max_page_count = 1").unwrap();
+    let (delete, insert) =
+        ("DELETE FROM saved WHERE rowid = ?", "INSERT INTO saved VALUES (0, zeroblob(?))");
+    for (sql, value) in [(delete, 1), (insert, 1 << 20), (delete, 2)] {
+        database.write_if_possible(sql, [value]).unwrap();
+    }
+    database.commit().unwrap();
+    assert_eq!(database.saved().unwrap().len(), 20);
+    database.write(delete, [1]).unwrap();
+    assert!(database.write_if_possible(insert, [1 << 20]).is_err());
+}
+
+#[test]
+fn a_journal_is_played_only_onto_its_own_file() {
     let (folder, path) = folder();
     let [journal, kept] = ["accounts.db-journal", "kept"].map(|name| folder.path().join(name));
-    let old = Database::prepare(&path, Connection::open(&path).unwrap(), "", 1, None).unwrap();
+    let old = Database::prepare(&path, Connection::open(&path).unwrap(), "", 1).unwrap();
     commit(&old, 0..20);
     let backup = fs::read(&path).unwrap();
     commit(&old, 20..80);
@@ -123,9 +155,8 @@ fn an_earlier_releases_journal_is_played_only_onto_its_own_file() {
         fs::write(&path, bytes).unwrap();
         fs::copy(&kept, &journal).unwrap();
         assert_eq!(rows(&path).unwrap(), expected);
-        commit(&Database::open_image(&path, "").unwrap(), 100..101);
+        commit(&open(&path), 100..101);
         assert!(!journal.exists());
-        fs::copy(&kept, &journal).unwrap();
         assert_eq!(rows(&path).unwrap(), expected + 1);
     }
 }
@@ -134,7 +165,7 @@ fn an_earlier_releases_journal_is_played_only_onto_its_own_file() {
 fn a_link_whose_file_is_away_is_no_missing_file() {
     let (folder, path) = folder();
     std::os::unix::fs::symlink(folder.path().join("away"), &path).unwrap();
-    assert!(Database::open_image(&path, "").is_err());
+    assert!(Database::open_plain(&path, "", true).is_err());
 }
 
 #[test]
@@ -156,7 +187,7 @@ fn a_log_is_not_played_onto_a_copy_from_earlier_in_its_run() {
     for (bytes, rows) in [(own, 4002), (fitting, 4002), (old, 2000)] {
         let (_folder, restored) = folder();
         fs::write(&restored, bytes).unwrap();
-        fs::copy(image::beside(&path, "-wal"), image::beside(&restored, "-wal")).unwrap();
+        fs::copy(plain::beside(&path, "-wal"), plain::beside(&restored, "-wal")).unwrap();
         assert_eq!(open(&restored).saved().unwrap().len(), rows);
         assert_eq!(open(&restored).is_in_doubt().unwrap(), rows < 4002);
     }

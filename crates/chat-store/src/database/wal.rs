@@ -14,8 +14,8 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode};
 
 use super::failures::{code, explained};
-use super::image::beside;
 use super::name_aside;
+use super::plain::beside;
 
 /// How long a write waits for another program's, as rusqlite has it.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);

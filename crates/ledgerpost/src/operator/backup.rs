@@ -44,8 +44,8 @@ pub fn run(Args { folder, target }: Args) -> Result<()> {
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
-    if from.ends_with(users::USERS_FILE) {
-        return users::copy_database(from, to);
+    if from.ends_with(users::USERS_FILE) || from.ends_with(users::ACCOUNTS_FILE) {
+        return chat::back_up_database(from, to);
     }
     Ok(durable::replace(to, |file| std::io::copy(&mut File::open(from)?, file).map(drop))?)
 }

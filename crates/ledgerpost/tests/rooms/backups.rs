@@ -1,7 +1,6 @@
 //! Copies of the files beside the config, and their restores.
 
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 
 use client::Code;
 use serde_json::json;
@@ -19,17 +18,23 @@ async fn people(node: &lab::cluster::Member, name: &str, count: usize) -> Vec<(P
 }
 
 #[tokio::test]
-async fn a_slow_copy_of_a_busy_nodes_accounts_restores_each_that_it_had() {
-    let (mut cluster, _dir) = network(&[]).await;
+async fn a_backup_of_a_busy_nodes_accounts_restores_each_that_it_had() {
+    let (mut cluster, dir) = network(&[]).await;
     let node = cluster.nodes()[RELAYS[0]].clone();
-    let (old, file) = (people(&node, "old", 40).await, node.config.with_file_name("accounts.db"));
-    let mut source = File::open(&file).unwrap().take(file.metadata().unwrap().len());
-    let mut backup = Vec::new();
-    while source.by_ref().take(16 << 10).read_to_end(&mut backup).unwrap() > 0 {
-        people(&node, &format!("new{}-", backup.len()), 10).await;
-    }
+    let (old, backup) = (people(&node, "old", 40).await, dir.path().join("backup"));
+    let mut command = tokio::process::Command::new(BINARY);
+    let copy = command.arg("backup").arg(&backup).arg("--config").arg(&node.config).status();
+    assert!(tokio::join!(people(&node, "new", 40), copy).1.unwrap().success());
     cluster.kill(RELAYS[0]);
-    fs::write(&file, backup).unwrap();
+    for name in ["users.db", "accounts.db"] {
+        fs::copy(backup.join(name), node.config.with_file_name(name)).unwrap();
+    }
+    let count = rusqlite::Connection::open(backup.join("accounts.db")).unwrap();
+    assert!(
+        count
+            .query_row("SELECT count(*) >= 40 FROM owners", [], |row| row.get::<_, bool>(0))
+            .unwrap()
+    );
     cluster.restart(RELAYS[0]).unwrap();
     for (person, id) in old {
         assert_eq!(person.id().await, id);
