@@ -311,7 +311,8 @@ async fn replace_and_restore(node: &mut Node, before: impl AsyncFnOnce(&mut Node
     let old = node.config.token.replace(Token("new".into()));
     before(node).await;
     node.reload().unwrap();
-    eventually(async || !owes_revocations(node, "new").await && node.core().holds_users()).await;
+    eventually(async || !owes_revocations(node, "new").await && node.core().users_topics() >= 2)
+        .await;
     assert_eq!(read(node, "new").await, 200);
     node.config.token = old;
     backup.put_on_a_new_machine(node);
@@ -528,5 +529,5 @@ async fn a_new_node_with_only_an_admin_token_waits_for_nothing_and_publishes_not
     node.restart();
     assert_eq!(read(&node, TOKEN).await, 200);
     node.stop();
-    assert!(!node.core().holds_users());
+    assert_eq!(node.core().users_topics(), 0);
 }

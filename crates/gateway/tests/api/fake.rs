@@ -93,8 +93,9 @@ impl Core {
         self.subscribed.len() + self.backlogs.len()
     }
 
-    pub fn holds_users(&mut self) -> bool {
-        USERS[..3].iter().all(|topic| !self.log(*topic).records.is_empty())
+    /// How many of the topics of the users' log have a message.
+    pub fn users_topics(&mut self) -> usize {
+        USERS[..3].iter().filter(|topic| !self.log(**topic).records.is_empty()).count()
     }
 
     pub fn forget_users(&mut self) {
