@@ -672,6 +672,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 
 ## Tried or weighed, and not kept
 
+- [Keepers disown the marks of stores that served apart](keepers-disown-foreign-marks.md)
 - [Paying a debt with credit that was earned elsewhere](paying-with-credit.md)
 - [Remembering which neighbours' hosts pause them](hosts-that-pause.md)
 - [Replacing one of two silent keepers early](replacing-early.md)
