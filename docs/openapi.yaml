@@ -1674,7 +1674,7 @@ components:
     Room:
       type: object
       additionalProperties: false
-      required: [id, kind, name, description, open, peer, role, banned, left, held_up, notify, read, unread, mentions]
+      required: [id, kind, name, description, open, peer, peer_absent, role, banned, left, held_up, notify, read, unread, mentions]
       properties:
         id: { $ref: "#/components/schemas/MessageId" }
         kind: { $ref: "#/components/schemas/RoomKind" }
@@ -1682,6 +1682,7 @@ components:
         description: { type: string }
         open: { type: boolean }
         peer: { oneOf: [{ $ref: "#/components/schemas/AccountId" }, { type: "null" }] }
+        peer_absent: { type: boolean, description: "The other person of a direct room has not accepted, or has left, and so gets no message." }
         role: { oneOf: [{ $ref: "#/components/schemas/Role" }, { type: "null" }], description: "Null for one who was removed, or has left." }
         banned: { type: boolean }
         left: { type: boolean, description: "You have left it through another node, or by a call that has not succeeded yet. `leave` takes it off the list." }

@@ -313,6 +313,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A resume goes on when its caller stops waiting](a-cancelled-resume.md)
 - [The Python client speaks HTTP, and the npm package builds the page's own source](clients-as-packages.md)
 - [Four smaller wrong answers in the clients](four-leads-in-the-clients.md)
+- [Only a node's answer is final, and a file is named once it is whole](proxies-and-half-files.md)
 
 ## Rooms
 
@@ -349,6 +350,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [`LATEST` looks for late messages once it has the newest](latest-read-twice-at-once.md)
 - [A notice tells of a refused message that appears](a-refused-message-that-others-saw.md)
 - [A refusal says if the message may be stored](throttled-but-stored.md)
+- [A client that hangs up is obeyed, and lists go through every page](irc-scripts-and-large-rooms.md)
 
 ## Web pages
 
@@ -361,6 +363,7 @@ This index lists the decisions that still stand, by subject, with each subject's
 - [A row marks where the loaded pages end](a-hole-behind-late-messages.md)
 - [Pages shrink on a slow line](a-page-on-a-slow-line.md)
 - [Long text is laid out only on request](slow-text.md)
+- [Live messages stay as they came, and six other things that the screen said wrongly](the-screen-stays-true.md)
 - [Each of the console's tables says what it counts](figures-that-agree.md)
 
 ## Operating

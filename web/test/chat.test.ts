@@ -3,7 +3,18 @@ import { test, type TestContext } from "node:test";
 import type { Endpoint, Message } from "ledgerpost-web";
 import type { BrowserContextOptions } from "playwright-core";
 import { assertFitsWidth, PHONE, visit } from "./browser.ts";
-import { composer, join, joined, openChat, say, shows, skipAhead, texts } from "./chat-page.ts";
+import {
+  composer,
+  intercept,
+  join,
+  joined,
+  openChat,
+  reaches,
+  say,
+  shows,
+  skipAhead,
+  texts,
+} from "./chat-page.ts";
 import { eventually, numbered, startCluster } from "./cluster.ts";
 import { startProxy } from "./proxy.ts";
 
@@ -119,7 +130,16 @@ test("text that is slow to lay out is shown in bounded pieces", async (t) => {
 
 test("slow text that was pasted here, and refused, is shown in bounded pieces", async (t) => {
   const page = await chat(t, "pasted");
-  await page.evaluate(`document.querySelector("textarea").value = "Z" + "\\u0301".repeat(40000);
+  await intercept(page, {
+    request: ({ type }, answer) => {
+      if (type !== "publish") return true;
+      answer({ type: "error", error: "forbidden", message: "not here" });
+      return false;
+    },
+  });
+  await page.reload();
+  await reaches(page, "Live");
+  await page.evaluate(`document.querySelector("textarea").value = "Z" + "\\u0301".repeat(30000);
     document.querySelector(".composer").requestSubmit();`);
   await page.getByText("Refused.").waitFor();
   assert.equal((await page.locator(".message .text").innerText()).length, 31);
@@ -206,9 +226,10 @@ test("a crash of the page's node leaves no gap and no duplicate", async (t) => {
 test("a refusal says why, and waiting messages go in order after any outage", async (t) => {
   const page = await chat(t, "refusals");
   await say(page, "x".repeat(70_000));
-  await page.getByText("Refused. A message holds at most 64 KiB").waitFor();
-  await page.getByRole("button", { name: "Discard" }).click();
-  await composer(page).focus();
+  const why = await composer(page).evaluate((it: HTMLTextAreaElement) => it.validationMessage);
+  assert.match(why, /4464 bytes too long/);
+  assert.equal((await composer(page).inputValue()).length, 70_000);
+  await composer(page).fill("");
   await cluster.crash(relay, async () => {
     await page.getByText("Reconnecting").waitFor();
     for (const text of [...numbered(5), "never mind"]) await say(page, text);

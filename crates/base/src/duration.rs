@@ -36,6 +36,16 @@ pub fn parse(mut text: &str) -> Result<Duration, Error> {
     }
 }
 
+/// In days and less. The library's months and years are no whole numbers of days.
+pub fn format(time: Duration) -> String {
+    const DAY: u64 = 24 * 3600;
+    let (days, rest) =
+        (time.as_secs() / DAY, Duration::new(time.as_secs() % DAY, time.subsec_nanos()));
+    let whole = (days > 0).then(|| format!("{days}day{}", if days > 1 { "s" } else { "" }));
+    let rest = (days == 0 || !rest.is_zero()).then(|| humantime::format_duration(rest).to_string());
+    Vec::from_iter(whole.into_iter().chain(rest)).join(" ")
+}
+
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     deserializer.deserialize_str(Text)
 }
@@ -77,6 +87,13 @@ mod tests {
             assert_eq!(parse(text), Err(Error::TooLong), "{text}");
         }
         assert_eq!(parse("10000years"), Ok(LONGEST));
+    }
+
+    #[test]
+    fn a_time_is_shown_in_days_and_less() {
+        for text in ["365days", "1day", "31days 1h 2s", "1m 30s", "0s"] {
+            assert_eq!(format(parse(text).unwrap()), text);
+        }
     }
 
     #[test]

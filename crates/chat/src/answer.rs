@@ -35,6 +35,9 @@ pub struct Room {
     pub description: String,
     pub open: bool,
     pub peer: Option<AccountId>,
+    /// They have not accepted, or have left, and so get no message.
+    #[serde(default)]
+    pub peer_absent: bool,
     /// `None` for one who has been removed, or has left.
     pub role: Option<Role>,
     pub banned: bool,

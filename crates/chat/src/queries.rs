@@ -96,6 +96,9 @@ impl Engine {
             description: about.map(|it| it.description.clone()).unwrap_or_default(),
             open: about.is_some_and(|it| it.open),
             peer,
+            peer_absent: room
+                .zip(peer)
+                .is_some_and(|(room, peer)| room.member(peer).is_none_or(|it| it.name.is_none())),
             role: match standing {
                 Some(Standing::In(role)) => Some(role),
                 Some(Standing::Unknown) => Some(Role::Member),
@@ -143,7 +146,8 @@ impl Engine {
             }),
             None => None,
         };
-        let mut all = room.people().filter(|it| Some(*it) > after).filter_map(person);
+        let least = after.unwrap_or(rooms::AccountId(base::NodeId([0; 32])));
+        let mut all = room.people_from(least).filter(|it| Some(*it) > after).filter_map(person);
         let members: Vec<_> = all.by_ref().take(MAX_PEOPLE).collect();
         let next = all.next().and(members.last()).map(|last| last.account);
         Ok(Members { members, links: room.links().count(), next })

@@ -56,11 +56,26 @@ pub fn wrap<'a>(start: &str, text: &'a str) -> (Vec<String>, &'a str) {
     }
 }
 
-/// Up to a line break, or else after the last space or character that fits.
+/// Up to a line break, or else after the last space, colour code or character that fits.
 fn line_length(text: &str, room: usize) -> usize {
     let fits = &text[..text.floor_char_boundary(room)];
     let after_space = || fits.rfind(' ').filter(|_| fits.len() < text.len()).map(|at| at + 1);
-    fits.find(['\r', '\n']).or_else(after_space).unwrap_or(fits.len())
+    let is_cut = |at: &usize| *at > 0 && at + colour_length(&text.as_bytes()[*at..]) > fits.len();
+    let before_code = || fits.rfind(['\x03', '\x04']).filter(is_cut).unwrap_or(fits.len());
+    fits.find(['\r', '\n']).or_else(after_space).unwrap_or_else(before_code)
+}
+
+/// Of the colour code that `text` starts with: `\x03` and one or two numbers, or `\x04` and one or two in hex.
+fn colour_length(text: &[u8]) -> usize {
+    let (most, radix) = if text[0] == 3 { (2, 10) } else { (6, 16) };
+    let digits = |from: usize| {
+        text.iter().skip(from).take(most).take_while(|it| char::from(**it).is_digit(radix)).count()
+    };
+    let first = 1 + digits(1);
+    match digits(first + 1) {
+        second @ 1.. if first > 1 && text[first] == b',' => first + 1 + second,
+        _ => first,
+    }
 }
 
 fn is_unsafe(char: char) -> bool {

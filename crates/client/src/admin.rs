@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt};
 use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, HOST};
+use hyper::header::{CONTENT_TYPE, HOST};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -257,12 +257,12 @@ impl Endpoint {
         body: Vec<u8>,
         lost: impl FnOnce(Error) -> Error,
     ) -> Result<Bytes, Error> {
-        let request = request
+        let mut request = request
             .uri([&self.prefix, path].concat())
             .header(HOST, &self.authority)
-            .header(AUTHORIZATION, &self.authorization)
             .body(Full::new(Bytes::from(body)))
             .map_err(|error| Error::Endpoint(error.to_string()))?;
+        request.headers_mut().extend(self.credentials.clone());
         let stream = TokioIo::new(in_time(self.dial()).await?);
         let exchange = async {
             let (mut sender, connection) =
@@ -277,9 +277,13 @@ impl Endpoint {
                     &frame.map_err(Error::connection)?.into_data().unwrap_or_default(),
                 );
             }
+            let is_json = response
+                .headers()
+                .get(CONTENT_TYPE)
+                .is_some_and(|it| it.as_bytes().starts_with(b"application/json"));
             match response.status() {
-                status if status.is_success() => Ok(body.into()),
-                status => Err(Error::from_response(status, &body)),
+                status if status.is_success() && is_json || status == 204 => Ok(body.into()),
+                status => Err(Error::from_response(status, response.headers(), &body)),
             }
         };
         exchange

@@ -80,7 +80,7 @@ impl Endpoint {
         let path = format!("/v1/chat/{name}");
         let body =
             self.call_or(head.method(Method::POST), &path, call.to_string().into(), lost).await?;
-        serde_json::from_slice(&body).map_err(Error::protocol).map_err(lost)
+        serde_json::from_slice(&body).map_err(Error::not_a_node).map_err(lost)
     }
 
     /// Sends a file with a `text`, and returns its message. `progress` hears how many bytes are stored.

@@ -28,7 +28,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use hyper::header::{AUTHORIZATION, HeaderValue, SEC_WEBSOCKET_PROTOCOL};
+use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -65,7 +65,7 @@ async fn open_at(endpoint: &Endpoint, path: &str) -> Result<(Sender, Receiver, H
     let url = format!("ws://{}{}{path}", endpoint.authority, endpoint.prefix);
     let mut request = url.into_client_request().map_err(failure)?;
     let headers = request.headers_mut();
-    headers.insert(AUTHORIZATION, endpoint.authorization.clone());
+    headers.extend(endpoint.credentials.clone());
     headers.insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(wire::PROTOCOL));
     let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER).max_frame_size(None);
     in_time(async {
@@ -164,9 +164,11 @@ impl Batch {
 
 fn failure(error: tungstenite::Error) -> Error {
     match error {
-        tungstenite::Error::Http(response) => {
-            Error::from_response(response.status(), response.body().as_deref().unwrap_or_default())
-        }
+        tungstenite::Error::Http(response) => Error::from_response(
+            response.status(),
+            response.headers(),
+            response.body().as_deref().unwrap_or_default(),
+        ),
         other => Error::connection(other),
     }
 }

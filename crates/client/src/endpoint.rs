@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use hyper::Uri;
-use hyper::header::HeaderValue;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
+use hyper::{HeaderMap, Uri};
+use percent_encoding::percent_decode_str;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
@@ -16,6 +18,9 @@ use crate::Error;
 
 /// A node answers every request within 10 s.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(12);
+
+/// Carries the token when a proxy's password takes `Authorization`.
+pub const TOKEN_HEADER: HeaderName = HeaderName::from_static("ledgerpost-token");
 
 static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
@@ -40,14 +45,15 @@ pub struct Endpoint {
     pub(crate) authority: String,
     /// The path that a proxy serves the node under, with no slash at its end.
     pub(crate) prefix: String,
-    pub(crate) authorization: HeaderValue,
+    pub(crate) credentials: HeaderMap,
 }
 
 impl Endpoint {
     /// `url` is like `http://127.0.0.1:7700`, or behind a proxy `https://example.org/chat`.
-    /// For `https`, [`system_trust`] applies.
+    /// A `USER:PASSWORD@` before the host is for that proxy. For `https`, [`system_trust`] applies.
     pub fn new(url: &str, token: &str) -> Result<Self, Error> {
-        let bad = || Error::Endpoint(format!("{url:?} is not like http://HOST:PORT"));
+        let shown = url.rsplit_once('@').map_or(url.into(), |(_, rest)| format!("...@{rest}"));
+        let bad = || Error::Endpoint(format!("{shown:?} is not like http://HOST:PORT"));
         let uri: Uri = url.parse().map_err(|_| bad())?;
         let authority = uri.authority().filter(|_| uri.query().is_none()).ok_or_else(bad)?;
         let (tls, usual_port) = match uri.scheme_str() {
@@ -55,22 +61,34 @@ impl Endpoint {
             Some("https") => (Some(system_trust()), 443),
             _ => return Err(bad()),
         };
-        // A user's name or a bad port is refused, or the token could go to another service.
-        let port = match authority.as_str().strip_prefix(authority.host()).ok_or_else(bad)? {
+        let (login, place) =
+            authority.as_str().rsplit_once('@').unwrap_or(("", authority.as_str()));
+        // A bad port is refused, or the token could go to another service.
+        let port = match place.strip_prefix(authority.host()).ok_or_else(bad)? {
             "" => usual_port,
             rest => rest.strip_prefix(':').and_then(|port| port.parse().ok()).ok_or_else(bad)?,
         };
-        let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
-            .map_err(|_| Error::Endpoint("the token holds a control character".into()))?;
-        authorization.set_sensitive(true);
+        let basic = || BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(login)));
+        let fields = match login {
+            "" => vec![(AUTHORIZATION, format!("Bearer {token}"))],
+            _ if !login.contains(':') => return Err(bad()),
+            _ => vec![(AUTHORIZATION, format!("Basic {}", basic())), (TOKEN_HEADER, token.into())],
+        };
+        let mut credentials = HeaderMap::new();
+        for (name, value) in fields {
+            let mut value = HeaderValue::try_from(value)
+                .map_err(|_| Error::Endpoint("the token holds a control character".into()))?;
+            value.set_sensitive(true);
+            credentials.insert(name, value);
+        }
         Ok(Self {
             host: authority.host().trim_matches(['[', ']']).to_owned(),
             port,
             address: None,
             tls,
-            authority: authority.to_string(),
+            authority: place.into(),
             prefix: uri.path().trim_end_matches('/').to_owned(),
-            authorization,
+            credentials,
         })
     }
 

@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
-use hyper::StatusCode;
+use hyper::header::WWW_AUTHENTICATE;
+use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 
 /// Ends a refusal's message. The binary form has no room for another field.
@@ -135,13 +136,26 @@ impl Error {
         Self::Protocol(cause.to_string())
     }
 
-    /// Reads an HTTP error. Its status decides if the body is a proxy's, or is cut short, as that
-    /// of a refused WebSocket may be.
-    pub(crate) fn from_response(status: StatusCode, body: &[u8]) -> Self {
+    /// Something has answered in the node's place, as a proxy or a network's sign-in page does for a while.
+    pub(crate) fn not_a_node(answer: impl fmt::Display) -> Self {
+        Self::Connection(format!("something other than a node answered: {answer}"))
+    }
+
+    /// Reads an answer that is no node's success. Its head decides if the body is a proxy's, or is cut
+    /// short, as that of a refused WebSocket may be.
+    pub(crate) fn from_response(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> Self {
+        let wants_token = headers.get(WWW_AUTHENTICATE).is_some_and(|it| it == "Bearer");
         serde_json::from_slice(body).map(Self::Refused).unwrap_or_else(|_| match status.as_u16() {
-            401 => Refusal::new(Code::Unauthorized, "the token was not accepted").into(),
-            408 | 429 | 500.. => Self::connection(status),
-            _ => Self::protocol(status),
+            401 if wants_token => {
+                Refusal::new(Code::Unauthorized, "the token was not accepted").into()
+            }
+            401 => Self::not_a_node(format!(
+                "{status}; a proxy's password goes in the URL, as USER:PASSWORD@HOST"
+            )),
+            413 => {
+                Refusal::new(Code::TooLarge, "that is too large for the node or its proxy").into()
+            }
+            _ => Self::not_a_node(status),
         })
     }
 }

@@ -30,7 +30,7 @@ pub use admin::{
     USERS_RESTORED, User,
 };
 pub use client::Client;
-pub use endpoint::{Endpoint, system_trust};
+pub use endpoint::{Endpoint, TOKEN_HEADER, system_trust};
 pub use error::{Code, Error, Refusal, invalid};
 pub use id::{Id, MessageId, NodeId};
 pub use message::{Message, Page};

@@ -3,10 +3,10 @@
 //! Syncing a file keeps its bytes, but not its name: that is part of its folder, whose own name is
 //! part of the folder above.
 
-use std::fs::{DirBuilder, File, Metadata};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,29 @@ pub fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> i
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync_name(path)
+}
+
+/// A file for a person, with the usual permissions. It gets its name only once it is whole.
+pub struct Draft {
+    pub file: tempfile::NamedTempFile,
+    path: PathBuf,
+}
+
+impl Draft {
+    pub fn new(path: &Path) -> io::Result<Self> {
+        let file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(folder_of(path))?;
+        Ok(Self { file, path: path.into() })
+    }
+
+    /// Fails if the name is taken, unless it `replaces`.
+    pub fn keep(self, replaces: bool) -> io::Result<()> {
+        let Self { file, path } = self;
+        file.as_file().sync_all()?;
+        if replaces { file.persist(&path) } else { file.persist_noclobber(&path) }?;
+        sync_name(&path)
+    }
 }
 
 /// Makes a symbolic `link` again if its name is gone.
@@ -111,8 +134,6 @@ pub fn folder_of(path: &Path) -> &Path {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     #[test]

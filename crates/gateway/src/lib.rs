@@ -40,6 +40,9 @@ pub fn start(config: &Config, host: Host) -> anyhow::Result<Port> {
     let service =
         Arc::new(Service::open(&config.sessions(), host, entrance.door.capacity_for_users())?);
     let chat = Chat::new(service.clone(), config.notifications.clone(), &identity, &home, &data);
+    if let Some(certificate) = certificate.clone() {
+        service.port_fault.get_or_init(|| Box::new(move || certificate.fault()));
+    }
     let (address, irc_certificate) = (listener.address()?, Default::default());
     let port = Port { service, chat, entrance, address, certificate, irc_certificate };
     let Port { service, chat, entrance: Entrance { workers, door, .. }, .. } = &port;

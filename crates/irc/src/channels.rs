@@ -1,12 +1,14 @@
 //! The channels that a client is in. Each is one subscription.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ::client::Refusal;
 use ::client::wire::{Notice, Request, Tag};
 use base::{Key, Stamp};
 use futures_util::FutureExt;
 use sessions::{Delivery, Session};
+use tokio::time::Instant;
 
 use super::caps::Cap;
 use super::client::Client;
@@ -19,6 +21,7 @@ use super::{numeric, rooms};
 pub const MAX_CHANNELS: usize = 100;
 /// A message that was refused may never come back, so the oldest are forgotten past this.
 const MAX_OWN: usize = 16_384;
+const REJOIN_PAUSE: Duration = Duration::from_secs(5);
 pub const MARK_USAGE: &str = "Expected a channel or a nick, and perhaps timestamp=TIME";
 const HELD_UP: &str = "Messages are held up";
 const LIVE: &str = "Live again";
@@ -31,6 +34,9 @@ pub struct Channels {
     /// message on before it has three copies, so showing that would be a false acknowledgement.
     /// With whether the client has been told that it was refused.
     own: BTreeMap<Key, bool>,
+    /// Those whose `JOIN` was refused for now, each with its try that is under way. Clients ask only once.
+    wanted: Vec<(Channel, Option<Tag>)>,
+    pub rejoin_due: Option<Instant>,
 }
 
 struct Seat {
@@ -39,6 +45,8 @@ struct Seat {
     /// Where the answer to `JOIN` goes, until the subscription is live.
     joining: Option<Batch>,
     flow: Flow,
+    /// The read mark, as the client has been told.
+    mark: Option<Stamp>,
 }
 
 /// The answer to a `MARKREAD`.
@@ -64,6 +72,7 @@ impl Client {
             "0" => {
                 let live = self.channels.joined().map(|channel| channel.name().to_owned());
                 live.collect::<Vec<_>>().iter().for_each(|name| self.part(name, &[], out));
+                self.stop_wanting(|_| true);
             }
             _ => names.split(',').for_each(|name| self.join_one(name, batch, out)),
         });
@@ -71,27 +80,40 @@ impl Client {
     }
 
     fn join_one(&mut self, name: &str, batch: Batch, out: &mut Output) {
+        self.stop_wanting(|it| it.name().eq_ignore_ascii_case(name));
         match Channel::parse(name) {
             // A client that joins all its channels again is put in its rooms anyway.
             None if self.rooms.has(name) => {}
             None if name.starts_with(rooms::PREFIX) => rooms::refuse_in_list(name, out),
             None => out.reply(numeric::NO_SUCH_CHANNEL, &[name, CHANNEL_RULE]),
             Some(channel) if self.channels.position(&channel).is_some() => {}
-            Some(_) if self.channels.seats.len() == MAX_CHANNELS => {
+            Some(_) if self.channels.seats.len() + self.channels.wanted.len() == MAX_CHANNELS => {
                 out.reply(numeric::TOO_MANY_CHANNELS, &[name, "Leave another channel first"]);
             }
             Some(channel) => {
-                let tag = self.new_tag();
-                self.session
-                    .request(tag, Request::Subscribe { topic: channel.topic(), after: None });
-                self.channels.seats.push(Seat {
-                    tag,
-                    channel,
-                    joining: Some(batch),
-                    flow: Flow::Live,
-                });
+                let tag = self.subscribe(&channel);
+                self.channels.seat(tag, channel, batch);
             }
         }
+    }
+
+    fn subscribe(&mut self, channel: &Channel) -> Tag {
+        let tag = self.new_tag();
+        self.session.request(tag, Request::Subscribe { topic: channel.topic(), after: None });
+        tag
+    }
+
+    pub(super) fn rejoin(&mut self) {
+        self.channels.rejoin_due = None;
+        for (channel, tag) in std::mem::take(&mut self.channels.wanted) {
+            let tag = tag.unwrap_or_else(|| self.subscribe(&channel));
+            self.channels.wanted.push((channel, Some(tag)));
+        }
+    }
+
+    fn stop_wanting(&mut self, is_meant: impl Fn(&Channel) -> bool) {
+        let tags = self.channels.wanted.extract_if(.., |it| is_meant(&it.0)).filter_map(|it| it.1);
+        tags.for_each(|tag| self.session.request(tag, Request::Unsubscribe));
     }
 
     pub(super) fn mark_read(&mut self, params: &[&str], label: Label, out: &mut Output) {
@@ -115,6 +137,13 @@ impl Client {
 
     pub(super) fn on_marked(&mut self, Marked { label, channel, read }: Marked, out: &mut Output) {
         self.marking = None;
+        if let Ok(read) = read {
+            self.channels
+                .position(&channel)
+                .into_iter()
+                .for_each(|at| self.channels.seats[at].mark = read);
+            self.marks.send_replace(());
+        }
         out.respond(label, |out| match read {
             Ok(read) => out.read_mark(channel.name(), read),
             Err(refusal) => out.refuse("MARKREAD", channel.name(), &refusal),
@@ -127,6 +156,7 @@ impl Client {
                 rooms::refuse_in_list(name, out);
                 continue;
             }
+            self.stop_wanting(|it| it.name().eq_ignore_ascii_case(name));
             let Some(index) = Channel::parse(name).and_then(|it| self.channels.position(&it))
             else {
                 out.reply(numeric::NOT_ON_CHANNEL, &[name, "You are not on that channel"]);
@@ -154,7 +184,20 @@ impl Channels {
     }
 
     pub fn has(&self, tag: Tag) -> bool {
-        self.index(tag).is_some()
+        self.index(tag).is_some() || self.wanted.iter().any(|it| it.1 == Some(tag))
+    }
+
+    /// Tells of the read marks that the user's other connections have moved.
+    pub fn follow_marks(&mut self, session: &Session, out: &mut Output) {
+        for seat in self.seats.iter_mut().filter(|it| it.joining.is_none()) {
+            if out.caps.has(Cap::ReadMarker)
+                && let Ok(read) = session.mark_on_trail(seat.channel.id(session), None)
+                && read > seat.mark
+            {
+                seat.mark = read;
+                out.read_mark(seat.channel.name(), read);
+            }
+        }
     }
 
     /// Keeps a message that this connection is publishing out of its live messages.
@@ -191,14 +234,17 @@ impl Channels {
     }
 
     pub fn on_live(&mut self, tag: Tag, session: &Session, out: &mut Output) {
+        if let Some(channel) = self.end_try(tag) {
+            self.seat(tag, channel, out.open_response(Label::default()));
+        }
         let Some(index) = self.index(tag) else { return };
-        let Seat { channel, joining, .. } = &mut self.seats[index];
+        let Seat { channel, joining, mark, .. } = &mut self.seats[index];
         let Some(batch) = joining.take() else { return };
         out.within(batch, |out| {
             out.relay("JOIN", &[channel.name()]);
             if out.caps.has(Cap::ReadMarker) {
-                let read = session.mark_on_trail(channel.id(session), None);
-                out.read_mark(channel.name(), read.unwrap_or(None));
+                *mark = session.mark_on_trail(channel.id(session), None).unwrap_or(None);
+                out.read_mark(channel.name(), *mark);
             }
             self::names(channel.name(), true, out);
         });
@@ -234,14 +280,35 @@ impl Channels {
     }
 
     pub fn on_refused(&mut self, tag: Tag, refusal: &Refusal, out: &mut Output) {
+        if let Some(channel) = self.end_try(tag) {
+            return self.want(channel, refusal);
+        }
         let Some(index) = self.index(tag) else { return };
         let Seat { channel, joining, .. } = self.seats.remove(index);
         if let Some(batch) = joining {
             out.within(batch, |out| out.refuse("JOIN", channel.name(), refusal));
             self.close_if_done(batch, out);
+            self.want(channel, refusal);
         } else {
             out.send("KICK", &[channel.name(), &out.nick.clone(), &refusal.to_string()]);
         }
+    }
+
+    fn seat(&mut self, tag: Tag, channel: Channel, batch: Batch) {
+        let seat = Seat { tag, channel, joining: Some(batch), flow: Flow::Live, mark: None };
+        self.seats.insert(self.seats.partition_point(|it| it.tag < tag), seat);
+    }
+
+    /// Has it tried again, if that may help.
+    fn want(&mut self, channel: Channel, refusal: &Refusal) {
+        if refusal.code.is_temporary() {
+            self.wanted.push((channel, None));
+            self.rejoin_due.get_or_insert(Instant::now() + REJOIN_PAUSE);
+        }
+    }
+
+    fn end_try(&mut self, tag: Tag) -> Option<Channel> {
+        Some(self.wanted.remove(self.wanted.iter().position(|it| it.1 == Some(tag))?).0)
     }
 
     fn close_if_done(&self, batch: Batch, out: &mut Output) {

@@ -14,6 +14,7 @@ use sessions::{Outcome, Session};
 use super::channels::{Channels, Marked};
 use super::history::{Edge, Query};
 use super::input::Command;
+use super::marks::Signal;
 use super::output::Output;
 use super::publish::Publish;
 use super::rooms::Rooms;
@@ -34,21 +35,23 @@ pub struct Client {
     pub(super) edges: Vec<Edge>,
     /// A read mark on its way to the disk.
     pub(super) marking: Option<BoxFuture<'static, Marked>>,
+    pub(super) marks: Signal,
     last_tag: Tag,
 }
 
 impl Client {
-    pub fn new(mut session: Session, chat: &Arc<Chat>) -> Self {
+    pub fn new(mut session: Session, chat: &Arc<Chat>, marks: Signal) -> Self {
         session.give_whole_pages();
         let (channels, publishes, queries, edges, last_tag) = Default::default();
         Self {
-            rooms: Rooms::new(Caller::new(chat, &session)),
+            rooms: Rooms::new(Caller::new(chat, &session), chat.service.id),
             session,
             channels,
             publishes,
             queries,
             edges,
             marking: None,
+            marks,
             last_tag,
         }
     }
@@ -95,6 +98,13 @@ impl Client {
                 out.respond(label, |out| self.part(names, reason, out))
             }
             ("MARKREAD", params) => self.mark_read(params, label, out),
+            ("LIST", params) => {
+                let channels = self.channels.joined().map(|it| it.name().to_owned()).collect();
+                let wanted = params.first().map(|it| it.to_string());
+                self.rooms.count_members(command, label, out, move |rooms, refusal, out| {
+                    info::list(wanted.as_deref(), channels, rooms, refusal, out);
+                });
+            }
             (verb, params) => out.respond(label, |out| info::answer(verb, params, self, out)),
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! Commands that need nothing from the network. Clients send most of them unasked.
 
+use ::client::Refusal;
+
 use super::channels::{self, Channels, MAX_CHANNELS};
 use super::client::Client;
 use super::history::MAX_MESSAGES;
@@ -75,7 +77,6 @@ pub fn answer(verb: &str, params: &[&str], client: &Client, out: &mut Output) {
                 false => channels::names(it, channels.find(it).is_some(), out),
             });
         }
-        ("LIST", _) => list(params.first().copied(), client, out),
         ("WHO", [mask, ..]) => who(mask, channels, out),
         ("WHOIS", [.., target]) => {
             out.reply(numeric::NO_SUCH_NICK, &[target, "Name one nick"]);
@@ -90,7 +91,7 @@ pub fn answer(verb: &str, params: &[&str], client: &Client, out: &mut Output) {
         }
         ("HELP" | "HELPOP", _) => help(params.first().copied(), out),
         ("INVITE", []) => {
-            refuse_without_rooms(verb, client, out);
+            refuse_without_rooms(verb, client.rooms.unknown(), out);
             client.rooms.invitations().for_each(|it| out.reply(numeric::INVITE_LIST, &[&it]));
             out.reply(numeric::END_OF_INVITE_LIST, &["End of INVITE list"]);
         }
@@ -126,16 +127,23 @@ fn help(wanted: Option<&str>, out: &mut Output) {
 }
 
 /// Returns whether it did. The list's end must still follow, since clients wait for that.
-fn refuse_without_rooms(verb: &str, client: &Client, out: &mut Output) -> bool {
-    let refusal = client.rooms.unknown();
+fn refuse_without_rooms(verb: &str, refusal: Option<&Refusal>, out: &mut Output) -> bool {
     refusal.inspect(|it| out.reply(numeric::TRY_AGAIN, &[verb, &it.to_string()])).is_some()
 }
 
-fn list(wanted: Option<&str>, client: &Client, out: &mut Output) {
+/// With a `refusal`, the rooms' members could not be counted.
+pub fn list(
+    wanted: Option<&str>,
+    channels: Vec<String>,
+    rooms: &rooms::Rooms,
+    refusal: Option<Refusal>,
+    out: &mut Output,
+) {
     let needs_rooms = wanted.is_none_or(|it| it.contains(rooms::PREFIX));
-    let is_refused = needs_rooms && refuse_without_rooms("LIST", client, out);
-    let channels = client.channels.joined().map(|channel| (channel.name(), 1, ""));
-    for (name, count, topic) in channels.chain(client.rooms.list()).filter(|_| !is_refused) {
+    let is_refused =
+        needs_rooms && refuse_without_rooms("LIST", rooms.unknown().or(refusal.as_ref()), out);
+    let channels = channels.iter().map(|name| (&**name, 1, ""));
+    for (name, count, topic) in channels.chain(rooms.list()).filter(|_| !is_refused) {
         if wanted.is_none_or(|list| list.split(',').any(|it| it.eq_ignore_ascii_case(name))) {
             out.reply(numeric::LIST, &[name, &count.to_string(), topic]);
         }

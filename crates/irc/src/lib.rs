@@ -7,6 +7,7 @@
 //! | `caps`, `guest` | negotiation and login |
 //! | `client` | a logged-in client: which command may start, and where each outcome goes |
 //! | `channels`, `publish`, `history`, `info`, `rooms` | its commands |
+//! | `marks` | a signal between a user's connections |
 //! | `names`, `post` | topics, senders and messages in IRC's terms |
 
 mod caps;
@@ -17,6 +18,7 @@ mod guest;
 mod history;
 mod info;
 mod input;
+mod marks;
 mod names;
 mod numeric;
 mod output;
@@ -66,8 +68,10 @@ impl Config {
 /// Serves IRC until the listener's threads stop. Returns where it listens.
 pub fn serve(config: &Config, listener: Listener, chat: Arc<Chat>) -> std::io::Result<SocketAddr> {
     let (address, ping_after) = (listener.address()?, config.ping_after);
-    listener
-        .serve(move |stream, seat| connection::serve(chat.clone(), ping_after, stream, seat))?;
+    let marks = Arc::<marks::Marks>::default();
+    listener.serve(move |stream, seat| {
+        connection::serve(chat.clone(), marks.clone(), ping_after, stream, seat)
+    })?;
     Ok(address)
 }
 

@@ -1,5 +1,6 @@
 //! What Web Push (RFC 8030, 8291 and 8292) and Standard Webhooks send, and what their answers mean.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +14,7 @@ use client::notifications::Notification;
 use client::{Refusal, invalid};
 use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, DATE, RETRY_AFTER};
 use hyper::{HeaderMap, Method, Request};
+use parking_lot::Mutex;
 use rooms::text::excerpt;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -30,6 +32,10 @@ const MAX_PUSH: u32 = 4096;
 /// In a push's header. RFC 8291 wants it above the record's length, and the library writes just that length.
 const RECORD_SIZE: std::ops::Range<usize> = 16..20;
 const VAPID_LIFE: Duration = Duration::from_secs(12 * 3600);
+/// Apple asks that a token be made no more often, in seconds.
+const VAPID_REUSE: u64 = 3600;
+/// Past so many, a token serves once. Users name the audiences.
+const MAX_TOKENS: usize = 1024;
 const UNREACHABLE: &str = "it could not be reached; check its host, port and certificate, \
     or ask the operator, whose log has the cause";
 
@@ -57,7 +63,13 @@ pub enum Outcome {
 }
 
 /// The key by which push services know this node.
-pub struct Vapid(EcdsaKeyPair);
+pub struct Vapid {
+    key: EcdsaKeyPair,
+    /// By audience and contact, each with the time when it was made.
+    tokens: Mutex<HashMap<Parties, (u64, String)>>,
+}
+
+type Parties = (String, Option<String>);
 
 /// One try.
 pub struct Delivery {
@@ -97,6 +109,17 @@ impl Target {
         Ok(Self { url: sender::parse(endpoint)?, keys: Keys::Push { p256dh, auth, site } })
     }
 
+    /// Refuses a push that Apple would never take, since it would name nobody to contact.
+    pub fn check_contact(&self, config: &Notifications) -> Result<(), Refusal> {
+        let is_apples = self.url.domain().is_some_and(|it| it.ends_with(".push.apple.com"));
+        match self.keys {
+            Keys::Push { site: None, .. } if is_apples && config.contact.is_none() => Err(invalid(
+                "Apple's pushes need a contact: give an https:// site, or ask the operator to set api.notifications.contact",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     pub fn is_push(&self) -> bool {
         matches!(self.keys, Keys::Push { .. })
     }
@@ -115,19 +138,32 @@ impl Vapid {
     }
 
     pub fn load(pkcs8: &[u8]) -> Result<Self> {
-        Ok(Self(EcdsaKeyPair::from_pkcs8(&ES256, pkcs8)?))
+        Ok(Self { key: EcdsaKeyPair::from_pkcs8(&ES256, pkcs8)?, tokens: Mutex::default() })
     }
 
     pub fn public_key(&self) -> String {
-        BASE64_URL.encode(self.0.public_key())
+        BASE64_URL.encode(self.key.public_key())
     }
 
     fn authorization(&self, url: &Url, contact: Option<&String>, now: u64) -> Result<String> {
+        let (mut tokens, parties) = (self.tokens.lock(), (origin(url), contact.cloned()));
+        tokens.retain(|_, (made, _)| (*made..=*made + VAPID_REUSE).contains(&now));
+        if let Some((_, token)) = tokens.get(&parties) {
+            return Ok(token.clone());
+        }
+        let token = self.sign(url, contact, now)?;
+        if tokens.len() < MAX_TOKENS {
+            tokens.insert(parties, (now, token.clone()));
+        }
+        Ok(token)
+    }
+
+    fn sign(&self, url: &Url, contact: Option<&String>, now: u64) -> Result<String> {
         let mut claims = json!({ "aud": origin(url), "exp": now + VAPID_LIFE.as_secs() });
         contact.into_iter().for_each(|it| claims["sub"] = json!(it));
         let parts = [json!({ "typ": "JWT", "alg": "ES256" }), claims];
         let token = parts.map(|it| BASE64_URL.encode(it.to_string())).join(".");
-        let signature = BASE64_URL.encode(self.0.sign(&SystemRandom::new(), token.as_bytes())?);
+        let signature = BASE64_URL.encode(self.key.sign(&SystemRandom::new(), token.as_bytes())?);
         Ok(format!("vapid t={token}.{signature}, k={}", self.public_key()))
     }
 }
@@ -223,6 +259,36 @@ fn origin(url: &Url) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_token_serves_its_audience_and_contact_for_an_hour() {
+        let vapid = Vapid::load(&Vapid::generate().unwrap()).unwrap();
+        let token = |url: &str, contact: &str, now| {
+            vapid.authorization(&url.parse().unwrap(), Some(&contact.into()), now).unwrap()
+        };
+        let first = token("https://a.example/1", "mailto:a", 100);
+        assert_eq!(token("https://a.example/2", "mailto:a", 3700), first);
+        assert_ne!(token("https://b.example/1", "mailto:a", 3700), first);
+        assert_ne!(token("https://a.example/1", "mailto:b", 3700), first);
+        let second = token("https://a.example/1", "mailto:a", 3701);
+        assert_ne!(second, first);
+        assert_ne!(token("https://a.example/1", "mailto:a", 50), second, "the clock was set back");
+    }
+
+    #[test]
+    fn a_push_through_apple_needs_a_contact() {
+        let is_taken = |host: &str, site: Option<&str>, contact: Option<&str>| {
+            let keys = Keys::Push { p256dh: Vec::new(), auth: [0; 16], site: site.map(Into::into) };
+            let config = Notifications { contact: contact.map(Into::into), ..Default::default() };
+            Target { url: format!("https://{host}/1").parse().unwrap(), keys }
+                .check_contact(&config)
+                .is_ok()
+        };
+        assert!(!is_taken("web.push.apple.com", None, None));
+        assert!(is_taken("web.push.apple.com", Some("https://chat.example"), None));
+        assert!(is_taken("web.push.apple.com", None, Some("mailto:ada@chat.example")));
+        assert!(is_taken("push.example", None, None));
+    }
 
     #[test]
     fn a_pause_is_asked_for_in_seconds_or_by_a_date() {

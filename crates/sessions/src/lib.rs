@@ -96,6 +96,8 @@ pub struct Service {
     pub blocked: Arc<ArcSwap<Blocked>>,
     pub trails: Arc<Trails>,
     pub hub: Hub,
+    /// Tells of a fault of the ports, for the status's warning.
+    pub port_fault: std::sync::OnceLock<Box<dyn Fn() -> Option<String> + Send + Sync>>,
     keys: Keys,
     users_log: UsersLog,
     tries: Mutex<Tries>,
@@ -145,6 +147,7 @@ impl Service {
         let switch =
             Arc::new(Switch::new(host.wake, max_backlog, pools.unread.clone(), blocked.clone()));
         Ok(Self {
+            port_fault: Default::default(),
             id: host.identity.id(),
             users_log,
             topics,
@@ -257,6 +260,7 @@ impl Service {
                 status.warning = own.or(status.warning).or_else(fault).or_else(|| users.warning());
                 status.not_ready = status.not_ready.or(users.not_ready().map(str::to_owned));
                 self.users.hasten_read();
+                status.warning = status.warning.or_else(|| self.port_fault.get()?());
                 let amounts = status.allowance.map(|it| [it.store_bytes, it.read_bytes]);
                 let stores = status.allowance.map_or(0, |it| it.stores);
                 self.users.commons.set_allowance(amounts.unwrap_or([u64::MAX; 2]), stores);

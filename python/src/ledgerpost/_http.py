@@ -1,5 +1,6 @@
 """Single tries at HTTP requests, whose every failure is a `LedgerpostError`."""
 
+import base64
 import os
 import re
 import ssl
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 from functools import cache
 from http.client import BadStatusLine
 from typing import TypeVar
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 import urllib3
@@ -43,6 +45,10 @@ class Http:
         self._pool_of = cache(lambda _pid: urllib3.connection_from_url(url, maxsize=IDLE_CONNECTIONS, retries=False))
         self._root = (address.path or "").rstrip("/") + "/v1/"
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        if address.auth:
+            # A proxy's password takes the token's usual place.
+            self._headers = {"Ledgerpost-Token": token} if token else {}
+            self._headers["Authorization"] = f"Basic {base64.b64encode(unquote_to_bytes(address.auth)).decode()}"
         self._timeout = timeout
         self.has_connected = False
         self.is_closed = False

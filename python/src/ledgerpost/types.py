@@ -73,6 +73,7 @@ class Room(Unread):
     held_up: str | None
     notify: str | None = None
     left: bool = False
+    peer_absent: bool = False
 
 
 class Invitation(Struct, rename={"from_account": "from"}):

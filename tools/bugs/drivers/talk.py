@@ -105,7 +105,7 @@ class Irc:
     def __init__(self, node, caps="batch message-tags server-time draft/chathistory echo-message"):
         self.link = dial(node.irc)
         self.input = self.link.makefile("rb")
-        self.ask(f"CAP REQ :{caps}\r\nPASS {node.token}\r\nNICK x\r\nUSER x 0 * :x\r\nCAP END")
+        self.welcome = self.ask(f"CAP REQ :{caps}\r\nPASS {node.token}\r\nNICK x\r\nUSER x 0 * :x\r\nCAP END")
 
     def ask(self, command):
         """The lines that come before the answer to a PING after the command."""

@@ -29,8 +29,12 @@ export interface ScrollAnchor {
   bottom: number;
 }
 
+/** By time, then id. The node writes both at a fixed width, so they sort as text. */
+const isBefore = (a: Message, b: Message) =>
+  a.sent_at < b.sent_at || (a.sent_at === b.sent_at && a.id < b.id);
+
 export class Channel {
-  /** In the order of history: by time, then id. */
+  /** Live ones as they came, so that none moves on the screen. The rest in the order of history. */
   messages: Message[] = [];
   readonly sender: Sender;
   readonly history: History;
@@ -49,6 +53,10 @@ export class Channel {
   place?: ScrollAnchor;
   private stream?: Subscription;
   private readonly byId = new Map<string, Message>();
+  /** Those that were put at the end as they came. */
+  private readonly live = new WeakSet<Message>();
+  /** Ours that were stored after an outage, until the stream brings them. What it missed goes above them. */
+  private readonly ahead = new WeakSet<Message>();
   private readonly leaving = new AbortController();
 
   constructor(
@@ -110,7 +118,8 @@ export class Channel {
   markRead(): void {
     const { older, edge } = this.history;
     const cursor = older === undefined ? undefined : this.stream?.cursor;
-    this.unread.read(this.messages, cursor, older ? edge : undefined);
+    const inOrder = this.messages.toSorted((a, b) => (isBefore(a, b) ? -1 : 1));
+    this.unread.read(inOrder, cursor, older ? edge : undefined);
   }
 
   /** Takes note of what came while the page was closed. */
@@ -126,14 +135,15 @@ export class Channel {
     return verified && sender === user && origin === node;
   }
 
-  /** Returns the copy that is kept. */
+  /** Adds one of history, and returns the copy that is kept. */
   add(message: Message): Message {
-    const known = this.byId.get(message.id);
-    if (known) return known;
-    // The node writes times and ids at a fixed width, so they sort as text.
-    const place = ({ sent_at, id }: Message) => sent_at + id;
-    const before = this.messages.findLastIndex((other) => place(other) < place(message));
-    this.messages.splice(before + 1, 0, message);
+    const next = () => this.messages.findIndex((other) => isBefore(message, other));
+    return this.byId.get(message.id) ?? this.insert(message, next());
+  }
+
+  /** At -1, it goes last. */
+  private insert(message: Message, at: number): Message {
+    this.messages.splice(at < 0 ? Infinity : at, 0, message);
     this.byId.set(message.id, message);
     return message;
   }
@@ -142,7 +152,18 @@ export class Channel {
     const { user: sender, node: origin } = this.client.identity;
     const { id, sent_at } = receipt;
     const message = { id, sent_at, topic: this.topic, sender, origin, verified: true, text };
-    this.receipts.set(this.add(message), receipt);
+    const kept = this.byId.get(id) ?? message;
+    const wasHeldUp = this.trouble ?? this.unsent.some(({ problem }) => problem?.temporary);
+    if (kept === message && wasHeldUp) this.ahead.add(kept);
+    if (kept === message || this.live.has(kept)) {
+      // It has stood at the end so far, with any copy hidden. Receipts may come in any order.
+      this.messages = this.messages.filter((other) => other !== kept);
+      this.insert(
+        kept,
+        this.messages.findIndex((it) => this.receipts.has(it) && isBefore(kept, it)),
+      );
+    }
+    this.receipts.set(kept, receipt);
   }
 
   private async follow(onLive: () => void): Promise<void> {
@@ -180,7 +201,13 @@ export class Channel {
 
   /** A page may have brought it first. */
   private arrive(message: Message): void {
-    this.add(message);
+    const { hasOlder, edge } = this.history;
+    // One from before all that is loaded is met by scrolling back.
+    const isEarlier = hasOlder && edge && isBefore(message, edge);
+    const known = isEarlier ? this.add(message) : this.byId.get(message.id);
+    const goesAbove = (other: Message) => this.ahead.has(other) && isBefore(message, other);
+    if (known) this.ahead.delete(known);
+    else this.live.add(this.insert(message, this.messages.findIndex(goesAbove)));
     if (!this.isMine(message)) this.unread.add(message);
     const most = this.place ? MAX_KEPT_WHILE_READING : MAX_KEPT;
     if (this.messages.length > most && !this.history.problem && !this.history.partial)
@@ -191,7 +218,10 @@ export class Channel {
   /** Only a page comes with a cursor for what is older, so the cut is made at the start of one. */
   private trim(): Promise<void> {
     return this.history.restart(KEPT_AT_A_CUT, (first) => {
-      const cut = this.messages.splice(0, this.messages.indexOf(this.add(first)));
+      const start = this.messages.indexOf(this.add(first));
+      const goes = (message: Message, at: number) => at < start && isBefore(message, first);
+      const cut = this.messages.filter(goes);
+      this.messages = this.messages.filter((message, at) => !goes(message, at));
       for (const { id } of cut) this.byId.delete(id);
       // What came before a gap has expired too, and will not be loaded again.
       if (cut.some(({ id }) => this.gaps.has(id))) this.gaps.add(null);

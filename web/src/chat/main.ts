@@ -1,13 +1,14 @@
 // The chat page's frame: the lists of rooms and channels, the composer and the keys.
 
+import { MAX_PAYLOAD } from "../client/client.ts";
 import { hasCode, isTemporary } from "../client/error.ts";
 import { Client, type LedgerpostError } from "../client/index.ts";
 import type { Room } from "../client/rooms.ts";
 import { Dialog } from "../page/dialog.ts";
-import { button, h, render, submitted, type Child } from "../page/dom.ts";
+import { button, checkLength, h, render, submitted, type Child } from "../page/dom.ts";
 import { brief, nodeId, sentence } from "../page/format.ts";
 import { onNotificationClick } from "../page/push.ts";
-import { HOME, isSignedIn } from "../page/session.ts";
+import { HOME, isSignedIn, store } from "../page/session.ts";
 import { isInSight, onSightChange } from "../page/sight.ts";
 import { brand, forgetIfRevoked, signIn, signOutButton } from "../page/sign-in.ts";
 import { Vault } from "../page/vault.ts";
@@ -27,6 +28,8 @@ import { Transcript } from "./transcript.ts";
 const PUBLIC =
   "A name that can be guessed is public: anyone on the network can read and write there. " +
   "For a private channel, share a long random name.";
+/** Tells the other tabs that one has been closed with unsent messages. */
+const CLOSED = `ledgerpost.closed ${HOME.pathname}`;
 const TITLE = document.title;
 const INCOMPLETE = "This history may be incomplete. It fills in by itself.";
 
@@ -79,6 +82,7 @@ const joiner = h("input", {
   oninput: () => joiner.setCustomValidity(""),
 });
 const { user, node } = client.identity;
+const whoAmI = h("div");
 const channelPane = h(
   "main",
   {},
@@ -87,7 +91,7 @@ const channelPane = h(
   transcript.element,
   h(
     "form",
-    { class: "composer", onsubmit: submitted(send) },
+    { class: "composer", novalidate: true, onsubmit: submitted(send) },
     composer,
     h("button", "primary", "Send"),
   ),
@@ -110,7 +114,7 @@ const page = h(
     h(
       "footer",
       {},
-      h("div", {}, h("strong", {}, user), h("small", "muted", "on node ", nodeId(node))),
+      whoAmI,
       signOutButton(hasUnsent, () => removePush(account)),
     ),
   ),
@@ -122,6 +126,16 @@ composer.focus();
 addEventListener("keydown", shortcut);
 addEventListener("beforeunload", (event) => {
   if (isSignedIn() && hasUnsent()) event.preventDefault();
+});
+// A write to the storage reaches the other tabs after those of the messages.
+addEventListener("pagehide", () => {
+  if (isSignedIn() && hasUnsent() && store(CLOSED, "1")) localStorage.removeItem(CLOSED);
+});
+addEventListener("storage", ({ key, newValue }) => {
+  if (key !== CLOSED || !newValue) return;
+  channels.all.forEach(({ sender }) => sender.takeOver());
+  account.takeOver();
+  changed();
 });
 draw();
 onSightChange(changed);
@@ -157,6 +171,13 @@ function draw(): void {
   }
   if (room && timeline) roomPane.show(room, timeline, menuButton(channels.all));
   else drawChannel();
+  // Rooms show the account's name, and channels the user's.
+  const called = account.me?.name ?? user;
+  render(
+    whoAmI,
+    h("strong", {}, h("bdi", {}, called)),
+    h("small", "muted", called !== user && `${user} `, "on node ", nodeId(node)),
+  );
   render(list, channels.all.map(entry));
   render(
     rooms,
@@ -284,6 +305,7 @@ function keepDraft(): void {
 }
 
 function send(): void {
+  if (!checkLength(composer, MAX_PAYLOAD)) return;
   if (composer.value.trim()) drafting?.sender.send(composer.value);
   composer.value = "";
   keepDraft();

@@ -14,6 +14,10 @@ export const RUN_MS = 5 * 60_000;
 const HUES = 6;
 
 export const day = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
+export const dateAndTime = new Intl.DateTimeFormat(undefined, {
+  dateStyle: "medium",
+  timeStyle: "short",
+});
 /** Rows are built once for each form that they take, since a busy channel is redrawn often. */
 const built = new WeakMap<Message, { form: string; row: Element }>();
 
@@ -28,17 +32,24 @@ export function rows(channel: Channel, me: Hello): Child[] {
   const { echoes } = channel;
   const hidden = new Set(echoes.values());
   let last: Said | undefined;
-  /** The rule for a new day, if any, and whether `said` continues the last sender's run. */
+  let newest = new Date(0);
+  /** The rule for a new day, if any, whether `said` continues the last sender's run, and whether it is late. */
   const follow = (said: Said) => {
     const [before, date] = [last, said.time.toDateString()];
-    last = said;
-    if (before?.time.toDateString() !== date) {
-      return [h("h2", { class: "day", "data-key": date }, day.format(said.time)), false] as const;
+    const isNewDay = said.time > newest && date !== newest.toDateString();
+    const isLate = +newest - +said.time > RUN_MS;
+    [last, newest] = [said, said.time > newest ? said.time : newest];
+    if (isNewDay || !before) {
+      return [
+        h("h2", { class: "day", "data-key": date }, day.format(said.time)),
+        false,
+        false,
+      ] as const;
     }
     const sameAuthor = (["sender", "origin", "verified"] as const).every(
       (it) => before[it] === said[it],
     );
-    return [null, sameAuthor && +said.time - +before.time < RUN_MS] as const;
+    return [null, sameAuthor && Math.abs(+said.time - +before.time) < RUN_MS, isLate] as const;
   };
 
   const { edge, hasOlder } = channel.history;
@@ -47,14 +58,19 @@ export function rows(channel: Channel, me: Hello): Child[] {
     const expired = channel.gaps.has(message.id) && gap(message.id);
     if (hidden.has(message)) return [unread, expired];
     const said = { ...message, time: new Date(message.sent_at) };
-    const [rule, continues] = follow(said);
+    const [rule, continues, isLate] = follow(said);
     const copies = channel.receipts.get(message)?.copies;
-    const form = `${message.id} ${continues} ${copies?.length}`;
+    const form = `${message.id} ${continues} ${isLate} ${copies?.length}`;
     if (built.get(message)?.form !== form) {
       const content = [body(message), copies && storedOn(copies)];
       built.set(message, {
         form,
-        row: row(form, "", !continues && heading(said, me), content),
+        row: row(
+          form,
+          "",
+          [!continues && heading(said, me), isLate && delayed(said.time)],
+          content,
+        ),
       });
     }
     return [unread, rule, built.get(message)?.row, expired];
@@ -63,7 +79,7 @@ export function rows(channel: Channel, me: Hello): Child[] {
   const unconfirmed = channel.unsent.map((outgoing) => {
     const said = { sender: me.user, origin: me.node, verified: true, time: new Date() };
     const head = !follow(said)[1] && heading(said, me);
-    return unsentRow(channel.sender, outgoing, head, echoes.has(outgoing));
+    return unsentRow(channel.sender, outgoing, { head, hasEcho: echoes.has(outgoing) });
   });
   return [
     channel.history.older === null && channel.gaps.has(null) && gap("start"),
@@ -75,15 +91,21 @@ export function rows(channel: Channel, me: Hello): Child[] {
 export function unsentRow(
   sender: Sender,
   outgoing: Outgoing,
-  head?: Child,
-  hasEcho = false,
+  {
+    head,
+    hasEcho = false,
+    mayResend = true,
+  }: { head: Child; hasEcho?: boolean; mayResend?: boolean },
 ): Element {
   const state = outgoing.problem?.temporary === false ? "refused" : "sending";
   return row(`unsent ${outgoing.unsent.key}`, state, head, [
     textOf(outgoing.unsent.text, outgoing),
-    progress(sender, outgoing, hasEcho),
+    progress(sender, outgoing, hasEcho, mayResend),
   ]);
 }
+
+export const delayed = (time: Date) =>
+  h("p", "aside warn", `Delayed. It was sent ${dateAndTime.format(time)}.`);
 
 export const unsentBadge = () => h("span", "badge refused", "unsent");
 
@@ -147,7 +169,12 @@ function storedOn(copies: string[]): Element {
   return h("p", { class: "state stored", title }, `Stored on ${copies.length} nodes`);
 }
 
-function progress(sender: Sender, outgoing: Outgoing, hasEcho: boolean): Element {
+function progress(
+  sender: Sender,
+  outgoing: Outgoing,
+  hasEcho: boolean,
+  mayResend: boolean,
+): Element {
   const { problem, unsent } = outgoing;
   if (!problem) return h("p", "state", "Sending…");
   const explain = (tone: string, verdict: string, why: string, ...buttons: Element[]) =>
@@ -161,6 +188,7 @@ function progress(sender: Sender, outgoing: Outgoing, hasEcho: boolean): Element
   if (problem.code !== "unconfirmed") {
     return explain("bad", "Refused. ", sentence(problem), discard("Discard"));
   }
+  if (!mayResend) return explain("warn", "Unconfirmed. ", sentence(problem), discard("Discard"));
   const why = hasEcho
     ? "A copy exists, but three were never acknowledged, so others may lack it. Sent again, it could show twice."
     : `${sentence(problem)} Sent again, it could show twice.`;

@@ -55,7 +55,7 @@ export abstract class Sender {
   }
 
   /** Goes on with what other tabs have left unsent, since they may be closed. */
-  protected takeOver(): void {
+  takeOver(): void {
     const known = new Set(this.outgoing.map(({ unsent }) => unsent.key));
     const { topic, room } = this.place;
     for (const unsent of this.saved.allUnsent) {

@@ -5,7 +5,7 @@ import { Outbox, Producer, type PublishOptions } from "./outbox.ts";
 import { subscribe, type SubscribeOptions, type Subscription } from "./subscription.ts";
 import type { Endpoint, Hello, Page, PageQuery, Receipt } from "./types.ts";
 
-const MAX_PAYLOAD = 64 << 10;
+export const MAX_PAYLOAD = 64 << 10;
 const DEFAULT_PATIENCE_MS = 30_000;
 
 export interface ClientOptions {

@@ -24,6 +24,8 @@ export interface Room extends Unread {
   description: string;
   open: boolean;
   peer: string | null;
+  /** They have not accepted, or have left, and so get no message. A node of 0.4.0 does not say. */
+  peer_absent?: boolean;
   /** `null` for one who has been removed. */
   role: Role | null;
   banned: boolean;

@@ -13,7 +13,7 @@ const STANDINGS: Record<Standing, [string, string]> = {
   throttled: ["Throttled", "warn"],
   indebted: ["Indebted", "warn"],
   in_credit: ["In credit", "good"],
-  contributor: ["Contributor", "good"],
+  contributor: ["Good standing", "good"],
   newcomer: ["Newcomer", "plain"],
 };
 const COLUMNS = ["Neighbour", "Standing", "We gave", "We took", "Owes us", "Against its limits"];

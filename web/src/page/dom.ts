@@ -93,3 +93,12 @@ export const submitted = (action: () => void) => (event: Event) => {
   event.preventDefault();
   action();
 };
+
+/** Returns whether the text has at most so many bytes, and otherwise tells its writer. */
+export function checkLength(input: HTMLTextAreaElement, most: number): boolean {
+  const excess = new TextEncoder().encode(input.value).length - most;
+  input.setCustomValidity(
+    excess > 0 ? `This is ${excess} bytes too long for one message. Split it.` : "",
+  );
+  return input.reportValidity();
+}

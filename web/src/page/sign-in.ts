@@ -27,8 +27,13 @@ export async function signIn<T>(
   hint: string,
   open: (endpoint: Endpoint) => Promise<T>,
 ): Promise<T> {
-  const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-  history.replaceState(null, "", location.pathname);
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const linked = fragment.get("token");
+  // Where a link leads must outlast a reload of the sign-in page.
+  const goal = new URLSearchParams(
+    [...fragment].filter(([key]) => key === "join" || key === "message"),
+  ).toString();
+  history.replaceState(null, "", location.pathname + (goal && `#${goal}`));
 
   if (!isSignedIn()) forgetSession();
   let token = linked ?? sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
@@ -37,6 +42,7 @@ export async function signIn<T>(
     if (token !== null) {
       try {
         const opened = await open({ url: HOME, token });
+        history.replaceState(null, "", location.pathname);
         sessionStorage.setItem(KEY, token);
         if (remember) localStorage.setItem(KEY, token);
         const signOuts = localStorage.getItem(SIGN_OUTS);

@@ -4,7 +4,7 @@ import { mayPass } from "../chat/history.ts";
 import type { Saved } from "../chat/saved.ts";
 import type { Endpoint } from "../client/index.ts";
 import { pause } from "../client/link.ts";
-import { Rooms, type Me, type Room, type Updates } from "../client/rooms.ts";
+import { Rooms, type Me, type Room, type RoomMessage, type Updates } from "../client/rooms.ts";
 import { isInSight } from "../page/sight.ts";
 import { Outbox } from "./outbox.ts";
 import { moderates } from "./people.ts";
@@ -13,6 +13,8 @@ import { Timeline } from "./timeline.ts";
 import { Uploads } from "./uploads.ts";
 
 const MESSAGE_LINK = /(?:^|[#&]message=)([0-9a-f]{32})\.([0-9a-f]{32})$/;
+/** The timelines of so many rooms that were open are kept, to show while the node is away. */
+const MAX_EARLIER = 20;
 
 export class Account {
   /** Unset until the node has answered. */
@@ -35,6 +37,9 @@ export class Account {
   readonly ready: Promise<void>;
   readonly uploads = new Uploads(this);
   private readonly outboxes = new Map<string, Outbox>();
+  /** The latest first. They follow the updates too. */
+  private earlier: Timeline[] = [];
+  private readonly watchers = new Set<{ message: RoomMessage; onGone: () => void }>();
   private rooms?: Promise<Rooms>;
 
   constructor(
@@ -83,9 +88,25 @@ export class Account {
     return outbox;
   }
 
+  /** Goes on with what other tabs have left unsent. */
+  takeOver(): void {
+    for (const { room } of this.saved.allUnsent) if (room && this.me) this.outbox(room).takeOver();
+  }
+
   mayWrite(room: Room): boolean {
     const hasRole = room.kind === "announcements" ? moderates(room) : !!room.role;
     return hasRole && !this.me?.device?.read_only;
+  }
+
+  /** Calls `onGone` if the message is deleted, or may no longer be shown, before `until`. */
+  watch(message: RoomMessage, until: AbortSignal, onGone: () => void): void {
+    const watcher = { message, onGone };
+    this.watchers.add(watcher);
+    until.addEventListener("abort", () => this.watchers.delete(watcher));
+  }
+
+  private drop(isGone: (message: RoomMessage) => boolean): void {
+    for (const { message, onGone } of this.watchers) if (isGone(message)) onGone();
   }
 
   /** Shows that room at a message, or else at its first unread one. With no id, the open channel. */
@@ -95,6 +116,13 @@ export class Account {
     const isOpen = !!room && this.timeline?.room === id;
     if (!isOpen) this.newAfter = room?.unread ? room.read : Infinity;
     if (!isOpen) this.reading = new Reading(this);
+    if (!isOpen && this.timeline) {
+      const left = this.timeline;
+      this.earlier = [left, ...this.earlier.filter((it) => it.room !== left.room)].slice(
+        0,
+        MAX_EARLIER,
+      );
+    }
     if (!room) {
       this.timeline = undefined;
     } else if (message) {
@@ -105,6 +133,8 @@ export class Account {
       // A token that cannot move the mark would always start at the same place.
       const hasNew = room.unread > 0 && !this.me?.device?.read_only;
       this.timeline = new Timeline(this, id, hasNew ? { unread: true } : {});
+      if (this.problem)
+        this.timeline.messages = [...(this.earlier.find((it) => it.room === id)?.messages ?? [])];
       [this.wanted, this.linked, this.isLinkDead] = [hasNew ? "new" : undefined, undefined, false];
     }
     this.changed();
@@ -161,6 +191,8 @@ export class Account {
     if (ignoresOthers || isIn(open, before) !== isIn(open, me)) this.reload();
     for (const { room } of this.saved.allUnsent) if (room) this.outbox(room);
     this.open(open);
+    this.earlier = this.earlier.filter((it) => !ignoresOthers && isIn(it.room, me));
+    this.drop((it) => !isIn(it.room, me) || me.ignored.includes(it.account));
     return me;
   }
 
@@ -180,8 +212,13 @@ export class Account {
         const updates: Updates = await this.call("updates", { after, wait: failures === 0 });
         if (updates.me || updates.rebuilt) await this.refresh();
         // The positions that the page has may be gone.
-        if (updates.rebuilt) this.reload();
-        else this.take(updates);
+        if (updates.rebuilt) {
+          this.earlier = [];
+          this.drop(() => true);
+          this.reload();
+        } else {
+          this.take(updates);
+        }
         after = updates.rebuilt ? this.me?.cursor : updates.cursor;
         [failures, this.problem] = [0, undefined];
       } catch (error) {
@@ -208,6 +245,8 @@ export class Account {
       if (stays) [this.wanted, timeline.isAtEnd] = ["new", false];
     }
     timeline?.take(updates);
+    this.earlier.forEach((it) => it.take(updates));
+    this.drop((message) => updates.deleted.some(({ id }) => id === message.id));
     this.onUpdates?.(updates);
     this.changed();
   }

@@ -33,7 +33,11 @@ export function showActions(account: Account, room: Room, message: RoomMessage):
       { required: true, autofocus: true, dir: "auto", rows: 5, "aria-label": "Its text" },
       message.text,
     );
-    const save = () => closing(account.call("edit", { ...target, text: text.value }));
+    const save = () => {
+      if (!text.value.trim() && !message.file)
+        throw new Error("a message needs text; to take it back, delete it");
+      return closing(account.call("edit", { ...target, text: text.value }));
+    };
     dialog.show(dialog.form("Save", save, field("Its text", text)));
   };
   const remove = () =>

@@ -1,12 +1,13 @@
 // Where a message to a room is typed, with what it answers and whom it might mention.
 
 import type { Person, Room } from "../client/rooms.ts";
-import { button, h, render, submitted } from "../page/dom.ts";
+import { button, checkLength, h, render, submitted } from "../page/dom.ts";
 import type { Account } from "./account.ts";
-import { accountId } from "./people.ts";
+import { accountId, allPeople } from "./people.ts";
 import { quote } from "./rows.ts";
 import { titleOf } from "./settings.ts";
 
+const MAX_TEXT = 60_000;
 const MAX_SUGGESTED = 4;
 /** A mention that is being typed, before the caret. */
 const BEGUN = /(?<![a-z0-9/])@[\p{XID_Continue}]*$/iu;
@@ -27,7 +28,7 @@ export class Composer {
     this.above,
     h(
       "form",
-      { class: "composer", onsubmit: submitted(() => this.send()) },
+      { class: "composer", novalidate: true, onsubmit: submitted(() => this.send()) },
       this.picker,
       button("+", () => this.picker.click(), {
         "aria-label": "Attach a file",
@@ -127,8 +128,8 @@ export class Composer {
 
   private async loadPeople(room: string): Promise<void> {
     const people: Person[] = (this.people = []);
-    const answer = await this.account.call("members", { room }).catch(() => undefined);
-    people.push(...(answer?.members ?? []));
+    const all = await allPeople(this.account, room).catch(() => []);
+    if (this.people === people) this.people = all;
     this.account.changed();
   }
 
@@ -150,7 +151,7 @@ export class Composer {
 
   private send(): void {
     const { account, room, input } = this;
-    if (!room) return;
+    if (!room || !checkLength(input, MAX_TEXT)) return;
     if (input.value.trim()) {
       account.outbox(room.id).send(input.value, account.replyTo);
       this.stopReplying();

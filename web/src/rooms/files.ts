@@ -69,6 +69,7 @@ function open(
 ): void {
   const progress = h("progress", { max: size, value: 0, "aria-label": "Fetched" });
   const dialog = new Dialog(name, progress);
+  account.watch(message, dialog.closed, () => dialog.close());
   void dialog.run(async () => {
     const onProgress = (done: number) => (progress.value = done);
     const blob = await fetchFile(account, message, { onProgress, signal: dialog.closed });

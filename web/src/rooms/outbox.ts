@@ -17,7 +17,12 @@ export class Outbox extends Sender {
   /** By their ids, those that are acknowledged and that updates have yet to bring. */
   private readonly stored = new Map<string, Outgoing>();
   /** The one that is being tried, and the ids that updates have brought: one like it, and the deleted. */
-  private sending?: { outgoing: Outgoing; echo?: string; deleted: Set<string> };
+  private sending?: {
+    outgoing: Outgoing;
+    echo?: string;
+    isEchoFresh?: boolean;
+    deleted: Set<string>;
+  };
   private last: Promise<unknown> = Promise.resolve();
   private typedAt = -Infinity;
 
@@ -31,8 +36,9 @@ export class Outbox extends Sender {
 
   /** Those that the room's messages do not show yet. */
   get shown(): Outgoing[] {
-    const echoed = this.sending?.echo && this.sending.outgoing;
-    const waiting = this.outgoing.filter((it) => it !== echoed || it.problem);
+    // An echo is no receipt, so a try that fails after it shows the message again.
+    const echoed = this.sending?.isEchoFresh && this.sending.outgoing;
+    const waiting = this.outgoing.filter((it) => it !== echoed);
     return [...this.stored.values(), ...waiting];
   }
 
@@ -46,7 +52,7 @@ export class Outbox extends Sender {
   /** Updates have brought a message of the account's. */
   onEcho({ id, text }: RoomMessage): void {
     if (!this.stored.delete(id) && this.sending?.outgoing.unsent.text === text)
-      this.sending.echo = id;
+      Object.assign(this.sending, { echo: id, isEchoFresh: true });
   }
 
   /** A message that is deleted at once may have no echo. */
@@ -74,13 +80,14 @@ export class Outbox extends Sender {
         if (wasTried && triedAs !== name) throw RENAMED;
         this.update(outgoing, { triedAs: name });
         const message = await account.call("send", { room, text, key, reply_to });
-        // Otherwise updates have brought an earlier try, or will.
         const { echo, deleted } = this.sending;
-        if (!wasTried && echo !== message.id && !deleted.has(message.id))
-          this.awaitEcho(outgoing, message);
+        const isShown =
+          echo === message.id || account.timeline?.messages.some(({ id }) => id === message.id);
+        if (!isShown && !deleted.has(message.id)) this.awaitEcho(outgoing, message, wasTried);
         return;
       } catch (error) {
         if (!(error instanceof LedgerpostError)) throw error;
+        this.sending.isEchoFresh = false;
         this.update(outgoing, { triedAs: leavesDoubt(error) ? name : triedAs });
         if (error.temporary) this.show(outgoing, error);
         else throw wasTried && error.code !== "unconfirmed" ? unconfirmed(error) : error;
@@ -88,10 +95,11 @@ export class Outbox extends Sender {
     }
   }
 
-  private awaitEcho(outgoing: Outgoing, message: RoomMessage): void {
+  private awaitEcho(outgoing: Outgoing, message: RoomMessage, wasTried: boolean): void {
     this.stored.set(message.id, Object.assign(outgoing, { problem: undefined }));
     setTimeout(() => {
-      if (this.stored.delete(message.id)) this.account.timeline?.arrive(message);
+      // Updates may have brought an earlier try long ago, and its deletion too.
+      if (this.stored.delete(message.id) && !wasTried) this.account.timeline?.arrive(message);
       this.changed();
     }, ECHO_MS);
   }

@@ -16,6 +16,8 @@ import type { Timeline } from "./timeline.ts";
 const BOTTOM_PX = 60;
 /** More messages are fetched this far before either end is reached. */
 const LOOK_AHEAD_PX = 300;
+const ABSENT =
+  "They have not accepted your request, or have left. They get your messages only if they accept.";
 
 const topOf = (element?: Element) => element?.getBoundingClientRect().top ?? 0;
 
@@ -72,8 +74,11 @@ export class RoomPane {
       h("h1", {}, h("bdi", "room-name", titleOf(room))),
       button("Room", () => showRoom(account, room), { "aria-haspopup": "dialog" }),
     );
-    const notice = this.noticeFor(room, timeline);
-    render(this.notice, notice && h("p", "notice warn", notice));
+    const notices = [this.noticeFor(room, timeline), room.peer_absent && ABSENT];
+    render(
+      this.notice,
+      notices.map((it) => it && h("p", "notice warn", it)),
+    );
     this.showMessages(room, timeline);
     if (!room.role) return;
     this.markRead(room, timeline);
@@ -118,7 +123,8 @@ export class RoomPane {
     // Any of them may be about to go.
     const anchors = inView.slice(0, 10).map((row) => [row, topOf(row)] as const);
     const start = messages.length ? "There are no earlier messages." : "No messages yet.";
-    render(this.start, room.role && (older === null && isWhole ? start : "Loading…"));
+    const wait = (account.problem ?? timeline.problem) ? "Waiting for the node…" : "Loading…";
+    render(this.start, room.role && (older === null && isWhole ? start : wait));
     renderRows(list, account, room, timeline);
 
     const wanted =

@@ -28,7 +28,6 @@ export const idInput = () =>
 
 export function showMembers(account: Account, room: Room): void {
   const dialog = new Dialog("Members");
-  const people: Person[] = [];
   const row = (person: Person) => {
     const name = h("bdi", "sender", person.name ?? "Not joined");
     const label = [name, accountId(person.account), h("span", "muted", person.role ?? "banned")];
@@ -38,16 +37,16 @@ export function showMembers(account: Account, room: Room): void {
     };
     return h("li", {}, button(label, open));
   };
-  const load = async (after?: string) => {
-    const { members, next } = await account.call("members", { room: room.id, after });
-    people.push(...members);
+  void dialog.run(async () => {
+    const people = await allPeople(account, room.id);
     people.sort((a, b) => (a.name ?? "").localeCompare(b.name ?? ""));
-    dialog.show(
-      h("ul", "people", people.map(row)),
-      next && dialog.button("More", () => load(next)),
-    );
-  };
-  void dialog.run(load);
+    dialog.show(h("ul", "people", people.map(row)));
+  });
+}
+
+export async function allPeople(account: Account, room: string, after?: string): Promise<Person[]> {
+  const { members, next } = await account.call("members", { room, after });
+  return next ? members.concat(await allPeople(account, room, next)) : members;
 }
 
 /** `role` is unset for somebody who is known only by a message. */
@@ -59,21 +58,11 @@ export function showPerson(
   const dialog = new Dialog(name ?? "Not joined");
   offerActions(dialog, account, room, who, role);
   if (role !== undefined || !moderates(room)) return;
-  isBanned(account, room.id, who).then(
-    (banned) => banned && offerActions(dialog, account, room, who, null),
+  const isBanned = (it: Person) => it.account === who && it.role === null;
+  allPeople(account, room.id).then(
+    (people) => people.some(isBanned) && offerActions(dialog, account, room, who, null),
     () => undefined,
   );
-}
-
-async function isBanned(
-  account: Account,
-  room: string,
-  who: string,
-  after?: string,
-): Promise<boolean> {
-  const { members, next } = await account.call("members", { room, after });
-  const person = members.find((it) => it.account === who);
-  return person || !next ? person?.role === null : isBanned(account, room, who, next);
 }
 
 function offerActions(

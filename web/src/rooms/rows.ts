@@ -1,6 +1,6 @@
 // A room's messages as elements.
 
-import { avatar, clock, day, RUN_MS, unsentRow } from "../chat/rows.ts";
+import { avatar, clock, day, delayed, RUN_MS, unsentRow } from "../chat/rows.ts";
 import { textOf } from "../chat/text.ts";
 import type { Quote, Reaction, Room } from "../client/rooms.ts";
 import { button, h, render, type Child } from "../page/dom.ts";
@@ -14,10 +14,6 @@ import type { Row, Timeline } from "./timeline.ts";
 /** As many characters as the node quotes. */
 const QUOTED = 120;
 
-export const dateAndTime = new Intl.DateTimeFormat(undefined, {
-  dateStyle: "medium",
-  timeStyle: "short",
-});
 /** A row is built once for each form that it takes, since the list is redrawn as it scrolls. */
 const forms = new WeakMap<Element, { message: Row; form: string }>();
 
@@ -27,8 +23,9 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
   const [live, built] = [elements(), new Map<string, { message: Row; form: string }>()];
   const isNew = (it: Row) => it.position > account.newAfter && it.account !== account.me?.account;
   const firstNew = timeline.messages.find(isNew);
-  let [last, today]: [Row | undefined, Date] = [undefined, new Date(0)];
-  const rows = timeline.messages.map((message) => {
+  let today = new Date(0);
+  const rows = timeline.messages.map((message, at) => {
+    const last = timeline.messages[at - 1];
     const time = new Date(message.sent_at);
     // A message that was delayed stands under the day on which it came.
     const isNewDay = time > today && time.toDateString() !== today.toDateString();
@@ -37,7 +34,7 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
       last?.account === message.account &&
       last.name === message.name &&
       Math.abs(+time - +new Date(last.sent_at)) < RUN_MS;
-    [last, today] = [message, isNewDay ? time : today];
+    if (isNewDay) today = time;
     const form = `${continues} ${message.revision} ${room.role} ${account.linked === message.id}`;
     const element = live.get(message.id);
     const known = element && forms.get(element);
@@ -50,10 +47,19 @@ export function renderRows(list: Element, account: Account, room: Room, timeline
         : row(account, room, message, continues),
     ];
   });
+  const [{ me }, last] = [account, timeline.messages.at(-1)];
+  const isOurRun =
+    last &&
+    !last.late &&
+    last.account === me?.account &&
+    last.name === me.name &&
+    Date.now() - +new Date(last.sent_at) < RUN_MS;
+  const head = me && !isOurRun && heading(me, h("bdi", "sender", me.name), new Date());
+  const mayResend = account.mayWrite(room);
   render(
     list,
     rows,
-    outbox.shown.map((it) => unsentRow(outbox, it)),
+    outbox.shown.map((it, at) => unsentRow(outbox, it, { head: at === 0 && head, mayResend })),
   );
   for (const [key, element] of elements()) {
     const form = key && built.get(key);
@@ -71,16 +77,8 @@ function row(account: Account, room: Room, message: Row, continues: boolean): El
   return h(
     "article",
     { class: ["message", ...states].filter(Boolean).join(" "), "data-key": id },
-    !continues &&
-      h(
-        "header",
-        {},
-        avatar(name, message.account),
-        sender,
-        accountId(message.account),
-        clock(time),
-      ),
-    message.late && h("p", "aside warn", `Delayed. It was sent ${dateAndTime.format(time)}.`),
+    !continues && heading(message, sender, time),
+    message.late && delayed(time),
     reply_to && button(quote(reply_to), jump, { class: "quote", disabled: !reply_to.name }),
     h(
       "div",
@@ -103,6 +101,14 @@ function row(account: Account, room: Room, message: Row, continues: boolean): El
       "aria-haspopup": "dialog",
     }),
   );
+}
+
+function heading(
+  { name, account }: Pick<Row, "name" | "account">,
+  sender: Element,
+  time: Date,
+): Element {
+  return h("header", {}, avatar(name, account), sender, accountId(account), clock(time));
 }
 
 export function quote({ name, text }: Omit<Quote, "id">): Child {

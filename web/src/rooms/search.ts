@@ -1,12 +1,12 @@
 // The dialog that searches the account's rooms, and opens links to messages.
 
+import { dateAndTime } from "../chat/rows.ts";
 import { textOf } from "../chat/text.ts";
 import type { Found, RoomMessage, Search, Updates } from "../client/rooms.ts";
 import { check, checkbox, Dialog, field } from "../page/dialog.ts";
 import { button, h, render } from "../page/dom.ts";
 import type { Account } from "./account.ts";
 import { accountId } from "./people.ts";
-import { dateAndTime } from "./rows.ts";
 import { titleOf } from "./settings.ts";
 
 const PAGE = 20;

@@ -1,5 +1,6 @@
 // Our files that are on their way to rooms.
 
+import { hasCode } from "../client/error.ts";
 import { PIECE, uploadFile } from "../client/files.ts";
 import { button, h } from "../page/dom.ts";
 import { sentence } from "../page/format.ts";
@@ -55,13 +56,17 @@ export class Uploads {
       this.all.delete(upload);
       this.account.changed();
     };
+    const mayRetry = !hasCode(problem, "too_large") && !hasCode(problem, "invalid");
     const retry = () => this.enqueue(upload);
     return h(
       "p",
       "upload",
       h("bdi", "file-name", file.name),
       problem
-        ? [h("span", { class: "bad", role: "alert" }, sentence(problem)), button("Retry", retry)]
+        ? [
+            h("span", { class: "bad", role: "alert" }, sentence(problem)),
+            mayRetry && button("Retry", retry),
+          ]
         : h("progress", { max: file.size, value: done, "aria-label": "Sent" }),
       button(problem ? "Discard" : "Cancel", cancel, { class: "quiet" }),
     );

@@ -31,6 +31,7 @@ impl Caller {
         if !config.enabled {
             return Err(turned_off());
         }
+        target.check_contact(&config)?;
         let lookup = async {
             let turn = LOOKUPS.acquire().await;
             tokio::task::spawn_blocking(move || {

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
@@ -33,9 +34,19 @@ const SHORT_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// The library serves a new certificate before it saves it. A crash between the two would leave a
 /// node that has served with none, for as long as its authority is away.
 #[derive(Debug, Default)]
-struct OnceSaved {
+pub struct OnceSaved {
+    /// Since it last got a certificate, an order or a write has failed.
+    is_failing: AtomicBool,
     ordering: RwLock<Option<Arc<dyn ResolvesServerCert>>>,
     serving: RwLock<Option<Arc<dyn ResolvesServerCert>>>,
+}
+
+impl OnceSaved {
+    pub fn fault(&self) -> Option<String> {
+        let text =
+            "api.acme cannot get or save a certificate, and will try again; the log has the cause";
+        self.is_failing.load(Relaxed).then(|| text.into())
+    }
 }
 
 impl ResolvesServerCert for OnceSaved {
@@ -46,10 +57,11 @@ impl ResolvesServerCert for OnceSaved {
 }
 
 /// Handshakes fail until the first certificate has come, and is saved or cannot be.
-pub fn start(acme: &Acme, data: &Path, workers: &Workers) -> Result<TlsAcceptor> {
+pub fn start(acme: &Acme, data: &Path, workers: &Workers) -> Result<(TlsAcceptor, Arc<OnceSaved>)> {
     let (acme, folder, resolver) = (acme.clone(), data.join(FOLDER), Arc::<OnceSaved>::default());
     let mut config = super::server()?.with_cert_resolver(resolver.clone());
     config.alpn_protocols = [&b"http/1.1"[..], b"irc", ACME_TLS_ALPN_NAME].map(Vec::from).into();
+    let state = resolver.clone();
     workers.spawn(async move {
         loop {
             tokio::select! {
@@ -58,7 +70,7 @@ pub fn start(acme: &Acme, data: &Path, workers: &Workers) -> Result<TlsAcceptor>
             }
         }
     });
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), state))
 }
 
 async fn order(acme: &Acme, folder: &Path, resolver: &OnceSaved) {
@@ -74,6 +86,14 @@ async fn order(acme: &Acme, folder: &Path, resolver: &OnceSaved) {
             Ok(EventOk::Cert(_, CertEventOk::CacheStore))
                 | Err(EventError::Cert(_, CertEventError::CacheStore(_)))
         );
+        let is_written = matches!(
+            event,
+            Ok(EventOk::Cert(_, CertEventOk::CacheStore) | EventOk::AccountCacheStore)
+        );
+        let is_unsaved = is_written && !sync(folder).await;
+        if is_new || is_unsaved || event.is_err() {
+            resolver.is_failing.store(is_unsaved || event.is_err(), Relaxed);
+        }
         if is_new || matches!(event, Ok(EventOk::Cert(_, CertEventOk::DeployedCachedCert))) {
             *resolver.serving.write() = Some(orders.resolver());
         }
@@ -86,6 +106,15 @@ async fn order(acme: &Acme, folder: &Path, resolver: &OnceSaved) {
             tokio::time::sleep(saved_life(acme, folder).await.unwrap_or(SHORT_LIFE) / 3).await;
         }
     }
+}
+
+/// The library syncs its files, but neither their names nor the folder's. Returns whether that worked.
+async fn sync(folder: &Path) -> bool {
+    let folder = folder.to_owned();
+    let sync =
+        move || std::fs::File::open(&folder)?.sync_all().and_then(|()| durable::sync_name(&folder));
+    let synced = tokio::task::spawn_blocking(sync).await.unwrap_or_else(|it| Err(it.into()));
+    synced.inspect_err(|error| tracing::warn!("api.acme cannot sync its folder: {error}")).is_ok()
 }
 
 /// For how long the saved certificate was issued.

@@ -19,7 +19,7 @@ use crate::{Acme, Tls};
 #[derive(Clone)]
 pub enum Certificate {
     Files(Arc<Files>),
-    Acme(TlsAcceptor),
+    Acme(TlsAcceptor, Arc<acme::OnceSaved>),
 }
 
 impl Certificate {
@@ -33,7 +33,10 @@ impl Certificate {
     ) -> Result<Option<Self>> {
         Ok(match (tls, acme) {
             (Some(tls), _) => Some(Files::load(tls, home).context("api.tls")?.into()),
-            (_, Some(acme)) => Some(Self::Acme(acme::start(acme, data, workers)?)),
+            (_, Some(acme)) => {
+                let (acceptor, state) = acme::start(acme, data, workers)?;
+                Some(Self::Acme(acceptor, state))
+            }
             (None, None) => None,
         })
     }
@@ -41,8 +44,13 @@ impl Certificate {
     pub fn acceptor(&self) -> TlsAcceptor {
         match self {
             Self::Files(files) => files.acceptor(),
-            Self::Acme(acceptor) => acceptor.clone(),
+            Self::Acme(acceptor, _) => acceptor.clone(),
         }
+    }
+
+    /// For the node's health.
+    pub fn fault(&self) -> Option<String> {
+        if let Self::Acme(_, state) = self { state.fault() } else { None }
     }
 }
 

@@ -96,6 +96,9 @@ impl FromRequestParts<Api> for Monitor {
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {
+    if let Some(token) = headers.get(client::TOKEN_HEADER) {
+        return token.to_str().ok();
+    }
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

@@ -374,6 +374,35 @@ async fn a_users_devices_share_a_channels_read_mark_and_other_users_do_not() {
     assert!(said[0].ends_with('*'), "{said:?}");
 }
 
+#[tokio::test]
+async fn a_read_mark_reaches_the_users_other_connections_once() {
+    let (node, mark) = (Node::start(), "MARKREAD #a timestamp=2020-01-01T00:00:00.000Z");
+    let eve = node.user("eve", 100).await;
+    let mut all = [Irc::joined(&node).await, Irc::joined(&node).await, Irc::of(&node, &eve).await];
+    for irc in &mut all {
+        irc.ask("CAP REQ draft/read-marker").await;
+    }
+    let set = all[0].ask(mark).await;
+    assert_eq!([all[1].next().await], set[..]);
+    assert_eq!(all[1].ask(mark).await, set);
+    for irc in &mut all {
+        assert_eq!(irc.ask("PONG x").await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_join_that_is_refused_for_now_is_made_later_unless_the_client_has_parted() {
+    let node = Node::start();
+    let mut irc = Irc::joined(&node).await;
+    node.core().refusal = Some(Refusal::Unreachable);
+    assert_eq!(irc.ask("JOIN #b,#c").await.iter().filter(|it| it.contains(" 437 ")).count(), 2);
+    irc.ask("PART #b").await;
+    node.core().refusal = None;
+    assert!(irc.next().await.ends_with(" JOIN #c"));
+    let listed = irc.ask("LIST").await.concat();
+    assert!(listed.contains(" #c 1 ") && !listed.contains("#b"), "{listed}");
+}
+
 /// The node sees just the same of a client that brings the named message from elsewhere.
 #[tokio::test]
 #[should_panic(expected = "warned in vain")]

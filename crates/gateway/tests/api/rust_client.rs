@@ -184,16 +184,20 @@ async fn lasting_failures_are_not_retried() {
 
 /// A proxy writes its own bodies, and a handshake's body may come after its head.
 #[tokio::test]
-async fn a_failure_without_the_nodes_words_is_judged_by_its_status() {
+async fn an_answer_without_the_nodes_words_is_judged_by_its_head() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint =
         Endpoint::new(&format!("http://{}", listener.local_addr().unwrap()), "t").unwrap();
-    for (status, temporary) in [(429, true), (502, true), (503, true), (401, false), (404, false)] {
+    let passing = [200, 302, 401, 403, 404, 429, 502, 503].map(|status| (status, "Basic", None));
+    let lasting = [(401, "Bearer", Some(Code::Unauthorized)), (413, "Basic", Some(Code::TooLarge))];
+    for (status, challenge, code) in passing.into_iter().chain(lasting) {
         let proxy = async {
             for _ in 0..2 {
                 let mut stream = BufReader::new(listener.accept().await.unwrap().0);
                 while stream.read_line(&mut String::new()).await.unwrap() > "\r\n".len() {}
-                let response = format!("HTTP/1.1 {status} No\r\ncontent-length: 4\r\n\r\nnope");
+                let response = format!(
+                    "HTTP/1.1 {status} No\r\nwww-authenticate: {challenge}\r\ncontent-length: 4\r\n\r\nnope"
+                );
                 stream.write_all(response.as_bytes()).await.unwrap();
             }
         };
@@ -201,11 +205,8 @@ async fn a_failure_without_the_nodes_words_is_judged_by_its_status() {
             [Client::connect(endpoint.clone()).await.err(), endpoint.health().await.err()]
         };
         for error in tokio::join!(proxy, ask).1.map(Option::unwrap) {
-            assert_eq!(error.is_temporary(), temporary, "{status}: {error}");
-            assert_eq!(
-                status == 401,
-                matches!(error, Error::Refused(it) if it.code == Code::Unauthorized)
-            );
+            assert_eq!(error.is_temporary(), code.is_none(), "{status}: {error}");
+            assert_eq!(if let Error::Refused(it) = error { Some(it.code) } else { None }, code);
         }
     }
 }

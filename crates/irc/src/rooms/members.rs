@@ -1,20 +1,19 @@
 //! Who is in a room: `JOIN`, `NAMES`, `WHO`, `WHOIS`, `INVITE`, `KICK` and `MODE`.
 
+use std::collections::BTreeMap;
+
 use ::client::{Code, Refusal};
-use chat::answer::Members;
 use chat::{Call, find};
-use rooms::AccountId;
 use rooms::record::Role;
+use rooms::{AccountId, RoomId};
 use serde_json::Value;
 
 use super::ONE_AT_A_TIME;
 use super::people::{Source, parts, unmask};
-use super::seat::{self, Member, People};
+use super::seat::{self, Listing, Member};
 use super::task::{Failure, Outcome, Task, error};
 use crate::numeric;
 
-/// `NAMES` and `WHO` list at most so many.
-const MAX_LISTED: usize = 1000;
 const NO_WAY_IN: &str = "A room is joined by an invitation or by JOIN &LINK";
 const NO_NICK: &str = "Name one user of this node, somebody in your rooms, or a whole account id";
 
@@ -47,11 +46,11 @@ impl Task {
     }
 
     pub async fn who(&mut self) -> Outcome {
-        let (people, channel) =
+        let (listing, channel) =
             (self.people(|_, it| it.role.is_some()).await?, self.target.clone());
         self.then(move |_, out| {
             let server = out.server.clone();
-            for (account, member) in people {
+            for (account, member) in &listing.people {
                 let [nick, user, host] = parts(&member.source.0);
                 let (flags, name) = (format!("H{}", member.prefix()), format!("0 {account}"));
                 out.reply(
@@ -60,20 +59,27 @@ impl Task {
                 );
             }
             out.reply(numeric::END_OF_WHO, &[&channel, "End of WHO list"]);
+            listing.tell_of_rest(&channel, out);
         });
         Ok(())
     }
 
-    /// Knows this node's users, and the members of followed rooms. Their real name is their account's id.
+    /// Knows this node's users, and the members of its channels. Their real name is their account's id.
     pub async fn whois(&mut self) -> Outcome {
         let (local, target) =
             (self.reader.caller.user_named(&self.target).await?, self.target.clone());
+        let has_nick = |it: &Member, nick: &str| {
+            it.role.is_some() && it.source.nick().eq_ignore_ascii_case(nick)
+        };
+        let listed = self.list_unfollowed(|_, it| has_nick(it, &target)).await?;
         self.then(move |rooms, out| {
             let mut found = local.map(|it| (Source::of_user(&it.name, &out.node), it.name.clone()));
             let mut channels = Vec::new();
             for seat in rooms.seats.values() {
-                for (account, it) in seat.people.iter().flatten() {
-                    if it.role.is_some() && it.source.nick().eq_ignore_ascii_case(&target) {
+                let people =
+                    listed.get(&seat.room.id).map(|it| &it.people).or(seat.people.as_ref());
+                for (account, it) in people.into_iter().flatten() {
+                    if has_nick(it, &target) {
                         found = Some((it.source.clone(), account.to_string()));
                         channels.push([it.prefix(), &seat.name].concat());
                     }
@@ -88,6 +94,16 @@ impl Task {
                 None => out.reply(numeric::NO_SUCH_NICK, &[&target, NO_NICK]),
             }
             out.reply(numeric::END_OF_WHOIS, &[&target, "End of WHOIS list"]);
+        });
+        Ok(())
+    }
+
+    pub async fn count_members(&mut self) -> Result<(), Refusal> {
+        let listed = self.list_unfollowed(|_, _| false).await?;
+        self.then(|rooms, _| {
+            for (room, listing) in listed {
+                rooms.seats.entry(room).and_modify(|seat| seat.count = listing.count);
+            }
         });
         Ok(())
     }
@@ -147,10 +163,12 @@ impl Task {
 
     async fn list_bans(&mut self) -> Outcome {
         let channel = self.target.clone();
-        for banned in self.people(|_, it| it.role.is_none()).await?.values() {
+        let listing = self.people(|_, it| it.role.is_none()).await?;
+        for banned in listing.people.values() {
             self.reply(numeric::BAN_LIST, &[&channel, &banned.source.mask()]);
         }
         self.reply(numeric::END_OF_BAN_LIST, &[&channel, "End of ban list"]);
+        self.then(move |_, out| listing.tell_of_rest(&channel, out));
         Ok(())
     }
 
@@ -224,24 +242,31 @@ impl Task {
     async fn person(&self, nick: &str) -> Outcome<Option<(AccountId, Member)>> {
         let who = self.account(nick).await?;
         let mut people =
-            self.people(|id, _| find("account", &who, [id].into_iter()).is_ok()).await?;
+            self.people(|id, _| find("account", &who, [id].into_iter()).is_ok()).await?.people;
         if people.len() > 1 {
             find("account", &who, people.keys())?;
         }
         Ok(people.pop_first())
     }
 
-    async fn people(&self, is_wanted: impl Fn(AccountId, &Member) -> bool) -> Outcome<People> {
-        let (mut people, mut after) = (People::new(), None);
-        loop {
-            let part: Members = self.ask(Call::Members { room: self.id()?, after }).await?;
-            let all = seat::people(&self.reader.caller, &part.members, &self.here).into_iter();
-            people.extend(all.filter(|it| is_wanted(it.0, &it.1)).take(MAX_LISTED - people.len()));
-            after = part.next.map(|it| it.to_string());
-            if after.is_none() || people.len() == MAX_LISTED {
-                return Ok(people);
+    async fn people(&self, is_wanted: impl Fn(AccountId, &Member) -> bool) -> Outcome<Listing> {
+        Ok(seat::list(&self.reader.caller, self.room()?.id, &self.here, is_wanted).await?)
+    }
+
+    /// Passes over a room that the user has just lost.
+    async fn list_unfollowed(
+        &self,
+        is_wanted: impl Fn(AccountId, &Member) -> bool,
+    ) -> Result<BTreeMap<RoomId, Listing>, Refusal> {
+        let mut all = BTreeMap::new();
+        for room in &self.unfollowed {
+            match seat::list(&self.reader.caller, *room, &self.here, &is_wanted).await {
+                Ok(listing) => _ = all.insert(*room, listing),
+                Err(refusal) if refusal.code.is_temporary() => return Err(refusal),
+                Err(_) => {}
             }
         }
+        Ok(all)
     }
 }
 

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ::client::Refusal;
-use base::{Key, Stamp};
+use base::{Key, NodeId, Stamp};
 use chat::answer::Invitation;
 use chat::{Caller, find};
 use futures_util::FutureExt;
@@ -85,8 +85,8 @@ pub enum Event {
 struct Told(VecDeque<RecordId>);
 
 impl Rooms {
-    pub fn new(caller: Caller) -> Self {
-        let reader = Reader::new(caller);
+    pub fn new(caller: Caller, here: NodeId) -> Self {
+        let reader = Reader::new(caller, here);
         let news = reader.clone().listen(Duration::ZERO);
         let (seats, invitations, posts, deletions, refused, closed) = Default::default();
         let (hold_up, is_cut_off, ahead, command, memory) = Default::default();
@@ -171,6 +171,22 @@ impl Rooms {
         named.for_each(|seat| seat.follow_peer(&self.reader.caller, &out.node));
         let answer = Task::new(self, command, target, out.node).run();
         self.command = Some(answer.map(|task| Event::Answer(label, task)).boxed());
+    }
+
+    /// Has `answer` write the response to `command`, once [`list`](Self::list) is up to date or cannot be.
+    pub fn count_members(
+        &mut self,
+        command: &Command,
+        label: Label,
+        out: &Output,
+        answer: impl FnOnce(&Self, Option<Refusal>, &mut Output) + Send + Sync + 'static,
+    ) {
+        let mut task = Task::new(self, command, "", out.node);
+        self.command = Some(Box::pin(async move {
+            let refusal = task.count_members().await.err();
+            task.then(|rooms, out| answer(rooms, refusal, out));
+            Event::Answer(label, task.into())
+        }));
     }
 
     /// Safe to cancel. The event must be given to [`on_event`](Self::on_event) before the next call.

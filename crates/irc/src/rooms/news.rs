@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ::client::Refusal;
-use base::Stamp;
-use chat::answer::{Deleted, Invitation, Me, Members, Message, Page, Room, Updates};
+use base::{NodeId, Stamp};
+use chat::answer::{Deleted, Invitation, Me, Message, Page, Room, Updates};
 use chat::lines::{Aside, Unfinished};
 use chat::{Call, Caller, Login};
 use futures_util::future::BoxFuture;
@@ -17,7 +17,7 @@ use users::Lease;
 
 use super::history::page;
 use super::people::Source;
-use super::seat::{self, Seat};
+use super::seat::{self, Listing, Seat};
 use super::{Event, MAX_TOLD, PREFIX, Rooms, SERVICE, tell};
 use crate::Post;
 use crate::caps::Cap;
@@ -33,6 +33,7 @@ const HELD_UP: &str = "Messages in your rooms are held up";
 #[derive(Clone)]
 pub struct Reader {
     pub caller: Caller,
+    here: NodeId,
     cursor: Option<u64>,
     unfinished: Option<Unfinished>,
     login: Arc<Login>,
@@ -44,7 +45,7 @@ pub struct News {
     updates: Updates,
     me: Option<Me>,
     /// Of the rooms that are new or have changed, as far as the node could tell.
-    members: BTreeMap<RoomId, Members>,
+    members: BTreeMap<RoomId, Listing>,
     /// The last messages of those that are new.
     ends: BTreeMap<RoomId, Page>,
     /// That of `me`, and of each list and page.
@@ -52,9 +53,9 @@ pub struct News {
 }
 
 impl Reader {
-    pub fn new(caller: Caller) -> Self {
+    pub fn new(caller: Caller, here: NodeId) -> Self {
         let login = Arc::new(Login { at: clock::wall_clock(), rooms: [].into() });
-        Self { caller, cursor: None, unfinished: None, login, known: Arc::default() }
+        Self { caller, here, cursor: None, unfinished: None, login, known: Arc::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -86,7 +87,7 @@ impl Reader {
     }
 
     pub async fn read(&self, waits: bool) -> Result<Box<News>, Refusal> {
-        let Self { caller, cursor, unfinished, login, known } = self;
+        let Self { caller, here, cursor, unfinished, login, known } = self;
         let call =
             |after| Call::LiveUpdates { after, login: login.clone(), unfinished: *unfinished };
         let mut updates = match *cursor {
@@ -107,12 +108,12 @@ impl Reader {
         }
         for Room { id, peer, .. } in me.rooms.iter().filter(|it| it.role.is_some()) {
             let is_followed = known.get(id);
-            if peer.is_none() && is_followed.is_none_or(|it| *it && updates.rooms.contains(id)) {
-                let call = Call::Members { room: id.to_string(), after: None };
-                if let Ok(list) = caller.ask::<Members>(call).await {
-                    memory.push(caller.remember(seat::MEMBER_BYTES * list.members.len())?);
-                    members.insert(*id, list);
-                }
+            if peer.is_none()
+                && is_followed.is_none_or(|it| *it && updates.rooms.contains(id))
+                && let Ok(list) = seat::list(caller, *id, here, |_, _| true).await
+            {
+                memory.push(caller.remember(seat::MEMBER_BYTES * list.people.len())?);
+                members.insert(*id, list);
             }
             if is_followed.is_none() {
                 // Updates need not bring what was written to the user before they accepted.
@@ -289,8 +290,7 @@ impl Rooms {
     /// Puts the client in a room, or tells it what has changed there.
     fn follow(&mut self, room: Room, news: &News, out: &mut Output) {
         let caller = &self.reader.caller;
-        let people =
-            news.members.get(&room.id).map(|it| seat::people(caller, &it.members, &out.node));
+        let people = news.members.get(&room.id).cloned();
         if let Some(seat) = self.seats.get_mut(&room.id) {
             people.into_iter().for_each(|it| seat.follow_people(it, out));
             if room.description != seat.room.description {
@@ -321,6 +321,13 @@ impl Rooms {
             };
             if has_missed {
                 seat.advise(out);
+            } else if self.reader.cursor.is_none() && seat.room.counts.mentions > 0 {
+                let (name, count, advice) =
+                    (&seat.name, seat.room.counts.mentions, seat.history_command());
+                tell(
+                    [format!("Unread mentions of you in {name}: {count}. To read them: {advice}")],
+                    out,
+                );
             }
         } else {
             let (counts, has_begun) = (seat.room.counts, self.reader.cursor.is_some());

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use ::client::Refusal;
 use base::Stamp;
-use chat::answer::{Message, Person, Room};
+use chat::answer::{Members, Message, Person, Room};
 use chat::lines::Origin;
-use chat::{Caller, handle};
+use chat::{Call, Caller, handle};
 use rooms::record::Role;
 use rooms::{AccountId, Kind, RoomId};
 
@@ -20,6 +21,8 @@ use crate::{Post, numeric};
 
 /// Each change of members costs each client a whole list, so larger rooms are listed only on request.
 const MAX_FOLLOWED: usize = 250;
+/// Past so many, a list takes only moderators and owners.
+const MAX_LISTED: usize = 10_000;
 /// The memory of a member, roughly.
 pub const MEMBER_BYTES: usize = 192;
 /// The bytes of names that fit in any line.
@@ -47,6 +50,16 @@ pub struct Seat {
 
 pub type People = BTreeMap<AccountId, Member>;
 
+/// Some of a room's people.
+#[derive(Clone, Default)]
+pub struct Listing {
+    pub people: People,
+    /// Those that were wanted, and are past [`MAX_LISTED`].
+    pub left_out: usize,
+    /// All its members, wanted or not.
+    pub count: usize,
+}
+
 /// One who has joined, or is banned.
 #[derive(Clone)]
 pub struct Member {
@@ -65,7 +78,45 @@ impl Member {
     }
 }
 
-pub fn people(caller: &Caller, list: &[Person], here: &base::NodeId) -> People {
+/// Goes through all the pages of a room's members.
+pub async fn list(
+    caller: &Caller,
+    room: RoomId,
+    here: &base::NodeId,
+    is_wanted: impl Fn(AccountId, &Member) -> bool,
+) -> Result<Listing, Refusal> {
+    let (mut listing, mut after) = (Listing::default(), None);
+    loop {
+        let part: Members = caller.ask(Call::Members { room: room.to_string(), after }).await?;
+        for (account, member) in people(caller, &part.members, here) {
+            listing.count += usize::from(member.role.is_some());
+            match is_wanted(account, &member) {
+                true if listing.people.len() < MAX_LISTED || member.is_operator() => {
+                    _ = listing.people.insert(account, member)
+                }
+                true => listing.left_out += 1,
+                false => {}
+            }
+        }
+        after = part.next.map(|it| it.to_string());
+        if after.is_none() {
+            return Ok(listing);
+        }
+    }
+}
+
+impl Listing {
+    pub fn tell_of_rest(&self, channel: &str, out: &mut Output) {
+        if self.left_out > 0 {
+            out.send(
+                "NOTICE",
+                &[channel, &format!("Too many to list. Left out: {}", self.left_out)],
+            );
+        }
+    }
+}
+
+fn people(caller: &Caller, list: &[Person], here: &base::NodeId) -> People {
     let member = |it: &Person| {
         let source = Source::new(caller, it.account, it.name.as_deref().unwrap_or_default(), here);
         (it.account, Member { source, role: it.role })
@@ -125,7 +176,7 @@ impl Seat {
         Post::in_room(head, &said, Stamp(message.position), Origin::Message(message.id), out)
     }
 
-    pub fn join(&mut self, people: Option<People>, out: &mut Output) {
+    pub fn join(&mut self, listing: Option<Listing>, out: &mut Output) {
         out.relay("JOIN", &[&self.name]);
         if !self.room.description.is_empty() {
             out.reply(numeric::TOPIC, &[&self.name, &self.room.description]);
@@ -133,7 +184,7 @@ impl Seat {
         if out.caps.has(Cap::ReadMarker) {
             self.tell_mark(out);
         }
-        self.names(people, out);
+        self.names(listing, out);
     }
 
     /// The command for its latest messages.
@@ -182,9 +233,11 @@ impl Seat {
     }
 
     /// A client takes this list in place of the one that it has.
-    pub fn names(&mut self, people: Option<People>, out: &mut Output) {
+    pub fn names(&mut self, listing: Option<Listing>, out: &mut Output) {
         let mut lines = Vec::<String>::new();
-        for member in people.iter().flat_map(People::values).filter(|it| it.role.is_some()) {
+        for member in
+            listing.iter().flat_map(|it| it.people.values()).filter(|it| it.role.is_some())
+        {
             let source = &member.source;
             let name = if out.caps.has(Cap::UserhostInNames) { &source.0 } else { source.nick() };
             match lines.last_mut().filter(|it| it.len() + name.len() < NAMES_A_LINE) {
@@ -194,14 +247,18 @@ impl Seat {
         }
         lines.iter().for_each(|line| out.reply(numeric::NAMES_REPLY, &["=", &self.name, line]));
         out.reply(numeric::END_OF_NAMES, &[&self.name, "End of NAMES list"]);
-        people.into_iter().for_each(|it| self.keep(it));
+        if let Some(listing) = listing {
+            listing.tell_of_rest(&self.name, out);
+            self.keep(listing);
+        }
     }
 
     /// Tells what has changed. A list does not say who did it, so the server is said to have.
-    pub fn follow_people(&mut self, new: People, out: &mut Output) {
+    pub fn follow_people(&mut self, listing: Listing, out: &mut Output) {
         let (Some(old), channel) = (&self.people, &*self.name) else {
-            return self.names(Some(new), out);
+            return self.names(Some(listing), out);
         };
+        let new = &listing.people;
         for id in old.keys().filter(|it| !new.contains_key(it)).chain(new.keys()) {
             let both = [old.get(id), new.get(id)];
             match both.map(|it| it.filter(|it| it.role.is_none())) {
@@ -233,7 +290,7 @@ impl Seat {
                 out.send("MODE", &[channel, mode, is.source.nick()]);
             }
         }
-        self.keep(new);
+        self.keep(listing);
     }
 
     /// Notes what the client has been told of its own command.
@@ -241,11 +298,12 @@ impl Seat {
         if let Some(people) = &mut self.people {
             people.remove(&account);
             people.extend(member.map(|it| (account, it)));
+            self.count = people.values().filter(|it| it.role.is_some()).count();
         }
     }
 
-    fn keep(&mut self, people: People) {
-        self.count = people.values().filter(|it| it.role.is_some()).count();
+    fn keep(&mut self, Listing { people, count, .. }: Listing) {
+        self.count = count;
         self.is_large = people.len() > MAX_FOLLOWED;
         self.people = (!self.is_large).then_some(people);
     }

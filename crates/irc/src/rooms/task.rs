@@ -40,6 +40,8 @@ pub struct Task {
     pub borrowed: Option<u64>,
     /// Those to the rooms that have the target's name.
     invitations: BTreeMap<RoomId, RecordId>,
+    /// For a command about all channels, those whose members the client is not told of.
+    pub unfollowed: Vec<RoomId>,
     /// The kind of batch that the answer is, if any.
     pub batch: Option<&'static str>,
     /// The message that it has sent, which the news must leave out.
@@ -98,7 +100,11 @@ impl Task {
             rooms.seats.values().filter(|it| it.name.eq_ignore_ascii_case(&seat.name)).count() > 1
         };
         let seat = seat.filter(|it| !has_double(it));
+        let is_about_all = matches!(&*command.verb, "LIST" | "WHOIS");
+        let seats = is_about_all.then(|| rooms.seats.values()).into_iter().flatten();
+        let unfollowed = seats.filter(|it| it.is_channel() && it.people.is_none());
         Self {
+            unfollowed: unfollowed.map(|it| it.room.id).collect(),
             reader: rooms.reader.clone(),
             here,
             verb: command.verb.to_string(),

@@ -8,7 +8,7 @@ pub(crate) mod readback;
 mod stages;
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -40,10 +40,10 @@ pub fn run(workload: Workload, options: &Options) -> Result<Report> {
     let plan = Arc::new(Plan::new(workload)?);
     let fresh = Shape::in_folder(&options.dir)?.is_none();
     ensure!(fresh, "{} holds an earlier run; use a new folder", options.dir.display());
-    let create = |path: &PathBuf| {
-        File::create(path).with_context(|| format!("cannot write {}", path.display()))
+    let create = |path| {
+        Record::create(path).with_context(|| format!("cannot write {}", Path::display(path)))
     };
-    let record = options.record.as_ref().map(create).transpose()?;
+    let record = options.record.as_deref().map(create).transpose()?;
 
     let Network { nodes, stores, .. } = plan.workload.network;
     let adversaries = plan.gangs.iter().flat_map(|gang| vec![gang.kind; processes(gang)]).collect();
@@ -63,8 +63,33 @@ pub fn run(workload: Workload, options: &Options) -> Result<Report> {
                 () = interrupted => bail!("interrupted"),
             }
         })?;
-    record.map(|file| bench.record(file)).transpose().context("cannot write the record")?;
+    record.map(|it| it.write(&bench)).transpose().context("cannot write the record")?;
     Ok(report)
+}
+
+/// Where the record goes. It is opened first, so that a bad path costs no run.
+enum Record {
+    File(durable::Draft),
+    /// Such as a pipe, or a link to one, which must not be replaced.
+    Other(File),
+}
+
+impl Record {
+    fn create(path: &Path) -> std::io::Result<Self> {
+        match path.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+            true => File::create(path).map(Self::Other),
+            false => durable::Draft::new(path).map(Self::File),
+        }
+    }
+
+    fn write(self, bench: &Bench) -> Result<()> {
+        match self {
+            Self::Other(file) => bench.record(&file),
+            Self::File(draft) => {
+                bench.record(draft.file.as_file()).and_then(|()| Ok(draft.keep(true)?))
+            }
+        }
+    }
 }
 
 fn processes(gang: &Gang) -> usize {

@@ -116,7 +116,7 @@ impl Bench {
         Ok(Report { extras, counters, throttled_links, ..report })
     }
 
-    pub fn record(&self, file: File) -> Result<()> {
+    pub fn record(&self, file: &File) -> Result<()> {
         let mut file = BufWriter::new(file);
         for (_, driver) in &self.lanes {
             for operation in driver.state().checker.operations() {

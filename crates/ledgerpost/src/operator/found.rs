@@ -44,16 +44,23 @@ pub fn run(args: Args) -> Result<()> {
     let keys: Vec<_> = paths.iter().map(|_| Identity::from_seed(random())).collect();
     let founders = keys.iter().map(Identity::operator_id).collect();
     let charter = Charter { name: args.name, founders, topics: Topics::Bound };
+    // A part of these files founds nothing, and would be in the way of the next try.
+    let all = paths.iter().chain([&charter_path, &ticket_path]);
+    let unkept: Vec<_> = all.map(tempfile::TempPath::try_from_path).collect::<Result<_, _>>()?;
     write_json(&charter_path, &charter)?;
-    say!("Founded {}, network {}.", safe(&charter.name), charter.network())?;
-    say!("  {}: public; all that a stranger needs to run a relay", charter_path.display())?;
     for (key, path) in keys.into_iter().zip(&paths) {
         let mut invitation = Invitation::founder(charter.clone(), key)?;
         invitation.bootstrap = args.bootstrap.iter().map(Address::to_string).collect();
         InvitationFile::create(path, invitation)?;
-        say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
     }
     first_node::write(&ticket_path, charter.network(), args.bootstrap.clone())?;
+    unkept.into_iter().try_for_each(|it| it.keep().map(drop))?;
+
+    say!("Founded {}, network {}.", safe(&charter.name), charter.network())?;
+    say!("  {}: public; all that a stranger needs to run a relay", charter_path.display())?;
+    for path in &paths {
+        say!("  {}: secret; a founder's invitation. Back it up", path.display())?;
+    }
     say!(
         "  {}: the first node's `join` uses it up. On another machine, delete it and give `join --first`",
         ticket_path.display()

@@ -97,7 +97,10 @@ async fn download(endpoint: Endpoint, room: &str, message: &str, path: &Path) ->
     let data = endpoint.fetch_file(message, progress(size)).await?;
     let written = match path == "-" {
         true => io::stdout().write_all(&data).and_then(|()| io::stdout().flush()),
-        false => File::create_new(path).and_then(|mut file| file.write_all(&data)),
+        false => durable::Draft::new(path).and_then(|mut draft| {
+            draft.file.write_all(&data)?;
+            draft.keep(false)
+        }),
     };
     written.with_context(|| format!("cannot write {}", path.display()))
 }

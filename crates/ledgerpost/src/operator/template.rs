@@ -8,7 +8,7 @@ use toml::Value;
 pub fn render(config: &Config) -> String {
     let Config { api, ledger, .. } = config;
     let usual = StoreConfig::default();
-    let time = |time| value(humantime::format_duration(time).to_string());
+    let time = |time| value(base::duration::format(time));
     let store = if config.store.is_some() { "" } else { "# " };
     format!(
         r#"# A Ledgerpost node. After a change run `ledgerpost doctor`, then restart it or, for what is marked

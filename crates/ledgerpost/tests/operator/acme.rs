@@ -152,6 +152,25 @@ fn a_certificate_is_renewed_without_a_restart() {
 }
 
 #[test]
+fn a_renewal_that_fails_is_a_warning_until_one_succeeds() {
+    let mut network = Network::for_acme();
+    network.start_pebble(0, 30);
+    network.start_trusting();
+    let first = network.certificate(0);
+    // The certificate is renewed after two thirds of its life, and is trusted until its end.
+    let warns = |network: &Network| {
+        let status = network.trusting("status --json").output().unwrap().stdout;
+        str::from_utf8(&status).unwrap().contains("api.acme cannot get")
+    };
+    assert!(!warns(&network));
+    network.running.retain(|&n, _| n == 0);
+    network.await_output("--version", |_| warns(&network));
+    network.start_pebble(0, 3600);
+    assert_ne!(network.certificate(0), first);
+    assert!(!warns(&network));
+}
+
+#[test]
 fn a_challenge_that_does_not_arrive_is_logged_and_the_order_is_made_again() {
     let mut network = Network::for_acme();
     network.start_pebble(CLOSED, 3600);

@@ -468,7 +468,7 @@ impl Keeper {
             )
         } else {
             kept.filter(|kept| *kept != asked).map(|kept| {
-                let [asked, kept] = [asked, kept].map(humantime::format_duration);
+                let [asked, kept] = [asked, kept].map(base::duration::format);
                 format!("store.retention is {asked}, but this store's fellows make it {kept}")
             })
         }
