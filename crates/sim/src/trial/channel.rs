@@ -30,12 +30,23 @@ pub(super) struct Reader {
     /// When it last asked for a page, or a first cursor, that left it at the end.
     pub caught_up: Instant,
     pub seen: Set<MessageId>,
+    /// When it got its first cursor, and what had been sent by then. It is owed only later tries of those.
+    pub began: Instant,
+    pub excused: Set<MessageId>,
+    /// So many more times it leaves a stream as soon as that has given it a cursor.
+    pub whims: u8,
     /// The last of its streams that gave each message.
     pub streamed: Map<MessageId, Call>,
     /// When it was last told that messages may have expired unread.
     pub warned: Instant,
     /// When it next asks. Never, while a call is open.
     pub due: Instant,
+}
+
+impl Reader {
+    pub fn lacks(&self, id: MessageId) -> bool {
+        self.cursor.is_some() && !self.seen.contains(&id) && !self.excused.contains(&id)
+    }
 }
 
 impl Channel {
@@ -54,17 +65,25 @@ impl Channel {
 
     /// The first message of the history that `reader` has neither had, nor been warned of.
     pub fn missed(&self, reader: usize) -> Option<&(Key, Instant)> {
-        let Reader { cursor, seen, warned, .. } = &self.readers[reader];
+        let reader @ Reader { warned, .. } = &self.readers[reader];
         let appeared = self.appeared.iter().filter(|(key, _)| self.sent[&key.id] > *warned);
         let mut all = self.owed(*warned).chain(appeared);
-        all.find(|(key, _)| cursor.is_some() && !seen.contains(&key.id))
+        all.find(|(key, _)| reader.lacks(key.id))
     }
 
-    /// Gives a reader its first cursor, which it `asked` for then. It is owed what is sent from now on.
-    pub fn begin(&mut self, reader: usize, cursor: Cursor, asked: Instant) {
+    /// Gives a reader its first cursor, which it `asked` for then. It is owed what is sent from `now` on.
+    pub fn begin(&mut self, reader: usize, cursor: Cursor, (asked, now): (Instant, Instant)) {
         let reader = &mut self.readers[reader];
-        reader.seen.extend(self.sent.keys());
-        (reader.cursor, reader.caught_up) = (Some(cursor), asked);
+        reader.excused.extend(self.sent.keys());
+        (reader.cursor, reader.caught_up, reader.began) = (Some(cursor), asked, now);
+    }
+
+    /// The try that was sent at the start of `call` has been acknowledged at its end. Returns whether some
+    /// reader had begun between that and an earlier try.
+    pub fn acknowledge(&mut self, key: Key, call: Range<Instant>) -> bool {
+        self.acknowledged.push((key, call.end));
+        let earlier = self.readers.iter_mut().filter(|it| it.began < call.start);
+        earlier.filter_map(|it| it.excused.swap_take(&key.id)).count() > 0
     }
 
     pub fn stream(
@@ -126,6 +145,22 @@ mod tests {
 
     use super::*;
     use crate::{Settings, World};
+
+    #[test]
+    fn a_trial_owes_a_retry_to_the_readers_that_began_before_it() {
+        let (topic, key) = (Topic::new("t").unwrap(), Key::first_at(base::Stamp(1)));
+        let page = World::running(Settings::default()).page(Node(0), &topic, Start::Latest, 1);
+        let cursor = page.unwrap().newer;
+        let mut channel = Channel::new(topic, cursor.clone(), 2);
+        channel.sent.insert(key.id, Instant::MAX);
+        for (reader, began) in [(1, 10), (2, 30)] {
+            channel.begin(reader, cursor.clone(), (Instant(0), Instant(began)));
+        }
+        assert!(channel.acknowledge(key, Instant(20)..Instant(40)));
+        assert_eq!([1, 2].map(|reader| channel.missed(reader).is_some()), [true, false]);
+        channel.show(1, key.id, Instant(50), &mut Findings::default());
+        assert_eq!(channel.missed(1), None);
+    }
 
     #[test]
     fn a_trial_lets_only_a_later_stream_repeat_a_message() {
